@@ -37,8 +37,13 @@ func (o *Operation) ToAccessChange() *AccessChange {
 	return nil
 }
 
-// StackLabel is the label that names the stack of a secret.
-const StackLabel = "quorate.stack"
+// The labels of a secret that a stack deploy has written.
+const (
+	// StackLabel names the stack.
+	StackLabel = "quorate.stack"
+	// FingerprintLabel holds what a SecretComparison tests.
+	FingerprintLabel = "quorate.stack.shared-fingerprint"
+)
 
 // GetLabel returns the value of the label with key, or "".
 func GetLabel(labels []*Label, key string) string {

@@ -37,9 +37,10 @@ type ClientRequest struct {
 	// which would otherwise lead a view without them and look like censors.
 	UnreachedManagers uint32 `protobuf:"varint,8,opt,name=unreached_managers,json=unreachedManagers,proto3" json:"unreached_managers,omitempty"`
 	// Asks for ClientResponse.read_height.
-	ReadHeight    bool `protobuf:"varint,9,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadHeight       bool              `protobuf:"varint,9,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
+	SecretComparison *SecretComparison `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClientRequest) Reset() {
@@ -135,6 +136,76 @@ func (x *ClientRequest) GetReadHeight() bool {
 	return false
 }
 
+func (x *ClientRequest) GetSecretComparison() *SecretComparison {
+	if x != nil {
+		return x.SecretComparison
+	}
+	return nil
+}
+
+// SecretComparison asks for a manager's part in the test whether a secret has a value. The operator must be allowed to
+// write the secret.
+type SecretComparison struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// A ristretto255 element: the hash of the value, times a random scalar.
+	BlindedValue  []byte `protobuf:"bytes,3,opt,name=blinded_value,json=blindedValue,proto3" json:"blinded_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecretComparison) Reset() {
+	*x = SecretComparison{}
+	mi := &file_api_client_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecretComparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecretComparison) ProtoMessage() {}
+
+func (x *SecretComparison) ProtoReflect() protoreflect.Message {
+	mi := &file_api_client_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecretComparison.ProtoReflect.Descriptor instead.
+func (*SecretComparison) Descriptor() ([]byte, []int) {
+	return file_api_client_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SecretComparison) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SecretComparison) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SecretComparison) GetBlindedValue() []byte {
+	if x != nil {
+		return x.BlindedValue
+	}
+	return nil
+}
+
 // ClientResponse is a message to a client.
 type ClientResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -152,14 +223,16 @@ type ClientResponse struct {
 	// A QUERY_KIND_COMMAND read returns their results.
 	ExecutedCommands [][]byte `protobuf:"bytes,10,rep,name=executed_commands,json=executedCommands,proto3" json:"executed_commands,omitempty"`
 	// No block that the manager has helped to commit is higher. The highest of three such heights is therefore fresh.
-	ReadHeight    uint64 `protobuf:"varint,11,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadHeight uint64 `protobuf:"varint,11,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
+	// SecretComparison.blinded_value times the manager's share. Empty if the manager has no usable share.
+	SecretComparison []byte `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClientResponse) Reset() {
 	*x = ClientResponse{}
-	mi := &file_api_client_proto_msgTypes[1]
+	mi := &file_api_client_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -171,7 +244,7 @@ func (x *ClientResponse) String() string {
 func (*ClientResponse) ProtoMessage() {}
 
 func (x *ClientResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[1]
+	mi := &file_api_client_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -184,7 +257,7 @@ func (x *ClientResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResponse.ProtoReflect.Descriptor instead.
 func (*ClientResponse) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{1}
+	return file_api_client_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClientResponse) GetId() uint64 {
@@ -264,6 +337,13 @@ func (x *ClientResponse) GetReadHeight() uint64 {
 	return 0
 }
 
+func (x *ClientResponse) GetSecretComparison() []byte {
+	if x != nil {
+		return x.SecretComparison
+	}
+	return nil
+}
+
 // Readiness is sent when a stream opens, every 250 ms, and when ready changes.
 type Readiness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -281,7 +361,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_api_client_proto_msgTypes[2]
+	mi := &file_api_client_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +373,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[2]
+	mi := &file_api_client_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +386,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{2}
+	return file_api_client_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Readiness) GetReady() bool {
@@ -356,7 +436,7 @@ type ReceiptBatch struct {
 
 func (x *ReceiptBatch) Reset() {
 	*x = ReceiptBatch{}
-	mi := &file_api_client_proto_msgTypes[3]
+	mi := &file_api_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +448,7 @@ func (x *ReceiptBatch) String() string {
 func (*ReceiptBatch) ProtoMessage() {}
 
 func (x *ReceiptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[3]
+	mi := &file_api_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +461,7 @@ func (x *ReceiptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptBatch.ProtoReflect.Descriptor instead.
 func (*ReceiptBatch) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{3}
+	return file_api_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReceiptBatch) GetCheckpoint() *CheckpointProof {
@@ -416,7 +496,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_client_proto_msgTypes[4]
+	mi := &file_api_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +508,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[4]
+	mi := &file_api_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +521,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{4}
+	return file_api_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadRequest) GetQuery() []byte {
@@ -482,7 +562,7 @@ type ReadOptions struct {
 
 func (x *ReadOptions) Reset() {
 	*x = ReadOptions{}
-	mi := &file_api_client_proto_msgTypes[5]
+	mi := &file_api_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +574,7 @@ func (x *ReadOptions) String() string {
 func (*ReadOptions) ProtoMessage() {}
 
 func (x *ReadOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[5]
+	mi := &file_api_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +587,7 @@ func (x *ReadOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOptions.ProtoReflect.Descriptor instead.
 func (*ReadOptions) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{5}
+	return file_api_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadOptions) GetChangedSince() uint64 {
@@ -532,7 +612,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_api_client_proto_msgTypes[6]
+	mi := &file_api_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +624,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[6]
+	mi := &file_api_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +637,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{6}
+	return file_api_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadReply) GetCertificate() *CommitCertificate {
@@ -604,7 +684,7 @@ type ManagerStatus struct {
 
 func (x *ManagerStatus) Reset() {
 	*x = ManagerStatus{}
-	mi := &file_api_client_proto_msgTypes[7]
+	mi := &file_api_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +696,7 @@ func (x *ManagerStatus) String() string {
 func (*ManagerStatus) ProtoMessage() {}
 
 func (x *ManagerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[7]
+	mi := &file_api_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +709,7 @@ func (x *ManagerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerStatus.ProtoReflect.Descriptor instead.
 func (*ManagerStatus) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{7}
+	return file_api_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ManagerStatus) GetPhase() string {
@@ -734,7 +814,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_api_client_proto_msgTypes[8]
+	mi := &file_api_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +826,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[8]
+	mi := &file_api_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +839,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{8}
+	return file_api_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerStatus) GetIndex() uint32 {
@@ -817,7 +897,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_client_proto_msgTypes[9]
+	mi := &file_api_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +909,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[9]
+	mi := &file_api_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +922,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{9}
+	return file_api_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupRequest) GetHeight() uint64 {
@@ -881,7 +961,7 @@ type BackupReply struct {
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_api_client_proto_msgTypes[10]
+	mi := &file_api_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +973,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[10]
+	mi := &file_api_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +986,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{10}
+	return file_api_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupReply) GetDigest() []byte {
@@ -951,7 +1031,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_api_client_proto_msgTypes[11]
+	mi := &file_api_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1043,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[11]
+	mi := &file_api_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1056,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{11}
+	return file_api_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayMessage) GetId() uint64 {
@@ -1012,7 +1092,7 @@ var File_api_client_proto protoreflect.FileDescriptor
 const file_api_client_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/client.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\"\xeb\x02\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\"\xb6\x03\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12+\n" +
@@ -1023,7 +1103,12 @@ const file_api_client_proto_rawDesc = "" +
 	"\x06backup\x18\a \x01(\v2\x19.quorate.v1.BackupRequestR\x06backup\x12-\n" +
 	"\x12unreached_managers\x18\b \x01(\rR\x11unreachedManagers\x12\x1f\n" +
 	"\vread_height\x18\t \x01(\bR\n" +
-	"readHeight\"\xe1\x03\n" +
+	"readHeight\x12I\n" +
+	"\x11secret_comparison\x18\x14 \x01(\v2\x1c.quorate.v1.SecretComparisonR\x10secretComparison\"e\n" +
+	"\x10SecretComparison\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
+	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\x8e\x04\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
@@ -1037,7 +1122,8 @@ const file_api_client_proto_rawDesc = "" +
 	"\x11executed_commands\x18\n" +
 	" \x03(\fR\x10executedCommands\x12\x1f\n" +
 	"\vread_height\x18\v \x01(\x04R\n" +
-	"readHeight\"\x8f\x01\n" +
+	"readHeight\x12+\n" +
+	"\x11secret_comparison\x18\x14 \x01(\fR\x10secretComparison\"\x8f\x01\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
@@ -1113,48 +1199,50 @@ func file_api_client_proto_rawDescGZIP() []byte {
 	return file_api_client_proto_rawDescData
 }
 
-var file_api_client_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_client_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_client_proto_goTypes = []any{
 	(*ClientRequest)(nil),     // 0: quorate.v1.ClientRequest
-	(*ClientResponse)(nil),    // 1: quorate.v1.ClientResponse
-	(*Readiness)(nil),         // 2: quorate.v1.Readiness
-	(*ReceiptBatch)(nil),      // 3: quorate.v1.ReceiptBatch
-	(*ReadRequest)(nil),       // 4: quorate.v1.ReadRequest
-	(*ReadOptions)(nil),       // 5: quorate.v1.ReadOptions
-	(*ReadReply)(nil),         // 6: quorate.v1.ReadReply
-	(*ManagerStatus)(nil),     // 7: quorate.v1.ManagerStatus
-	(*PeerStatus)(nil),        // 8: quorate.v1.PeerStatus
-	(*BackupRequest)(nil),     // 9: quorate.v1.BackupRequest
-	(*BackupReply)(nil),       // 10: quorate.v1.BackupReply
-	(*RelayMessage)(nil),      // 11: quorate.v1.RelayMessage
-	(*SignedCommand)(nil),     // 12: quorate.v1.SignedCommand
-	(*KeyOffer)(nil),          // 13: quorate.v1.KeyOffer
-	(*CheckpointProof)(nil),   // 14: quorate.v1.CheckpointProof
-	(*Receipt)(nil),           // 15: quorate.v1.Receipt
-	(*CommitCertificate)(nil), // 16: quorate.v1.CommitCertificate
+	(*SecretComparison)(nil),  // 1: quorate.v1.SecretComparison
+	(*ClientResponse)(nil),    // 2: quorate.v1.ClientResponse
+	(*Readiness)(nil),         // 3: quorate.v1.Readiness
+	(*ReceiptBatch)(nil),      // 4: quorate.v1.ReceiptBatch
+	(*ReadRequest)(nil),       // 5: quorate.v1.ReadRequest
+	(*ReadOptions)(nil),       // 6: quorate.v1.ReadOptions
+	(*ReadReply)(nil),         // 7: quorate.v1.ReadReply
+	(*ManagerStatus)(nil),     // 8: quorate.v1.ManagerStatus
+	(*PeerStatus)(nil),        // 9: quorate.v1.PeerStatus
+	(*BackupRequest)(nil),     // 10: quorate.v1.BackupRequest
+	(*BackupReply)(nil),       // 11: quorate.v1.BackupReply
+	(*RelayMessage)(nil),      // 12: quorate.v1.RelayMessage
+	(*SignedCommand)(nil),     // 13: quorate.v1.SignedCommand
+	(*KeyOffer)(nil),          // 14: quorate.v1.KeyOffer
+	(*CheckpointProof)(nil),   // 15: quorate.v1.CheckpointProof
+	(*Receipt)(nil),           // 16: quorate.v1.Receipt
+	(*CommitCertificate)(nil), // 17: quorate.v1.CommitCertificate
 }
 var file_api_client_proto_depIdxs = []int32{
-	12, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
-	4,  // 1: quorate.v1.ClientRequest.read:type_name -> quorate.v1.ReadRequest
-	11, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
-	9,  // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
-	2,  // 4: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
-	3,  // 5: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
-	6,  // 6: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
-	7,  // 7: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
-	13, // 8: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
-	11, // 9: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
-	10, // 10: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
-	14, // 11: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
-	15, // 12: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
-	16, // 13: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
-	8,  // 14: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
-	16, // 15: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
+	5,  // 1: quorate.v1.ClientRequest.read:type_name -> quorate.v1.ReadRequest
+	12, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
+	10, // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
+	1,  // 4: quorate.v1.ClientRequest.secret_comparison:type_name -> quorate.v1.SecretComparison
+	3,  // 5: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
+	4,  // 6: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
+	7,  // 7: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
+	8,  // 8: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
+	14, // 9: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
+	12, // 10: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
+	11, // 11: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
+	15, // 12: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
+	16, // 13: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
+	17, // 14: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
+	9,  // 15: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
+	17, // 16: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_client_proto_init() }
@@ -1170,7 +1258,7 @@ func file_api_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_client_proto_rawDesc), len(file_api_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

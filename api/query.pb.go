@@ -545,6 +545,8 @@ type Query struct {
 	Change string `protobuf:"bytes,66,opt,name=change,proto3" json:"change,omitempty"`
 	// Unspecified selects all streams but the two of single tasks.
 	Stream EventStream `protobuf:"varint,67,opt,name=stream,proto3,enum=quorate.v1.EventStream" json:"stream,omitempty"`
+	// Without stream: also omits the stream of rejections. From feature level 3.
+	OmitRejections bool `protobuf:"varint,68,opt,name=omit_rejections,json=omitRejections,proto3" json:"omit_rejections,omitempty"`
 	// The most items to return. 0 selects the page size.
 	Limit     uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
 	OmitTasks bool   `protobuf:"varint,9,opt,name=omit_tasks,json=omitTasks,proto3" json:"omit_tasks,omitempty"`
@@ -704,6 +706,13 @@ func (x *Query) GetStream() EventStream {
 		return x.Stream
 	}
 	return EventStream_EVENT_STREAM_UNSPECIFIED
+}
+
+func (x *Query) GetOmitRejections() bool {
+	if x != nil {
+		return x.OmitRejections
+	}
+	return false
 }
 
 func (x *Query) GetLimit() uint32 {
@@ -2910,7 +2919,7 @@ type Endpoint struct {
 	Ports   []*Port                `protobuf:"bytes,6,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The task is a container that is not on the host's network, so address leads only to its published ports.
 	HasOwnNetwork bool `protobuf:"varint,7,opt,name=has_own_network,json=hasOwnNetwork,proto3" json:"has_own_network,omitempty"`
-	// The address at which the tasks on the same service networks reach this one. Empty if it is on none.
+	// The address at which the tasks on the same service networks reach this one. Empty if it has none.
 	TaskAddress   string `protobuf:"bytes,8,opt,name=task_address,json=taskAddress,proto3" json:"task_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3007,7 +3016,7 @@ var File_api_query_proto protoreflect.FileDescriptor
 const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/query.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\xef\x05\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\x98\x06\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -3027,7 +3036,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06signer\x18@ \x01(\tR\x06signer\x12\x16\n" +
 	"\x06action\x18A \x01(\tR\x06action\x12\x16\n" +
 	"\x06change\x18B \x01(\tR\x06change\x12/\n" +
-	"\x06stream\x18C \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12\x14\n" +
+	"\x06stream\x18C \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\x12'\n" +
+	"\x0fomit_rejections\x18D \x01(\bR\x0eomitRejections\x12\x14\n" +
 	"\x05limit\x18\b \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
 	"omit_tasks\x18\t \x01(\bR\tomitTasks\x12\x1d\n" +

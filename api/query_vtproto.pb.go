@@ -38,6 +38,7 @@ func (m *Query) CloneVT() *Query {
 	r.Action = m.Action
 	r.Change = m.Change
 	r.Stream = m.Stream
+	r.OmitRejections = m.OmitRejections
 	r.Limit = m.Limit
 	r.OmitTasks = m.OmitTasks
 	r.ServicePrefix = m.ServicePrefix
@@ -823,6 +824,9 @@ func (this *Query) EqualVT(that *Query) bool {
 		return false
 	}
 	if this.Stream != that.Stream {
+		return false
+	}
+	if this.OmitRejections != that.OmitRejections {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1989,6 +1993,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitRejections {
+		i--
+		if m.OmitRejections {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Stream != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stream))
@@ -4233,6 +4249,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.Stream != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stream))
 	}
+	if m.OmitRejections {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5725,6 +5744,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 68:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitRejections", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitRejections = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -168,3 +168,17 @@ func (p *Pending) resolve(outcome Outcome) {
 	p.outcome, p.operations, p.signed = outcome, nil, nil
 	close(p.done)
 }
+
+// DryRun returns the error with which Execute would have ended, and changes nothing. It needs feature level 3.
+func (c *Client) DryRun(ctx context.Context, operations ...*api.Operation) error {
+	dryRun := &api.Operation{Kind: &api.Operation_DryRun{DryRun: &api.DryRun{}}}
+	switch outcome := c.Execute(ctx, append(slices.Clip(operations), dryRun)...); {
+	case outcome.Result.GetCode() == api.ResultCode_RESULT_CODE_DRY_RUN:
+		return nil
+	case outcome.Status == StatusUnknown:
+		// The command cannot apply, so its error must not match ErrUnknown.
+		return fmt.Errorf("%w: the dry run has no result: %s", ErrRefused, outcome.Err.Error())
+	default:
+		return outcome.Err
+	}
+}

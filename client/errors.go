@@ -28,6 +28,12 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
+// IsTransient reports whether err is a refusal that a later attempt of the same client may not get.
+func IsTransient(err error) bool {
+	isPermanent := errors.Is(err, ErrUnknownKey) || errors.Is(err, ErrClosed) || errors.Is(err, ErrTooLarge)
+	return errors.Is(err, ErrRefused) && !isPermanent
+}
+
 // RejectedError is the cluster's verified rejection of a command or a query. Nothing changed.
 type RejectedError struct {
 	Code api.ResultCode

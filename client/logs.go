@@ -69,7 +69,7 @@ func (c *Client) ReadLogs(ctx context.Context, service string, options LogOption
 		if err == nil && time.Since(reader.listedAt) >= logTaskListInterval {
 			err = reader.listTasks(ctx, isFirst)
 		}
-		if !isFirst && !errors.Is(err, ErrClosed) && (errors.Is(err, ErrRefused) || errors.Is(err, ErrUnknown)) {
+		if !isFirst && (IsTransient(err) || (errors.Is(err, ErrUnknown) && !errors.Is(err, ErrClosed))) {
 			// Following outlasts an outage of the managers.
 			continue
 		}

@@ -92,7 +92,8 @@ func (c *Client) LookUpOutcome(ctx context.Context, id certificate.Hash) Outcome
 
 // CancelCommand makes sure that the command id, which another client has sent, does not apply after this call has
 // applied. It is rejected as a conflict if the cluster still holds that command's result, and the command applied. Unless
-// the client is an administrator, it affects only a command of the same key. It needs feature level 2.
+// the client is an administrator, it affects only a command of the same key. It never affects another administrator's vote
+// on a proposal.
 func (c *Client) CancelCommand(ctx context.Context, id certificate.Hash) Outcome {
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_CancelCommand{CancelCommand: &api.CancelCommand{CommandId: id[:]}}})
 }

@@ -23,8 +23,8 @@ type Update struct {
 // Watch sends the result of query, and then each different one, until ctx ends or the client is closed. It then closes
 // the channel. Results never go back in time, and a slow receiver skips some.
 //
-// The first result is that of a state at or after minHeight, such as the height of a command's result. If minHeight is
-// 0, it is that of Read.
+// Every result is that of a state at or after minHeight, such as the height of a command's result. While the cluster is
+// below that height, Watch sends an error that matches ErrRefused. If minHeight is 0, the first result is that of Read.
 func (c *Client) Watch(ctx context.Context, query *api.Query, minHeight uint64) <-chan Update {
 	query = query.CloneVT()
 	updates := make(chan Update)
@@ -43,6 +43,10 @@ func (c *Client) Watch(ctx context.Context, query *api.Query, minHeight uint64) 
 		}
 		next.Result, next.Height, next.Err = c.readAtOrAfter(ctx, query, minHeight)
 		for ctx.Err() == nil && c.ctx.Err() == nil {
+			// A read that cannot have its height falls back to the newest state, which may be older.
+			if next.Height != 0 && next.Height < minHeight {
+				next = Update{Err: fmt.Errorf("%w: the cluster has not reached the height %d", ErrRefused, minHeight)}
+			}
 			sendUpdate(next)
 			if next.Height == 0 && wait.Sleep(ctx, maxRetryDelay) != nil {
 				return
@@ -65,7 +69,6 @@ func (c *Client) readAtOrAfter(ctx context.Context, query *api.Query, height uin
 // WaitForChange is one step of Watch. It returns the result of query once that differs from the one at height, which
 // an earlier read has returned. It returns the result of Read, changed or not, if two managers report no change within
 // api.ChangeWaitTimeout, if they no longer hold height, or if height is 0. So no manager can hide a change for long.
-// If the managers do not wait, as those of the previous release, that read starts 100 ms after the call.
 func (c *Client) WaitForChange(ctx context.Context, query *api.Query, height uint64) (*api.QueryResult, uint64, error) {
 	return c.readChange(ctx, query, height, func(Update) {})
 }
@@ -82,7 +85,7 @@ func (c *Client) readChange(ctx context.Context, query *api.Query, height uint64
 		changedHeight := max(first.height, second.height)
 		switch isAgreed := first.withBody && first.digest == second.digest && !hasNextPage(first.body); {
 		case !isChanged:
-			// Managers of the previous release respond at once. The read reports an error of ctx.
+			// Managers that refuse to wait must not turn the watch into a busy loop. The read reports an error of ctx.
 			_ = wait.Sleep(ctx, minChangePollInterval-time.Since(startedAt))
 			return c.readFreshPage(ctx, current, query)
 		case isAgreed && first.height == second.height:

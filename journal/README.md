@@ -70,6 +70,8 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 - [operator-bounds](operator-bounds.md): quotas and expiry for an operator's key.
 - [two-administrators](two-administrators.md): approval by two administrators for changes of access.
+- [resulting-authority](resulting-authority.md): checking prefixes and grants on the spec that a command or a rollback produces.
+- [secret-comparison](secret-comparison.md): how any deployer recognizes an unchanged secret, and no manager can guess it.
 - [secret-binding](secret-binding.md): what the ciphertexts of a secret are bound to.
 - [task-logs](task-logs.md): task output through an untrusted manager.
 

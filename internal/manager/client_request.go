@@ -33,14 +33,15 @@ func (r *clientRequest) decodeQuery() (fieldCount int, err error) {
 
 // estimateRequestTime returns the charge for request, beside its decoding and its commands.
 func estimateRequestTime(request *clientRequest) time.Duration {
-	if request.Relay != nil || request.KeyOffer {
+	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil {
 		return signedRequestTime
 	}
 	return clientMessageTime
 }
 
 func needsResponse(request *clientRequest) bool {
-	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil
+	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil ||
+		request.SecretComparison != nil
 }
 
 // respondToRequest serves everything in a client's request but its commands.
@@ -65,6 +66,9 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 	if err == nil && request.Backup != nil {
 		response.Backup, err = m.queries.ServeBackup(ctx, key, request.Backup)
 	}
+	if err == nil && request.SecretComparison != nil {
+		response.SecretComparison, err = m.compareSecret(key, request.SecretComparison)
+	}
 	if err != nil {
 		return &api.ClientResponse{Id: request.Id, Error: err.Error()}
 	}
@@ -73,7 +77,7 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 
 func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientRequest) error {
 	if !request.Status && !request.KeyOffer && request.Relay == nil && request.Backup == nil {
-		// The state authorizes each query itself.
+		// The state authorizes each query and comparison itself.
 		return nil
 	}
 	operator, found := m.states.GetLatest().State.FindOperator(key)

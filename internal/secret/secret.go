@@ -35,10 +35,24 @@ var ErrTooFewShares = errors.New("fewer than two valid shares")
 
 // Seal encrypts value as the secret name, for managers and for the recovery public key.
 func Seal(name string, value []byte, managers *certificate.Managers, recoveryKey []byte) (*api.SecretPayload, *api.SecretShares, error) {
+	return sealWithKey(group.Ristretto255.RandomNonZeroScalar(rand.Reader), name, value, managers, recoveryKey)
+}
+
+// SealWithFingerprint is Seal, and also returns the fingerprint that a Comparison tests.
+func SealWithFingerprint(
+	name string, value []byte, managers *certificate.Managers, recoveryKey []byte,
+) (payload *api.SecretPayload, shares *api.SecretShares, fingerprint string, err error) {
+	dataKey := group.Ristretto255.RandomNonZeroScalar(rand.Reader)
+	payload, shares, err = sealWithKey(dataKey, name, value, managers, recoveryKey)
+	return payload, shares, computeFingerprint(dataKey, value), err
+}
+
+func sealWithKey(
+	dataKey group.Scalar, name string, value []byte, managers *certificate.Managers, recoveryKey []byte,
+) (*api.SecretPayload, *api.SecretShares, error) {
 	if len(value) > api.MaxSecretBytes {
 		return nil, nil, fmt.Errorf("secret %q has %d bytes, limit %d", name, len(value), api.MaxSecretBytes)
 	}
-	dataKey := group.Ristretto255.RandomNonZeroScalar(rand.Reader)
 	valueCipher, err := newValueCipher(dataKey)
 	if err != nil {
 		return nil, nil, err
@@ -145,7 +159,7 @@ func splitKey(dataKey group.Scalar, managers *certificate.Managers, name string,
 func recoverKey(shares [certificate.ManagerCount][]byte, commitment []byte) (group.Scalar, error) {
 	var decoded []secretsharing.Share
 	for index, encoded := range shares {
-		share := secretsharing.Share{ID: group.Ristretto255.NewScalar().SetUint64(uint64(index + 1)), Value: group.Ristretto255.NewScalar()}
+		share := secretsharing.Share{ID: getShareID(index), Value: group.Ristretto255.NewScalar()}
 		if share.Value.UnmarshalBinary(encoded) != nil {
 			continue
 		}
@@ -158,6 +172,10 @@ func recoverKey(shares [certificate.ManagerCount][]byte, commitment []byte) (gro
 		decoded = append(decoded, share)
 	}
 	return nil, ErrTooFewShares
+}
+
+func getShareID(managerIndex int) group.Scalar {
+	return group.Ristretto255.NewScalar().SetUint64(uint64(managerIndex + 1))
 }
 
 func encodeScalar(scalar group.Scalar) []byte {

@@ -252,3 +252,16 @@ func TestDryRunHasTheOutcomeOfItsOperationsAndChangesNothing(t *testing.T) {
 	c.expectResult("root", codeInvalid, "must be the last", dryRun, buildContainerDeploy("team-a", 1, nil))
 	require.Equal(t, map[string]string{"secrets": "team-script "}, c.listVisibleNames())
 }
+
+func TestOnlyAWriterOfASecretMayCompareIt(t *testing.T) {
+	c := newTeamCluster(t, FeatureLevel)
+	c.applyOperations(buildAddOperator("scaler", roleScaler, ""), buildAddOperator("other", roleDeployer, "team2"),
+		buildAddOperator("former", roleDeployer, ""), buildSuspend("former"))
+	for keyName, isAllowed := range map[string]bool{
+		"root": true, "team": true, "scaler": false, "other": false, "former": false, "w0": false, "m0/1": false,
+	} {
+		_, share, err := c.state.GetShareForComparison(deriveKey(keyName).Public(), "team-script", 1, 0)
+		require.Equal(t, isAllowed, err == nil, "%s: %v", keyName, err)
+		require.Equal(t, isAllowed, share != nil, keyName)
+	}
+}

@@ -148,9 +148,15 @@ func formatKey(key []byte) string {
 }
 
 // listChanges returns the first maxEventChanges differences: those of newFields in order, then the removed fields.
+// A last change counts the others.
 func listChanges(oldFields, newFields []field, isBelowLevel3 bool) (changes []*api.Change) {
+	var omittedCount uint32
 	addChange := func(name, oldValue, newValue string) {
-		if oldValue != newValue && len(changes) < maxEventChanges {
+		switch {
+		case oldValue == newValue:
+		case len(changes) == maxEventChanges:
+			omittedCount++
+		default:
 			changes = append(changes, &api.Change{
 				Field:    truncateText(name, maxTargetBytes),
 				OldValue: formatValue(name, oldValue, isBelowLevel3),
@@ -174,6 +180,9 @@ func listChanges(oldFields, newFields []field, isBelowLevel3 bool) (changes []*a
 		if !isKept[old.name] {
 			addChange(old.name, old.value, "")
 		}
+	}
+	if omittedCount > 0 && !isBelowLevel3 {
+		changes = append(changes, &api.Change{Field: "omitted_changes", NewValue: formatNumber(omittedCount)})
 	}
 	return changes
 }

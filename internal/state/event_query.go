@@ -19,6 +19,11 @@ var defaultStreams = []api.EventStream{
 	api.EventStream_EVENT_STREAM_REJECTIONS, api.EventStream_EVENT_STREAM_CLUSTER,
 }
 
+// changeStreams is defaultStreams without the rejections.
+var changeStreams = []api.EventStream{
+	api.EventStream_EVENT_STREAM_ACCESS, api.EventStream_EVENT_STREAM_COMMANDS, api.EventStream_EVENT_STREAM_CLUSTER,
+}
+
 // ListSegments iterates over the segments that every manager's archive should hold, each stream's newest first.
 func (s *State) ListSegments() iter.Seq[*statepb.SegmentRecord] { return s.history.ListSegments() }
 
@@ -67,6 +72,8 @@ func newEventSelection(reader authority, query *api.Query) (history.Selection, e
 		return selection, fmt.Errorf("event stream %d is unknown", int32(query.Stream))
 	} else if query.Stream != api.EventStream_EVENT_STREAM_UNSPECIFIED {
 		selection.Streams = []api.EventStream{query.Stream}
+	} else if query.OmitRejections {
+		selection.Streams = changeStreams
 	}
 	// The rarest keys come first, because a segment's filter is read until one is absent.
 	addKey := func(value string, key history.Key) {

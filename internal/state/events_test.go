@@ -240,3 +240,15 @@ func TestScalingWritesNothingToTheStreamOfOtherTaskEnds(t *testing.T) {
 	require.Equal(t, uint64(35), streams[api.EventStream_EVENT_STREAM_SCALE_DOWNS-1].Head.GetSequence(), "scale-downs")
 	require.Zero(t, streams[api.EventStream_EVENT_STREAM_TASKS-1].Head.GetSequence(), "other task events")
 }
+
+func TestEventCountsTheChangesThatItOmits(t *testing.T) {
+	c, update := newCluster(t), buildDeploy("web", 1)
+	c.applyOperations(update)
+	task := update.GetDeployService().Spec.Task
+	for index := range maxEventChanges + 4 {
+		task.Env = append(task.Env, fmt.Sprintf("KEY%d=value", index))
+	}
+	changes := c.listEvents("root", &api.Query{CommandId: c.applyOperations(update).Results[0].CommandId})[0].Changes
+	// The revision has changed too.
+	require.Equal(t, "omitted_changes none -> 5", api.FormatChanges(changes[maxEventChanges:]))
+}

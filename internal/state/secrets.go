@@ -64,6 +64,28 @@ func (s *State) GetSecretForWorker(workerIndex uint32, name string, version uint
 	return payload, sealedShares[managerIndex], nil
 }
 
+// GetShareForComparison returns the digest of a secret's version and its share for one manager of the current set, if
+// the operator with key may write the secret. Such an operator could also read it, through a task. The share is nil
+// after a restore without new shares.
+func (s *State) GetShareForComparison(
+	key certificate.PublicKey, name string, version uint64, managerIndex int,
+) (digest certificate.Hash, sealedShare []byte, err error) {
+	operator, _ := s.FindOperator(key)
+	if operator.GetRole() < roleDeployer || !s.getAuthority(operator).scope.Covers(name) {
+		return digest, nil, stable.Errorf("key %s may not write secret %.64q", key, name)
+	}
+	stored, _ := s.secrets.Get(name)
+	index := findVersionIndex(stored, version)
+	if index < 0 {
+		return digest, nil, stable.Errorf("version %d of secret %.64q does not exist", version, name)
+	}
+	copy(digest[:], stored.Versions[index].Digest)
+	if sealedShares := findShares(stored.Versions[index], s.managers.Hash()).GetSealedShares(); managerIndex < len(sealedShares) {
+		sealedShare = sealedShares[managerIndex]
+	}
+	return digest, sealedShare, nil
+}
+
 // normalizePayload validates the shape of payload, and returns a copy without unknown fields.
 func normalizePayload(payload *api.SecretPayload) (*api.SecretPayload, error) {
 	switch size := len(payload.GetCiphertext()); {

@@ -48,7 +48,7 @@ func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 
 func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	c := startRelease(t, release.Level1Commit)
+	c := startRelease(t, release.Level2Commit)
 	c.deployProbe(c.oldBinary)
 	c.runProgram(c.newBinary, append([]string{"node", "drain"}, workerNames...)...)
 	for _, name := range workerNames {

@@ -12,3 +12,6 @@ const (
 	// maxNamedServices is how many services a notice names for one key.
 	maxNamedServices = 3
 )
+
+// maxConcurrentComparisons is the number of secrets whose values a deploy compares at once.
+const maxConcurrentComparisons = 16

@@ -40,6 +40,9 @@ type Stack struct {
 	Secrets []Secret
 	// Notices has a line for each thing in the files that has no effect, or not the effect that it has in Swarm.
 	Notices []string
+
+	// externalNetworks must exist before the stack is deployed.
+	externalNetworks []string
 }
 
 // disableLibraryLog stops compose-go from writing to standard error. Of its warnings, only the one about unset
@@ -136,6 +139,7 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 	for name := range project.DisabledServices {
 		notices.add("services with profiles are not deployed", name)
 	}
+	stack.externalNetworks = listExternalNetworks(project, stack.Services)
 	stack.Notices = notices.formatLines()
 	return stack, nil
 }

@@ -7,30 +7,31 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// The labels that a deploy adds to the secrets that it writes.
-const (
-	stackLabel       = "quorate.stack"
-	fingerprintLabel = "quorate.stack.fingerprint"
-)
+// ownFingerprintLabel holds the result of computeOwnFingerprint.
+const ownFingerprintLabel = "quorate.stack.fingerprint"
 
 // Sealer is what a deploy needs to write secrets.
 type Sealer struct {
 	// Trust gives the current manager set and the recovery key.
 	Trust *certificate.Trust
-	// OperatorKey keys the fingerprints.
+	// OperatorKey keys the fingerprints that only this operator can test.
 	OperatorKey *certificate.PrivateKey
+	// CompareValue is client.Client.CompareSecret. It is nil below feature level 3.
+	CompareValue func(info *api.SecretInfo, value []byte) (isEqual bool, err error)
 }
 
-// computeFingerprint lets a later deploy by the same operator see that a secret still has its value, without
-// reading it. A plain hash would let a manager guess weak values, so it is keyed. It covers the payload's digest,
+// computeOwnFingerprint lets a later deploy by the same operator see that a secret still has its value, without
+// asking the managers. A plain hash would let a manager guess weak values, so it is keyed. It covers the payload's digest,
 // so it stops matching when anything else writes the secret.
-func (s Sealer) computeFingerprint(payloadDigest, value []byte) string {
+func (s Sealer) computeOwnFingerprint(payloadDigest, value []byte) string {
 	seed := s.OperatorKey.Seed()
 	key := certificate.HashTagged("quorate/stack-fingerprint/v1", seed[:])
 	mac := hmac.New(sha256.New, key[:])
@@ -50,22 +51,65 @@ func getLabel(labels []*api.Label, key string) string {
 }
 
 // GetOwningStack returns the stack whose deploy wrote the secret, or "".
-func GetOwningStack(info *api.SecretInfo) string { return getLabel(info.GetLabels(), stackLabel) }
+func GetOwningStack(info *api.SecretInfo) string { return api.GetLabel(info.GetLabels(), api.StackLabel) }
 
 // ListOwnerLabels returns the labels with which a secret belongs to a stack. There are none for the name "".
 func ListOwnerLabels(stackName string) []*api.Label {
 	if stackName == "" {
 		return nil
 	}
-	return []*api.Label{{Key: stackLabel, Value: stackName}}
+	return []*api.Label{{Key: api.StackLabel, Value: stackName}}
 }
 
-// buildLabels returns the labels of a version of declared that has payloadDigest.
-func (s Sealer) buildLabels(stackName string, declared Secret, payloadDigest []byte) ([]*api.Label, error) {
-	return spec.NormalizeLabels(append(slices.Clip(declared.Labels),
-		&api.Label{Key: stackLabel, Value: stackName},
-		&api.Label{Key: fingerprintLabel, Value: s.computeFingerprint(payloadDigest, declared.Value)},
-	))
+// buildLabels returns the labels of a version of declared that has the given fingerprint labels.
+func buildLabels(stackName string, declared Secret, fingerprints ...*api.Label) ([]*api.Label, error) {
+	return spec.NormalizeLabels(slices.Concat(declared.Labels, ListOwnerLabels(stackName), fingerprints))
+}
+
+func getNewestVersion(info *api.SecretInfo) *api.SecretVersionInfo {
+	if versions := info.GetVersions(); len(versions) > 0 {
+		return versions[len(versions)-1]
+	}
+	return nil
+}
+
+// isUnchanged reports whether existing, which may be nil, has the labels and the value of declared.
+func (s Sealer) isUnchanged(stackName string, declared Secret, existing *api.SecretInfo) (bool, error) {
+	expectedLabels, err := buildLabels(stackName, declared)
+	storedLabels := slices.DeleteFunc(slices.Clone(existing.GetLabels()), func(label *api.Label) bool {
+		return label.Key == ownFingerprintLabel || label.Key == api.FingerprintLabel
+	})
+	if err != nil || !slices.EqualFunc(expectedLabels, storedLabels, (*api.Label).EqualVT) {
+		return false, err
+	}
+	ownFingerprint := s.computeOwnFingerprint(getNewestVersion(existing).GetDigest(), declared.Value)
+	switch {
+	case api.GetLabel(existing.Labels, ownFingerprintLabel) == ownFingerprint:
+		return true, nil
+	case s.CompareValue == nil:
+		return false, nil
+	}
+	return s.CompareValue(existing, declared.Value)
+}
+
+// findUnchangedSecrets returns, for each of s.Secrets, whether the deploy need not write it.
+func (s *Stack) findUnchangedSecrets(currentByName map[string]*api.SecretInfo, sealer Sealer) ([]bool, error) {
+	isUnchanged := make([]bool, len(s.Secrets))
+	var comparisons errgroup.Group
+	comparisons.SetLimit(maxConcurrentComparisons)
+	for index, declared := range s.Secrets {
+		if declared.External {
+			continue
+		}
+		comparisons.Go(func() (err error) {
+			isUnchanged[index], err = sealer.isUnchanged(s.Name, declared, currentByName[declared.Name])
+			if err != nil {
+				return fmt.Errorf("secret %q: %w", declared.Name, err)
+			}
+			return nil
+		})
+	}
+	return isUnchanged, comparisons.Wait()
 }
 
 // planSecrets adds a write for each secret that may differ, and returns the newest versions after the deploy.
@@ -74,14 +118,14 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 	for _, info := range current {
 		currentByName[info.GetName()] = info
 	}
+	isUnchanged, err := s.findUnchangedSecrets(currentByName, sealer)
+	if err != nil {
+		return nil, err
+	}
 	newestVersions := map[string]uint64{}
-	for _, declared := range s.Secrets {
+	for index, declared := range s.Secrets {
 		existing := currentByName[declared.Name]
-		var newest *api.SecretVersionInfo
-		if versions := existing.GetVersions(); len(versions) > 0 {
-			newest = versions[len(versions)-1]
-		}
-		newestVersions[declared.Name] = newest.GetVersion()
+		newestVersions[declared.Name] = getNewestVersion(existing).GetVersion()
 		switch {
 		case declared.External && existing == nil:
 			return nil, fmt.Errorf("external secret %q does not exist: create it with `quorate secret create %[1]s FILE`", declared.Name)
@@ -90,12 +134,8 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 		case existing != nil && GetOwningStack(existing) != s.Name:
 			return nil, fmt.Errorf("secret %q exists and does not belong to stack %q: declare it with `external: true`, or remove it", declared.Name, s.Name)
 		}
-		labels, err := sealer.buildLabels(s.Name, declared, newest.GetDigest())
-		if err != nil {
-			return nil, fmt.Errorf("secret %q: %w", declared.Name, err)
-		}
 		change := Change{Kind: KindSecret, Name: declared.Name, Action: ActionUnchanged}
-		if !slices.EqualFunc(labels, existing.GetLabels(), (*api.Label).EqualVT) {
+		if !isUnchanged[index] {
 			put, err := sealer.sealSecret(s.Name, declared)
 			if err != nil {
 				return nil, fmt.Errorf("secret %q: %w", declared.Name, err)
@@ -113,11 +153,17 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 }
 
 func (s Sealer) sealSecret(stackName string, declared Secret) (*api.PutSecret, error) {
-	payload, shares, err := secret.Seal(declared.Name, declared.Value, s.Trust.Current(), s.Trust.Genesis().GetRecoveryKey())
+	payload, shares, sharedFingerprint, err := secret.SealWithFingerprint(
+		declared.Name, declared.Value, s.Trust.Current(), s.Trust.Genesis().GetRecoveryKey())
 	if err != nil {
 		return nil, err
 	}
 	digest := secret.Digest(payload)
-	labels, err := s.buildLabels(stackName, declared, digest[:])
+	fingerprints := []*api.Label{{Key: ownFingerprintLabel, Value: s.computeOwnFingerprint(digest[:], declared.Value)}}
+	// A program of release 0.2.0, which may still deploy below level 3, would take another label for a change.
+	if s.CompareValue != nil {
+		fingerprints = append(fingerprints, &api.Label{Key: api.FingerprintLabel, Value: sharedFingerprint})
+	}
+	labels, err := buildLabels(stackName, declared, fingerprints...)
 	return &api.PutSecret{Name: declared.Name, Payload: payload, Shares: shares, Labels: labels}, err
 }

@@ -34,7 +34,7 @@ type totals struct {
 	CommandCount uint64            `json:"command_count"`
 	LatencyMs    float64           `json:"latency_ms"`
 	Fleet        *api.FleetSummary `json:"fleet"`
-	// These describe the dashboard's own operator. They are empty at feature level 1.
+	// These describe the dashboard's own operator.
 	OperatorName        string `json:"operator_name"`
 	OperatorPrefix      string `json:"operator_prefix"`
 	OperatorExpiresAtMs int64  `json:"operator_expires_at_ms"`
@@ -71,7 +71,7 @@ func (v *view) buildSections(current readings) map[string]any {
 			sections[name] = build(current[from].result)
 		}
 	}
-	pageSize, hasHistory := listPageSize, cluster.FeatureLevel >= 2
+	pageSize := listPageSize
 	if v.kind == "overview" {
 		pageSize = panelPageSize
 		addSection("regions", sourceWorkers, func(result *api.QueryResult) any { return describeRegions(result.Workers) })
@@ -82,12 +82,7 @@ func (v *view) buildSections(current readings) map[string]any {
 		})
 	}
 	addSection("events", sourceEvents, func(result *api.QueryResult) any {
-		query := v.queries[sourceEvents]
-		// Level 1 would ignore these filters.
-		if !hasHistory && (query.BeforeEvent != 0 || query.Signer != "") {
-			return notice{"Older events and the filter by signer need feature level 2."}
-		}
-		return describeEvents(result.Events, int(query.Limit)-1)
+		return describeEvents(result.Events, int(v.queries[sourceEvents].Limit)-1)
 	})
 	switch v.kind {
 	case "workers":
@@ -100,7 +95,7 @@ func (v *view) buildSections(current readings) map[string]any {
 		})
 		addSection("spec", sourceService, func(result *api.QueryResult) any { return flattenMessage(result.Services[0].Spec) })
 		addSection("revisions", sourceService, func(result *api.QueryResult) any { return describeRevisions(result.Services[0]) })
-		v.addTaskSections(sections, current, hasHistory)
+		v.addTaskSections(sections, current)
 	case "worker":
 		if index := slices.IndexFunc(workers, func(worker workerEntry) bool { return worker.name == v.name }); index >= 0 {
 			sections["worker"], sections["spec"] = describeWorker(workers[index]), flattenMessage(workers[index].item.Spec)
@@ -108,12 +103,12 @@ func (v *view) buildSections(current readings) map[string]any {
 			absence := notice{fmt.Sprintf("worker %q does not exist", v.name)}
 			sections["worker"], sections["spec"] = absence, absence
 		}
-		v.addTaskSections(sections, current, hasHistory)
+		v.addTaskSections(sections, current)
 	}
 	return sections
 }
 
-func (v *view) addTaskSections(sections map[string]any, current readings, hasHistory bool) {
+func (v *view) addTaskSections(sections map[string]any, current readings) {
 	if !current[sourceTasks].hasResponse() || !current[sourcePastTasks].hasResponse() {
 		return
 	}
@@ -128,7 +123,7 @@ func (v *view) addTaskSections(sections map[string]any, current readings, hasHis
 	if rejection := current[sourceTasks].getRejection(); rejection != "" {
 		sections["tasks"] = notice{rejection}
 	}
-	if rejection := current[sourcePastTasks].getRejection(); rejection != "" && hasHistory {
+	if rejection := current[sourcePastTasks].getRejection(); rejection != "" {
 		sections["past_tasks"] = notice{rejection}
 	}
 }

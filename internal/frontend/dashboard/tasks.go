@@ -60,7 +60,7 @@ func getReplica(task *api.TaskInfo) replica {
 	return replica{slot: task.Slot}
 }
 
-// listPastTasks returns the newest task first. A cluster at feature level 1 has no history, only the exits in listed.
+// listPastTasks returns the newest task first. The exits in listed may have left the history, as after a restore.
 func listPastTasks(listed, history []*api.TaskInfo) []taskEntry {
 	var entries []taskEntry
 	isInHistory := map[uint64]bool{}

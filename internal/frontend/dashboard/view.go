@@ -82,6 +82,8 @@ func parseView(queryString string) (view, error) {
 		} else {
 			events.Worker = v.name
 		}
+		// Any key can cause rejections that name this service or worker. The view of events has them.
+		events.OmitRejections = true
 		v.queries[sourceEvents] = events
 		v.queries[sourceTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: events.Service, Worker: events.Worker}
 		v.queries[sourcePastTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: events.Service, Worker: events.Worker, Limit: maxPastTasks}

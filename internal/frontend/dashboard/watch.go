@@ -110,7 +110,7 @@ func watchQuery(reader Reader, query *api.Query) producer {
 				// A failed read has no height to wait from. The totals include the time, so each block changes them.
 				sinceHeight, pause = 0, statusInterval
 			case next.result.EqualVT(previous.result):
-				// Managers of the previous release do not wait.
+				// The wait has usually outlasted the pause.
 				sinceHeight, pause = next.height, pause-time.Since(startedAt)
 			default:
 				sinceHeight = 0

@@ -1,12 +1,9 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"net/http"
-	"strconv"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -33,6 +30,7 @@ func (g *gateway) listReadRoutes() []route {
 		{getField(query, "action"), "Only the events with this action, such as service.scale."},
 		{getField(query, "change"), "Only the events that changed FIELD, or with FIELD=VALUE changed it to that value."},
 		{getField(query, "stream"), "Only the events of this stream. Default: all but tasks and scale_downs."},
+		{getField(query, "omit_rejections"), "Without stream: no rejected commands, which any key can cause for any target."},
 		{getField(query, "since_ms"), "Only the events at or after this cluster time."},
 		{getField(query, "until_ms"), "Only the events before this cluster time."},
 		{getField(query, "before_event"), "Only the events before this number."},
@@ -149,34 +147,4 @@ func (g *gateway) getService(ctx context.Context, request *http.Request) (any, e
 		return nil, fmt.Errorf("the result for service %.64q holds %d services", name, len(result.Services))
 	}
 	return apijson.Object{"height": height, "service": result.Services[0]}, nil
-}
-
-// targetGroup is an element of Prometheus's HTTP service discovery format.
-type targetGroup struct {
-	Targets []string          `json:"targets"`
-	Labels  map[string]string `json:"labels"`
-}
-
-// listTargetGroups returns one group for each TCP port of each endpoint whose worker has an address.
-func listTargetGroups(endpoints []*api.Endpoint) []targetGroup {
-	groups := []targetGroup{}
-	for _, endpoint := range endpoints {
-		for _, port := range endpoint.Ports {
-			// An ingress port leads to any replica, so it is no address of this one.
-			if endpoint.Address == "" || port.Ingress != 0 || cmp.Or(port.Protocol, "tcp") != "tcp" {
-				continue
-			}
-			groups = append(groups, targetGroup{
-				Targets: []string{net.JoinHostPort(endpoint.Address, strconv.Itoa(int(cmp.Or(port.Published, port.Target))))},
-				Labels: map[string]string{
-					"__meta_quorate_service":     endpoint.Service,
-					"__meta_quorate_task_id":     strconv.FormatUint(endpoint.TaskId, 10),
-					"__meta_quorate_worker":      endpoint.Worker,
-					"__meta_quorate_region":      endpoint.Region,
-					"__meta_quorate_target_port": strconv.Itoa(int(port.Target)),
-				},
-			})
-		}
-	}
-	return groups
 }

@@ -92,9 +92,9 @@ func (q *Reader) describeEndpoint(t *store.Task) *api.Endpoint {
 	}
 }
 
-// formatTaskAddress returns the address of a container on its service networks, or "" if it is on none.
+// formatTaskAddress returns the address of a container on the service networks, or "" if it has none.
 func formatTaskAddress(t *store.Task) string {
-	if t.Address == 0 || len(t.Template.Spec.GetNetworks()) == 0 {
+	if t.Address == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%d.%d.%d.%d", byte(t.Address>>24), byte(t.Address>>16), byte(t.Address>>8), byte(t.Address))

@@ -58,16 +58,41 @@ func (t *Template) WriteRows(writer io.Writer, headers []any, rows [][]any, fiel
 	}))
 }
 
+// Only the template's own text may separate lines and cells. While it runs, two noncharacters stand for the separators
+// in values. They then become escapes, which are also correct within the output of {{json}}.
+var (
+	separatorMasks   = strings.NewReplacer("\n", "\uFDD0", "\t", "\uFDD1")
+	separatorEscapes = strings.NewReplacer("\uFDD0", `\n`, "\uFDD1", `\t`)
+)
+
+// maskSeparators returns a copy of a JSON value in which separatorMasks has been applied to each string.
+func maskSeparators(value any) any {
+	switch typed := value.(type) {
+	case string:
+		return separatorMasks.Replace(typed)
+	case []any:
+		return lists.Map(typed, maskSeparators)
+	case map[string]any:
+		masked := make(map[string]any, len(typed))
+		for key, member := range typed {
+			masked[key] = maskSeparators(member)
+		}
+		return masked
+	}
+	return value
+}
+
 // WriteDocuments executes the template for each of documents.
 func (t *Template) WriteDocuments(writer io.Writer, documents []any) error {
 	aligned := &output.Table{}
 	for _, document := range documents {
 		var text strings.Builder
-		if err := t.Execute(&text, document); err != nil {
+		if err := t.Execute(&text, maskSeparators(document)); err != nil {
 			return NewUsageError("--format: %w; {{json .}} shows the fields", err)
 		}
 		for line := range strings.SplitSeq(text.String(), "\n") {
-			if cells := strings.Split(line, "\t"); t.isTable {
+			cells := lists.Map(strings.Split(line, "\t"), separatorEscapes.Replace)
+			if t.isTable {
 				aligned.AddRow(lists.Map(cells, func(cell string) any { return cell })...)
 			} else if _, err := fmt.Fprintln(writer, strings.Join(lists.Map(cells, output.Sanitize), "\t")); err != nil {
 				return err

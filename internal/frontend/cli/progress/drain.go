@@ -28,9 +28,7 @@ type workerSnapshot struct {
 	// version counts the results, from 1.
 	version uint64
 	byName  map[string]*api.WorkerInfo
-	// isUnsupported is set at feature level 1, which ignores Query.workers and does not count stopping tasks.
-	isUnsupported bool
-	err           error
+	err     error
 }
 
 // newWorkerWatch returns a watch of names that lasts from the first call of waitForSnapshot until ctx ends.
@@ -38,20 +36,16 @@ func newWorkerWatch(ctx context.Context, conn *app.Connection, names []string) *
 	w := &workerWatch{}
 	w.start = sync.OnceFunc(func() {
 		go func() {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
 			for update := range conn.Client.Watch(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Workers: names}, getWatchHeight(conn)) {
 				next := workerSnapshot{byName: map[string]*api.WorkerInfo{}, err: update.Err}
 				for _, node := range update.Result.GetWorkers() {
-					next.byName[output.GetNodeName(node)], next.isUnsupported = node, node.StoppingTaskCount == nil
+					next.byName[output.GetNodeName(node)] = node
 				}
 				w.mutex.Lock()
 				next.version = w.latest.version + 1
 				w.latest = next
 				w.mutex.Unlock()
-				if w.changed.Notify(); next.isUnsupported {
-					return
-				}
+				w.changed.Notify()
 			}
 		}()
 	})
@@ -85,20 +79,18 @@ func ObserveDrains(ctx context.Context, conn *app.Connection, names []string) Ob
 		var snapshot workerSnapshot
 		var highestCount uint32
 		var advancedAt time.Time
-		previousRemaining, observeAtLevel1 := uint64(math.MaxUint64), observeLevel1Drain(conn, name)
+		previousRemaining := uint64(math.MaxUint64)
 		return func(ctx context.Context) (observation, error) {
-			if !snapshot.isUnsupported {
-				snapshot = watch.waitForSnapshot(ctx, snapshot.version)
-			}
+			snapshot = watch.waitForSnapshot(ctx, snapshot.version)
 			node, found := snapshot.byName[name]
 			switch {
 			case snapshot.err != nil:
 				return observation{}, snapshot.err
-			case snapshot.isUnsupported:
-				return observeAtLevel1(ctx)
 			case !found:
 				_, err := app.GetOnlyItem([]*api.WorkerInfo{}, "worker", name)
 				return observation{}, err
+			case node.StoppingTaskCount == nil:
+				return observation{}, errors.New("waiting for a drain needs feature level 2")
 			}
 			liveCount, lostCount := node.TaskCount+node.GetStoppingTaskCount(), uint32(0)
 			if node.Down {
@@ -123,33 +115,6 @@ func ObserveDrains(ctx context.Context, conn *app.Connection, names []string) Ob
 			}
 			return explainStalledDrain(ctx, conn, current, node, result.Tasks)
 		}
-	}
-}
-
-// observeLevel1Drain watches the tasks of one worker.
-func observeLevel1Drain(conn *app.Connection, name string) Observer {
-	var initialCount uint32
-	previousRemaining := uint64(math.MaxUint64)
-	readNext := watchQuery(conn, app.NewWorkerTasksQuery(name))
-	return func(ctx context.Context) (observation, error) {
-		result, err := readNext(ctx)
-		if err != nil {
-			return observation{}, err
-		}
-		current := describeStoppingTasks(name, result.Tasks, &initialCount)
-		// A drain that is complete or advancing needs no explanation, which would cost further reads.
-		isAdvancing := current.remaining < previousRemaining
-		if previousRemaining = current.remaining; current.done || isAdvancing {
-			return current, nil
-		}
-		node, err := conn.GetWorker(ctx, name)
-		if err == nil {
-			err = checkDraining(node)
-		}
-		if err != nil {
-			return observation{}, err
-		}
-		return explainStalledDrain(ctx, conn, current, node, result.Tasks)
 	}
 }
 

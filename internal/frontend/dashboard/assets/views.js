@@ -124,7 +124,8 @@ function createDetails(sections, kind) {
     createPanel("tasks", "", ["Tasks", createInput("search", "Name, ID, worker or state")],
       createSection(sections.tasks, (table) => createTaskTable(table, kind))),
     createPanel("past-tasks", "", ["Past tasks"], createSection(sections.past_tasks, (table) => createPastTaskTable(table, kind))),
-    createPanel("events", "", ["Events"], createSection(sections.events, createEventTable)),
+    createPanel("events", "", ["Events", createLink(formatAddress({ view: "events", [kind]: getParameter("name") }), "With rejections")],
+      createSection(sections.events, createEventTable)),
     ...(isService ? [createPanel("revisions", "half", ["Revisions"], createSection(sections.revisions, createRevisionTable))] : []),
     createPanel("spec", isService ? "half" : "", ["Spec"], createSection(sections.spec, createFields)),
   ];

@@ -19,7 +19,7 @@ func newCancelCommand(a *app.App, parseID cobra.PositionalArgs, commandID *certi
 		Use:   "cancel ID",
 		Short: "Make sure that a command whose outcome was unknown does not apply later",
 		Long: "Make sure that a command whose outcome was unknown does not apply later. This fails if it has already applied.\n" +
-			"An administrator may cancel any command. For another operator, it affects only a command of the same key.",
+			"An administrator may cancel any command but another's vote on a proposal. For another operator, it affects only a command of the same key.",
 		Args: parseID,
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 			outcome, err := conn.Submit(ctx, func(ctx context.Context) client.Outcome { return conn.Client.CancelCommand(ctx, *commandID) })
@@ -29,6 +29,8 @@ func newCancelCommand(a *app.App, parseID cobra.PositionalArgs, commandID *certi
 			// The cancellation saw only the stored results, and the audit trail outlasts them.
 			result, err := findCommandResult(ctx, conn, *commandID)
 			if result.GetCode() == api.ResultCode_RESULT_CODE_APPLIED {
+				// The cancellation has applied, but has had no effect.
+				a.Applied = nil
 				return &client.RejectedError{
 					Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: fmt.Sprintf("command %s has already applied, at height %d", commandID, result.Height),
 				}
@@ -36,12 +38,24 @@ func newCancelCommand(a *app.App, parseID cobra.PositionalArgs, commandID *certi
 			if err != nil && !errors.Is(err, client.ErrUnknown) {
 				output.PrintLine(a.Stderr, "Warning: the command can no longer apply, but the check that it has not applied earlier failed: %v", err)
 			}
-			// Only an administrator may list the operators.
-			if _, listErr := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS, Limit: 1}); result == nil && listErr != nil {
-				output.PrintLine(a.Stderr, "Warning: the cluster does not know this command's signer. Without the role admin, it is canceled only if your own key signed it.")
+			if result == nil {
+				warnOfUnknownSigner(ctx, conn)
 			}
 			return a.PrintOutcome(outcome, commandID.String())
 		}),
+	}
+}
+
+// warnOfUnknownSigner says which commands a cancellation does not cover, since the cluster has not seen the command yet.
+func warnOfUnknownSigner(ctx context.Context, conn *app.Connection) {
+	const prefix = "Warning: the cluster does not know this command's signer."
+	// After a failed read, the first warning is the safe one.
+	cluster, _ := conn.GetCluster(ctx)
+	switch {
+	case cluster.GetReader().GetRole() != api.Role_ROLE_ADMIN:
+		output.PrintLine(conn.Stderr, "%s Without the role admin, it is canceled only if your own key signed it.", prefix)
+	case cluster.GetApprovalThreshold() > 1 && cluster.GetFeatureLevel() >= 3:
+		output.PrintLine(conn.Stderr, "%s It is not canceled if it is another administrator's proposal, approval or withdrawal.", prefix)
 	}
 }
 

@@ -4,8 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
@@ -54,7 +56,7 @@ func NewEventsCommand(a *app.App) *cobra.Command {
 	command.AddCommand(newEventsExportCommand(a), newEventsVerifyCommand(a))
 	query, flags := &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS}, command.Flags()
 	follow := flags.BoolP("follow", "f", false, "keep printing new events")
-	flags.Uint32VarP(&query.Limit, "tail", "n", 100, "number of newest events to print; 0, the default with --since, prints all")
+	flags.Uint32VarP(&query.Limit, "tail", "n", 100, "number of newest events to print; without the flag, rejections do not count. 0, the default with --since, prints all")
 	addEventFilterFlags(flags, query)
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 		switch {
@@ -65,14 +67,20 @@ func NewEventsCommand(a *app.App) *cobra.Command {
 		case query.Limit == 0 || query.SinceMs != 0 && !flags.Changed("tail"):
 			query.Limit, query.FromOldest = api.MaxQueryEvents, true
 		}
-		height, err := printEvents(ctx, conn, query, 0)
+		var height uint64
+		var err error
+		if query.FromOldest || flags.Changed("tail") || query.Stream != api.EventStream_EVENT_STREAM_UNSPECIFIED {
+			height, err = printEvents(ctx, conn, query, 0)
+		} else {
+			height, err = printRecentEvents(ctx, conn, query)
+		}
 		if subjects := strings.Fields(query.Service + " " + query.Worker + " " + query.Signer + " " + query.Action + " " + query.Change); err == nil && query.AfterEvent == 0 && len(subjects) > 0 {
 			output.PrintLine(a.Stderr, "Warning: no retained event concerns %s", strings.Join(subjects, " and "))
 		}
 		for query.Limit, query.FromOldest = api.MaxQueryEvents, true; err == nil && *follow; {
 			if height, err = printEvents(ctx, conn, query, height); ctx.Err() != nil {
 				return nil
-			} else if errors.Is(err, client.ErrRefused) {
+			} else if client.IsTransient(err) {
 				output.PrintLine(a.Stderr, "Warning: retrying: %v", err)
 				height, err = 0, nil
 				_ = wait.Sleep(ctx, eventRetryDelay) // The next read checks ctx.
@@ -83,30 +91,72 @@ func NewEventsCommand(a *app.App) *cobra.Command {
 	return command
 }
 
+// printRecentEvents prints the newest events, and an older one for each rejection among them: any key can cause
+// rejections that name any target, and must not hide its changes that way. It advances query like printEvents.
+func printRecentEvents(ctx context.Context, conn *app.Connection, query *api.Query) (height uint64, err error) {
+	newest, height, err := conn.Client.Read(ctx, query)
+	if err != nil {
+		return 0, err
+	}
+	events := newest.Events
+	rejectionCount := len(events) - len(slices.DeleteFunc(slices.Clone(events), isRejection))
+	if len(events) == int(query.Limit) && rejectionCount > 0 {
+		olderQuery := query.CloneVT()
+		olderQuery.BeforeEvent, olderQuery.Limit, olderQuery.OmitRejections = events[0].Number, uint32(rejectionCount), true
+		older, err := conn.Read(ctx, olderQuery)
+		if err != nil {
+			return 0, err
+		}
+		// Feature level 2 ignores OmitRejections.
+		events = append(slices.DeleteFunc(older.Events, isRejection), events...)
+	}
+	return height, writeEvents(conn, query, events)
+}
+
+func isRejection(event *api.Event) bool {
+	return event.Stream == api.EventStream_EVENT_STREAM_REJECTIONS
+}
+
 // printEvents prints the events that query selects, and advances query past them. Unless height is 0, it first waits
 // for a change since then. It returns the height that it has read.
 func printEvents(ctx context.Context, conn *app.Connection, query *api.Query, height uint64) (_ uint64, err error) {
-	for writer := bufio.NewWriter(conn.Stdout); ; height = 0 {
+	for ; ; height = 0 {
 		var result *api.QueryResult
 		if result, height, err = conn.Client.WaitForChange(ctx, query, height); err != nil {
 			return 0, err
 		}
-		// The writer keeps its first error for Flush.
-		for _, event := range result.Events {
-			if query.AfterEvent = event.Number; conn.UseJSON {
-				_ = apijson.Write(writer, event, false)
-			} else {
-				output.PrintLine(writer, "%s", formatEvent(event))
-			}
-		}
-		if err := writer.Flush(); err != nil || !query.FromOldest || len(result.Events) < api.MaxQueryEvents {
+		err = writeEvents(conn, query, result.Events)
+		if err != nil || !query.FromOldest || len(result.Events) < api.MaxQueryEvents {
 			return height, err
 		}
 	}
 }
 
+// writeEvents advances query past events.
+func writeEvents(conn *app.Connection, query *api.Query, events []*api.Event) error {
+	// The writer keeps its first error for Flush.
+	writer := bufio.NewWriter(conn.Stdout)
+	for _, event := range events {
+		query.AfterEvent = event.Number
+		if conn.UseJSON {
+			_ = apijson.Write(writer, event, false)
+		} else {
+			output.PrintLine(writer, "%s", formatEvent(event))
+		}
+	}
+	return writer.Flush()
+}
+
+// formatTarget returns one word. The target of a rejected command is any text, and must not pass for the rest of the line.
+func formatTarget(target string) string {
+	if target == "" || spec.ValidateName("target", target) == nil {
+		return target
+	}
+	return strings.ReplaceAll(strconv.QuoteToASCII(target), " ", `\x20`)
+}
+
 func formatEvent(event *api.Event) string {
-	parts := []string{output.FormatTime(event.TimeMs), event.Action, event.Target}
+	parts := []string{output.FormatTime(event.TimeMs), event.Action, formatTarget(event.Target)}
 	if event.Signer != "" {
 		// The event of a task names the command that caused it, and has no code.
 		if parts = append(parts, "by "+event.Signer); event.Code != api.ResultCode_RESULT_CODE_UNSPECIFIED {

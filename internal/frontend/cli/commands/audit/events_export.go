@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
@@ -44,7 +43,7 @@ func newEventsExportCommand(a *app.App) *cobra.Command {
 			switch {
 			case *follow && ctx.Err() != nil:
 				return nil
-			case *follow && errors.Is(err, client.ErrRefused):
+			case *follow && client.IsTransient(err):
 				output.PrintLine(a.Stderr, "Warning: retrying: %v", err)
 			case err != nil:
 				return err

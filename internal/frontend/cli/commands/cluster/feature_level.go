@@ -24,9 +24,7 @@ func NewFeatureLevelCommand(a *app.App) *cobra.Command {
 				if err != nil {
 					return app.NewUsageError("level %q: %w", arguments[0], err)
 				}
-				return conn.ExecuteAndPrint(ctx, arguments, func(string) *api.Operation {
-					return &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: level}}}
-				})
+				return raiseFeatureLevel(ctx, conn, level)
 			}
 			cluster, err := conn.GetCluster(ctx)
 			if err != nil {
@@ -41,4 +39,23 @@ func NewFeatureLevelCommand(a *app.App) *cobra.Command {
 			return a.PrintLines(output.Object{"feature_level": cluster.FeatureLevel, "supported": supported}, lines...)
 		}),
 	}
+}
+
+// raiseFeatureLevel also prints the rights that the raise has changed.
+func raiseFeatureLevel(ctx context.Context, conn *app.Connection, level uint32) error {
+	set := &api.SetFeatureLevel{Level: level}
+	outcome, err := conn.Execute(ctx, &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: set}})
+	if err != nil {
+		return err
+	}
+	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, CommandId: outcome.CommandID[:]})
+	if err != nil {
+		output.PrintLine(conn.Stderr, "Warning: check `quorate events` for rights that have changed, because the read failed: %v", err)
+	}
+	for _, event := range result.GetEvents() {
+		if event.Message != "" {
+			conn.PrintNotices([]string{fmt.Sprintf("%s %s: %s", event.Action, event.Target, event.Message)})
+		}
+	}
+	return conn.PrintOutcome(outcome, fmt.Sprint(level))
 }
