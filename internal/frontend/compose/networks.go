@@ -46,6 +46,3 @@ func (s *Stack) CheckExternalNetworks(services []*api.ServiceInfo) error {
 	}
 	return nil
 }
-
-// HasExternalNetworks reports whether CheckExternalNetworks can fail.
-func (s *Stack) HasExternalNetworks() bool { return len(s.externalNetworks) > 0 }

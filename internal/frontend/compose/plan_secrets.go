@@ -41,15 +41,6 @@ func (s Sealer) computeOwnFingerprint(payloadDigest, value []byte) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-func getLabel(labels []*api.Label, key string) string {
-	for _, label := range labels {
-		if label.GetKey() == key {
-			return label.GetValue()
-		}
-	}
-	return ""
-}
-
 // GetOwningStack returns the stack whose deploy wrote the secret, or "".
 func GetOwningStack(info *api.SecretInfo) string { return api.GetLabel(info.GetLabels(), api.StackLabel) }
 

@@ -36,9 +36,6 @@ func AdaptToCluster(service *api.ServiceSpec, current *api.TaskSpec, cluster *ap
 	if settings := listContainerSettings(task); len(settings) > 0 {
 		notices = append(notices, "stand-ins ignore "+strings.Join(settings, ", "))
 	}
-	if cluster.GetFeatureLevel() < 2 {
-		notices = append(notices, reduceToLevel1(task)...)
-	}
 	return notices
 }
 

@@ -69,7 +69,7 @@ var labelPlaceholderPattern = regexp.MustCompile(`\{\{ *(?:index +\.Service\.Lab
 func bindLabels(text string, service *api.ServiceSpec) string {
 	return labelPlaceholderPattern.ReplaceAllStringFunc(text, func(placeholder string) string {
 		key := strings.Join(labelPlaceholderPattern.FindStringSubmatch(placeholder)[1:], "")
-		return "{{" + strconv.Quote(getLabel(ListSwarmLabels(service), key)) + "}}"
+		return "{{" + strconv.Quote(api.GetLabel(ListSwarmLabels(service), key)) + "}}"
 	})
 }
 

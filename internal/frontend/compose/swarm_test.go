@@ -106,7 +106,6 @@ func TestAdaptToCluster(t *testing.T) {
 			`entrypoint_length: 1 container { user: "u" } ports { target: 2 ingress: 1 } networks { name: "shop_default" aliases: "web" }`, 0,
 		},
 		{&api.ClusterInfo{FeatureLevel: 2}, `entrypoint_length: 1 container { user: "u" } ports { target: 2 published: 1 }`, 3},
-		{&api.ClusterInfo{FeatureLevel: 1}, `ports { target: 2 published: 1 }`, 4},
 	} {
 		stack, expected := loadContents(t, "services: {web: {image: a, entrypoint: b, user: u, ports: ['1:2']}}"), &api.ServiceSpec{}
 		require.NoError(t, prototext.Unmarshal([]byte(header+`task { image: "a" command: "b" `+test.expected+"}"), expected))

@@ -18,6 +18,8 @@ const servicePath = "/v1/services/{name}"
 var deployParameters = []parameter{
 	{getField(&api.DeployService{}, "mode"), "Whether the service must not exist (create) or must exist (update)."},
 	{getField(&api.DeployService{}, "expected_version"), "Reject the command unless the service has this version."},
+	{getField(&api.DeployService{}, "expected_revision"), "The same for the revision, which scaling does not change."},
+	{getField(&api.DeployService{}, "expected_service_id"), "The same for the ID, which tells a service from an earlier one of its name."},
 }
 
 func (g *gateway) listCommandRoutes() []route {

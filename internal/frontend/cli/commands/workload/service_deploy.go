@@ -150,6 +150,19 @@ func newServiceUpdateCommand(a *app.App) *cobra.Command {
 	return command
 }
 
+// newUpdateOperation returns a deploy of spec that conflicts with every change since before, except scaling.
+func newUpdateOperation(spec *api.ServiceSpec, before *api.ServiceInfo, expectedVersion uint64) *api.Operation {
+	const mode = api.WriteMode_WRITE_MODE_UPDATE
+	// Below feature level 3 a service shows no ID, and only its version can be compared.
+	if expectedVersion != 0 || before.Id == 0 {
+		return newDeployOperation(spec, mode, cmp.Or(expectedVersion, before.Version))
+	}
+	operation := newDeployOperation(spec, mode, 0)
+	operation.GetDeployService().ExpectedServiceId = before.Id
+	operation.GetDeployService().ExpectedRevision = before.Revision
+	return operation
+}
+
 // updateService edits the current spec and writes it back with compare-and-set, so that it never undoes a concurrent
 // change.
 func updateService(
@@ -169,9 +182,9 @@ func updateService(
 		if err != nil {
 			return client.Outcome{}, err
 		}
-		deploy := newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, cmp.Or(expectedVersion, before.Version))
+		deploy := newUpdateOperation(spec, before, expectedVersion)
 		operations := append(slices.Clip(secretWrites), deploy)
-		// A write of a secret that the service already uses raises its version, so the compare-and-set must come first.
+		// A write of a secret that the service already uses raises its revision, so the compare-and-set must come first.
 		if slices.ContainsFunc(before.Spec.Task.GetSecrets(), func(used *api.SecretReference) bool { return used.Name == operations[0].GetPutSecret().GetName() }) {
 			slices.Reverse(operations)
 		}

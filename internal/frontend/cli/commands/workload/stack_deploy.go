@@ -36,7 +36,7 @@ func newStackDeployCommand(a *app.App) *cobra.Command {
 	flags := command.Flags()
 	addStackFileFlag(command, &options.paths)
 	flags.BoolVar(&options.prune, "prune", false, "remove the stack's services that the files no longer have")
-	flags.BoolVar(&options.dryRun, "dry-run", false, "show what would change, and change nothing")
+	flags.BoolVar(&options.dryRun, "dry-run", false, "show what would change and whether the cluster would accept it, and change nothing")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// A wrong file is reported even if no cluster is reachable.
 		stack, err := loadStack(command.Context(), a, arguments[0], options.paths)
@@ -136,6 +136,9 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err != nil {
 		return err
 	}
+	if err := checkExternalNetworks(ctx, conn, stack, current.Services); err != nil {
+		return err
+	}
 	isJob := map[string]bool{}
 	for _, service := range stack.Services {
 		isJob[service.Name] = compose.AdaptJob(service, current.Cluster)
@@ -145,12 +148,18 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		return err
 	}
 	// The reads have followed any reconfiguration, so the client's trust names the current managers.
-	plan, err := stack.PlanDeploy(current.Services, current.Secrets, compose.Sealer{Trust: conn.Client.Trust(), OperatorKey: conn.Config.Key}, options.prune)
+	sealer := compose.Sealer{Trust: conn.Client.Trust(), OperatorKey: conn.Config.Key}
+	if current.Cluster.GetFeatureLevel() >= 3 {
+		sealer.CompareValue = func(info *api.SecretInfo, value []byte) (bool, error) {
+			return conn.Client.CompareSecret(ctx, info, value)
+		}
+	}
+	plan, err := stack.PlanDeploy(current.Services, current.Secrets, sealer, options.prune)
 	if err != nil {
 		return err
 	}
 	if options.dryRun {
-		return printStackChanges(conn.App, output.Object{"dry_run": true}, stack, plan, true)
+		return dryRunPlan(ctx, conn, stack, plan, current.Cluster)
 	}
 	outcome, err := conn.Execute(ctx, plan.Operations...)
 	if err != nil {
@@ -172,6 +181,42 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		return err
 	}
 	return printStackChanges(conn.App, app.DescribeOutcome(outcome), stack, plan, false)
+}
+
+// checkExternalNetworks reads all services only if those in known, which are the stack's own, lack an external network.
+func checkExternalNetworks(ctx context.Context, conn *app.Connection, stack *compose.Stack, known []*api.ServiceInfo) error {
+	if stack.CheckExternalNetworks(known) == nil {
+		return nil
+	}
+	all, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES})
+	if err != nil {
+		return err
+	}
+	return stack.CheckExternalNetworks(all.Services)
+}
+
+// dryRunPlan prints the changes of plan, and fails as its deploy would.
+func dryRunPlan(ctx context.Context, conn *app.Connection, stack *compose.Stack, plan *compose.Plan, cluster *api.ClusterInfo) error {
+	var admissionErr error
+	if cluster.GetFeatureLevel() >= 3 {
+		ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
+		defer cancel()
+		admissionErr = conn.Client.DryRun(ctx, plan.Operations...)
+	} else {
+		const notice = "below feature level 3, a dry run does not check the role, the grants or the quotas"
+		conn.PrintNotices([]string{notice})
+		stack.Notices = append(stack.Notices, notice)
+	}
+	// The JSON document of a failure is that of its error.
+	if admissionErr == nil || !conn.UseJSON {
+		if err := printStackChanges(conn.App, output.Object{"dry_run": true}, stack, plan, true); err != nil {
+			return err
+		}
+	}
+	if admissionErr != nil {
+		return fmt.Errorf("the deploy would be %w", admissionErr)
+	}
+	return nil
 }
 
 // printStackChanges prints a line for each service and secret, and with showFields one for each changed field.
