@@ -68,11 +68,12 @@ func newEventSelection(reader authority, query *api.Query) (history.Selection, e
 	selection := history.Selection{
 		Streams: defaultStreams, AfterNumber: query.AfterEvent, BeforeNumber: query.BeforeEvent, SinceMs: query.SinceMs, UntilMs: query.UntilMs,
 	}
-	if query.Stream < 0 || query.Stream > history.StreamCount {
+	switch {
+	case query.Stream < 0 || query.Stream > history.StreamCount:
 		return selection, fmt.Errorf("event stream %d is unknown", int32(query.Stream))
-	} else if query.Stream != api.EventStream_EVENT_STREAM_UNSPECIFIED {
+	case query.Stream != api.EventStream_EVENT_STREAM_UNSPECIFIED:
 		selection.Streams = []api.EventStream{query.Stream}
-	} else if query.OmitRejections {
+	case query.OmitRejections:
 		selection.Streams = changeStreams
 	}
 	// The rarest keys come first, because a segment's filter is read until one is absent.

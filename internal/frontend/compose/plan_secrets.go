@@ -42,7 +42,9 @@ func (s Sealer) computeOwnFingerprint(payloadDigest, value []byte) string {
 }
 
 // GetOwningStack returns the stack whose deploy wrote the secret, or "".
-func GetOwningStack(info *api.SecretInfo) string { return api.GetLabel(info.GetLabels(), api.StackLabel) }
+func GetOwningStack(info *api.SecretInfo) string {
+	return api.GetLabel(info.GetLabels(), api.StackLabel)
+}
 
 // ListOwnerLabels returns the labels with which a secret belongs to a stack. There are none for the name "".
 func ListOwnerLabels(stackName string) []*api.Label {
