@@ -15,7 +15,7 @@ import (
 
 func (c *rolloutController) repairSlots(s *store.Service) {
 	for r := &s.Rollout; r.Stage == store.StageRepairing && c.work.hasBudget(); {
-		key, _, found := s.UnreadySlots.Seek(r.Cursor)
+		key, found := s.UnreadySlots.Seek(r.Cursor)
 		if !found {
 			r.Stage, r.Cursor = store.StageScanning, 0
 			return

@@ -16,7 +16,7 @@ func (c *rolloutController) advanceLevel1Rollout(s *store.Service) {
 		return
 	}
 	for r.Stage == store.StageRepairing && c.work.hasBudget() {
-		key, _, found := s.UnsteadySlots.Seek(r.Cursor)
+		key, found := s.UnsteadySlots.Seek(r.Cursor)
 		if !found {
 			r.Stage, r.Cursor = store.StageScanning, 0
 			break

@@ -17,8 +17,6 @@ const (
 	maxFailedWorkers = 16
 	// maxExits is the number of exited tasks that a service keeps.
 	maxExits = 10
-	// maxStoppedTasks is the number of stopped tasks whose IDs a service keeps.
-	maxStoppedTasks = 32
 	// maxResizes is the number of unfinished scale commands that a service tells apart.
 	maxResizes = 256
 )

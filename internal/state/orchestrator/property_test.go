@@ -318,7 +318,7 @@ func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
 					o.tasks.startTask(current, current.Slots.FindFreeIndex()+1, store.Slot{Revision: current.Config.Number}, w.Index)
 				}
 			}
-			for key, _, found := current.UnsteadySlots.Min(); found; key, _, found = current.UnsteadySlots.Min() {
+			for key, found := current.UnsteadySlots.Min(); found; key, found = current.UnsteadySlots.Min() {
 				o.tasks.removeSlot(current, store.GetSlotNumber(key), nil, reasonOfWorker)
 			}
 			crowded := o.scheduler.NewRemovalSelector(current)

@@ -17,7 +17,7 @@ type revisionController struct {
 
 // hasSlotsOf reports whether a slot, or a predecessor that a slot may reinstate, has a revision other than the oldest.
 func hasSlotsOf(s *store.Service, r *store.ParsedRevision) bool {
-	key, _, found := s.RevisedSlots.Seek(store.MakeIndexKey(0, s.Config.GetLowestNumber(r), 0))
+	key, found := s.RevisedSlots.Seek(store.MakeIndexKey(0, s.Config.GetLowestNumber(r), 0))
 	return found && store.GetKeyRevision(key) <= r.Number || s.FindTemplateUse(r.Template) >= 0
 }
 

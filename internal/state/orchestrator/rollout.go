@@ -144,7 +144,7 @@ func (c *rolloutController) completeRollout(s *store.Service) {
 		if !hasFailed {
 			next.Fallback = nil
 		}
-		next.Retained, s.RevisedSlots = nil, table.Map[uint64, struct{}]{}
+		next.Retained, s.RevisedSlots = nil, table.Set{}
 		c.store.SetConfig(s, &next)
 		retryUnplacedSlots(c.store, s)
 	}
@@ -158,7 +158,7 @@ func (c *rolloutController) explainStalledRollout(s *store.Service) string {
 			return c.scheduler.ExplainSlot(s, number)
 		}
 	}
-	if key, _, found := s.UnreadySlots.Max(); found && !c.store.IsLevel1() {
+	if key, found := s.UnreadySlots.Max(); found && !c.store.IsLevel1() {
 		number := store.GetSlotNumber(key)
 		reason := c.scheduler.ExplainSlot(s, number)
 		if id := s.GetSlot(number).TaskID; id != 0 {

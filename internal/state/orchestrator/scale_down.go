@@ -69,14 +69,14 @@ func (c *replicaController) findUnavailableSlot(s *store.Service) (number uint32
 // over excluded, which may be nil.
 func findPreferredRemoval(s *store.Service, excluded *store.Slot) uint32 {
 	if s.Rollout.State == api.RolloutState_ROLLOUT_STATE_PAUSED {
-		if key, _, found := s.RevisedSlots.Seek(store.MakeIndexKey(store.ReadinessReady, s.Config.GetLowestNumber(s.Config.ParsedRevision), 0)); found {
+		if key, found := s.RevisedSlots.Seek(store.MakeIndexKey(store.ReadinessReady, s.Config.GetLowestNumber(s.Config.ParsedRevision), 0)); found {
 			return store.GetSlotNumber(key)
 		}
 	}
-	if key, _, found := s.RevisedSlots.Min(); found && (s.Rollout.IsPaused() || s.Rollout.IsRollingBack() && !s.Config.IsCurrent(store.GetKeyRevision(key))) {
+	if key, found := s.RevisedSlots.Min(); found && (s.Rollout.IsPaused() || s.Rollout.IsRollingBack() && !s.Config.IsCurrent(store.GetKeyRevision(key))) {
 		return store.GetSlotNumber(key)
 	}
-	for key := range s.UnsteadySlots.All() {
+	for key := range s.UnsteadySlots.Ascend(0) {
 		if s.GetSlot(store.GetSlotNumber(key)) != excluded {
 			return store.GetSlotNumber(key)
 		}

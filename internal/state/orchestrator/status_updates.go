@@ -138,13 +138,8 @@ func (o *Orchestrator) recordExit(s *store.Service, t *store.Task, statusUpdate 
 	return description
 }
 
-func appendBounded[T any](items []T, item T) []T {
-	return slices.Concat(items[max(0, len(items)+1-maxStoppedTasks):], []T{item})
-}
-
 func (o *Orchestrator) recordStoppedTask(t *store.Task) {
 	if !o.store.IsLevel1() {
-		stopped := &o.store.EditServiceOf(t).Stopped
-		stopped.IDs, stopped.Slots = appendBounded(stopped.IDs, t.ID), appendBounded(stopped.Slots, t.GetPublicSlot())
+		o.store.EditServiceOf(t).RecordStoppedTask(store.StoppedTask{ID: t.ID, Slot: t.GetPublicSlot()})
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -65,9 +66,9 @@ func TestEveryLaterRootProvesARemoval(t *testing.T) {
 
 func TestNewestStoppedTasksAreListedOnRequest(t *testing.T) {
 	s := newRegionalSimulation(t, 2)
-	s.deployService(makeServiceSpec("web", "v1", maxStoppedTasks+5))
+	s.deployService(makeServiceSpec("web", "v1", store.MaxStoppedTasks+5))
 	s.scaleService("web", 0)
 	s.runUntilSettled()
 	stopped := s.readAllPages(&api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, IncludeStoppedTasks: true, Limit: 7}).GetTasks()
-	s.require(len(stopped) == maxStoppedTasks && len(s.listTasks("web")) == 0, "%d stopped tasks are listed, expected %d", len(stopped), maxStoppedTasks)
+	s.require(len(stopped) == store.MaxStoppedTasks && len(s.listTasks("web")) == 0, "%d stopped tasks are listed, expected %d", len(stopped), store.MaxStoppedTasks)
 }

@@ -33,7 +33,7 @@ func (q *Reader) getUnresolvedFailure(s *store.Service) string {
 		return s.LastFailure
 	}
 	remaining := maxFailureSearchSlots
-	for key := range s.UnreadySlots.All() {
+	for key := range s.UnreadySlots.Ascend(0) {
 		sl := s.GetSlot(store.GetSlotNumber(key))
 		cause := sl.Cause
 		if sl.TaskID != 0 {

@@ -204,7 +204,7 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 		},
 		sectionStopping: {
 			func(first uint64) (uint64, bool) {
-				id, _, found := s.StoppingTasks.Seek(first)
+				id, found := s.StoppingTasks.Seek(first)
 				return id, found
 			},
 			func(id uint64) { addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(id))) },
@@ -310,14 +310,14 @@ func (p *pageBuilder) addWorkers(selected *store.Worker) {
 
 // addStoppedTask omits a task whose worker is down or has been removed, because its log cannot be read.
 func (p *pageBuilder) addStoppedTask(s *store.Service, position uint64) {
-	id := s.Stopped.IDs[position]
-	if w := p.store.GetWorkerOf(id); w != nil && !w.Down {
+	task := s.Stopped.List()[position]
+	if w := p.store.GetWorkerOf(task.ID); w != nil && !w.Down {
 		addItem(p, &p.result.Tasks, &api.TaskInfo{
-			Id: id, Service: s.GetName(), Slot: s.Stopped.Slots[position], Worker: w.Spec.GetName(), State: api.TaskState_TASK_STATE_SHUTDOWN,
+			Id: task.ID, Service: s.GetName(), Slot: task.Slot, Worker: w.Spec.GetName(), State: api.TaskState_TASK_STATE_SHUTDOWN,
 		})
 	}
 }
 
 func (p *pageBuilder) hasStoppedTask(s *store.Service, position uint64) bool {
-	return p.query.GetIncludeStoppedTasks() && position < uint64(min(len(s.Stopped.IDs), len(s.Stopped.Slots)))
+	return p.query.GetIncludeStoppedTasks() && position < uint64(len(s.Stopped.List()))
 }

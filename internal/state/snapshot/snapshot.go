@@ -126,7 +126,11 @@ func (l *loader) readService() error {
 		}
 	}
 	s := l.store.InsertService(record.GetId())
-	s.Exits, s.Stopped = history.GetExits(), store.StoppedTasks{IDs: history.GetStoppedTaskIds(), Slots: history.GetStoppedTaskSlots()}
+	s.Exits = history.GetExits()
+	stoppedIDs, stoppedSlots := history.GetStoppedTaskIds(), history.GetStoppedTaskSlots()
+	for position := range min(len(stoppedIDs), len(stoppedSlots)) {
+		s.RecordStoppedTask(store.StoppedTask{ID: stoppedIDs[position], Slot: stoppedSlots[position]})
+	}
 	l.store.SetConfig(s, store.ParseConfig(s.ID, &history))
 	l.store.LoadServiceRecord(s, &record)
 	for r := range s.Config.ListSlotRevisions() {

@@ -26,6 +26,8 @@ const (
 	MaxTotalSpecBytes = 256 << 20
 	// maxWorkerSpecKiB keeps an assignment update with all its task specs below api.MaxMessageBytes.
 	maxWorkerSpecKiB = 12 << 10
+	// MaxStoppedTasks is the number of stopped tasks whose IDs a service keeps.
+	MaxStoppedTasks = 32
 	// maxServiceNames bounds the networks, aliases and ingress ports of a service together.
 	maxServiceNames = 256
 	// maxIngressPorts keeps the ingress ports with their endpoints below api.MaxMessageBytes.
@@ -52,7 +54,6 @@ const (
 	ServiceIndexBits = 17
 	SlotNumberBits   = 20
 	slotOrderBits    = 40
-	// loadPlaneCount is the number of bits of MaxWorkerTasks.
 	loadPlaneCount = 13
 )
 

@@ -79,13 +79,13 @@ func (s *Service) replaceUnreadyKey(previous, next uint64) {
 		s.UnreadySlots.Delete(previous)
 	}
 	if previous != next && next != 0 {
-		s.UnreadySlots.Set(next, struct{}{})
+		s.UnreadySlots.Add(next)
 	}
 }
 
 // FindUnreadySlot returns the number of the first slot that has class and revision r, or 0.
 func (s *Service) FindUnreadySlot(class Readiness, r *ParsedRevision) uint32 {
-	key, _, found := s.UnreadySlots.Seek(MakeIndexKey(class, s.Config.GetLowestNumber(r), 0))
+	key, found := s.UnreadySlots.Seek(MakeIndexKey(class, s.Config.GetLowestNumber(r), 0))
 	if !found || GetKeyReadiness(key) != class || GetKeyRevision(key) > r.Number {
 		return 0
 	}
@@ -96,7 +96,7 @@ func (s *Service) FindUnreadySlot(class Readiness, r *ParsedRevision) uint32 {
 // newest revision and the highest number down.
 func (s *Service) ListUnavailableSlots() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		first, _, found := s.UnreadySlots.Min()
+		first, found := s.UnreadySlots.Min()
 		for class := GetKeyReadiness(first); found && class <= ReadinessUnknown; class++ {
 			for key := range s.UnreadySlots.Descend(MakeIndexKey(class+1, 0, 0) - 1) {
 				if GetKeyReadiness(key) != class {

@@ -104,7 +104,7 @@ func (s *Service) FindFirstSlot(p Phase) (number uint32, first *Slot) {
 	if s.PhaseCounts[p] == 0 {
 		return 0, nil
 	}
-	key, _, _ := s.UnsteadySlots.Seek(MakePhaseKey(p))
+	key, _ := s.UnsteadySlots.Seek(MakePhaseKey(p))
 	return GetSlotNumber(key), s.GetSlot(GetSlotNumber(key))
 }
 
@@ -166,9 +166,9 @@ func (s *Service) IsRevised(sl *Slot) bool {
 }
 
 // indexKey adds key to a set if delta is positive, and deletes it if delta is negative.
-func indexKey(set *table.Map[uint64, struct{}], key uint64, delta int) {
+func indexKey(set *table.Set, key uint64, delta int) {
 	if delta > 0 {
-		set.Set(key, struct{}{})
+		set.Add(key)
 	} else if delta < 0 {
 		set.Delete(key)
 	}
