@@ -14,6 +14,11 @@ func (a *Arena) Build(appendWords func(Set) Set) Set {
 	return slices.Clip(a.words[start:])
 }
 
+// Allocate returns wordCount empty words.
+func (a *Arena) Allocate(wordCount int) Set {
+	return a.Build(func(words Set) Set { return append(words, make(Set, wordCount)...) })
+}
+
 // Intersect returns the members of both x and y.
 func (a *Arena) Intersect(x, y Set) Set {
 	return a.Build(func(words Set) Set { return AppendIntersection(words, x, y) })

@@ -118,10 +118,19 @@ func AppendIntersection(output, a, b Set) Set {
 		a, b = b, a
 	}
 	for _, word := range a {
-		if b = b.skipTo(word.Index); len(b) == 0 {
+		// Dense sets have the same words, and need no search.
+		if len(b) > 0 && b[0].Index < word.Index {
+			b = b.skipTo(word.Index)
+		}
+		if len(b) == 0 {
 			break
 		}
-		if word.Bits &= b[0].Bits; b[0].Index == word.Index && word.Bits != 0 {
+		if b[0].Index != word.Index {
+			continue
+		}
+		word.Bits &= b[0].Bits
+		b = b[1:]
+		if word.Bits != 0 {
 			output = append(output, word)
 		}
 	}

@@ -57,9 +57,9 @@ func (sc *Scheduler) explainUnschedulable(r *store.ParsedRevision) string {
 	available := arena.Intersect(remaining, sc.store.WorkerSets.Schedulable)
 	var counts [shortageKindCount]int
 	candidates, demand := slices.Clone(available), r.Template.Demand
-	sc.store.WorkerSets.FilterByResources(candidates, store.Resources{CPUMillis: demand.CPUMillis})
+	sc.store.FilterByResources(candidates, store.Resources{CPUMillis: demand.CPUMillis})
 	counts[ShortageCPU] = available.Count() - candidates.Count()
-	sc.store.WorkerSets.FilterByResources(candidates, demand)
+	sc.store.FilterByResources(candidates, demand)
 	counts[ShortageMemory] = available.Count() - counts[ShortageCPU] - candidates.Count()
 	for index := range candidates.All() {
 		counts[sc.FindShortage(sc.store.Workers.Get(index), r, 0)]++

@@ -43,9 +43,10 @@ type group struct {
 	bestChild *group
 	children  []group
 
-	// In a leaf, candidates holds the members that may have room, and ties those that share the best counts.
+	// In a leaf, candidates holds the members that may have room, and ties the first of those that share the best counts.
 	candidates, ties, tieBuffer bitmap.Set
-	filtered                    bool
+	// filtered is set once candidates is the group's own copy, without the workers that lack CPU or memory.
+	filtered bool
 }
 
 // rank orders workers by tasks of the service, tasks in all, and index, from the high bits down. Lower is better.
@@ -157,8 +158,11 @@ func (p *Selector) expandGroup(g *group) {
 	}
 	g.expanded = true
 	if p.isLeaf(g) {
-		g.candidates = p.arena.Intersect(g.members, p.eligible)
-		g.tieBuffer = p.arena.Build(func(words bitmap.Set) bitmap.Set { return append(words, g.candidates...) })
+		// The members of the root include all eligible workers.
+		g.candidates = p.eligible
+		if g.level > 0 {
+			g.candidates = p.arena.Intersect(g.members, p.eligible)
+		}
 		return
 	}
 	attribute, start := p.revision.Placement.Spread[g.level], len(p.groups)
@@ -214,43 +218,70 @@ func (p *Selector) rankLeaf(g *group) {
 			g.best = g.best>>rankFieldBits<<rankFieldBits | rank(index)
 			return
 		}
-		g.dropFirstTie()
-		position, _ := slices.BinarySearchFunc(g.candidates, index/bitmap.WordSize, func(word bitmap.Word, index uint32) int {
-			return int(word.Index) - int(index)
-		})
-		g.candidates[position].Bits &^= 1 << (index % bitmap.WordSize)
-		// Usually every candidate has room. Once one lacks it, checking all is cheaper than meeting them one by one.
-		if !g.filtered {
-			p.scheduler.store.WorkerSets.FilterByResources(g.candidates, p.revision.Template.Demand)
-			g.filtered, g.ties = true, nil
-		}
+		p.dropCandidate(g, index)
 	}
 }
 
-// collectTies finds, in one pass, all candidates with the best counts. A change makes its worker worse, so the
+// dropCandidate removes the first tie of g, the worker with index, which has no room.
+func (p *Selector) dropCandidate(g *group, index uint32) {
+	g.dropFirstTie()
+	// Usually every candidate has room. Once one lacks it, checking all is cheaper than meeting them one by one.
+	if !g.filtered {
+		g.candidates = p.arena.Build(func(words bitmap.Set) bitmap.Set { return append(words, g.candidates...) })
+		p.scheduler.store.IndexFreeResources(g.candidates)
+		p.scheduler.store.FilterByResources(g.candidates, p.revision.Template.Demand)
+		g.filtered, g.ties = true, nil
+	}
+	position, _ := slices.BinarySearchFunc(g.candidates, index/bitmap.WordSize, func(word bitmap.Word, index uint32) int {
+		return int(word.Index) - int(index)
+	})
+	g.candidates[position].Bits &^= 1 << (index % bitmap.WordSize)
+}
+
+// growTieBuffer sets how many words of ties the next pass keeps. Most turns start one task, so the first pass keeps one
+// word, and each further pass keeps more. A removal keeps all: other removals of the turn do not change their order.
+func (p *Selector) growTieBuffer(g *group) {
+	const growthFactor = 4
+	wordCount := min(max(growthFactor*len(g.tieBuffer), 1), len(g.candidates))
+	if p.Removing {
+		wordCount = len(g.candidates)
+	}
+	if wordCount > len(g.tieBuffer) {
+		g.tieBuffer = p.arena.Allocate(wordCount)
+	}
+}
+
+// collectTies finds, in one pass, the first candidates with the best counts. A change makes its worker worse, so the
 // rest remain the best until each has been used.
 func (p *Selector) collectTies(g *group) {
+	workerSets := &p.scheduler.store.WorkerSets
 	cursor, best := p.service.TaskCounts.NewCursor(), ^rank(0)
 	limit := p.revision.Spec.GetPlacement().GetMaxReplicasPerWorker()
-	g.ties = g.tieBuffer[:0]
+	p.growTieBuffer(g)
+	ties := g.tieBuffer[:0]
+	// A word can add a tie only if its counts are below bound, which its load level nearly always rules out.
+	bound := best
 	for _, word := range g.candidates {
-		if word.Bits == 0 {
+		if word.Bits == 0 || (!p.Removing && rank(workerSets.GetLoadLevel(word.Index))<<rankFieldBits >= bound) {
 			continue
 		}
 		serviceCount, mask := cursor.Seek(word.Index).SelectExtreme(word.Bits, p.Removing)
 		counts := p.rankCount(serviceCount) << (2 * rankFieldBits)
-		if counts > best || p.Removing && serviceCount == 0 || !p.Removing && limit != 0 && serviceCount >= limit {
+		if counts >= bound || (p.Removing && serviceCount == 0) || (!p.Removing && limit != 0 && serviceCount >= limit) {
 			continue
 		}
-		totalCount, mask := p.scheduler.store.WorkerSets.GetTaskCounts(word.Index).SelectExtreme(mask, p.Removing)
-		if counts |= p.rankCount(totalCount) << rankFieldBits; counts < best {
-			best, g.ties = counts, g.ties[:0]
+		totalCount, mask := workerSets.GetTaskCounts(word.Index).SelectExtreme(mask, p.Removing)
+		counts |= p.rankCount(totalCount) << rankFieldBits
+		if counts >= bound {
+			continue
 		}
-		if counts == best {
-			g.ties = append(g.ties, bitmap.Word{Index: word.Index, Bits: mask})
+		if counts < best {
+			best, ties = counts, ties[:0]
 		}
+		ties = append(ties, bitmap.Word{Index: word.Index, Bits: mask})
+		bound = best + rank(store.CountIf(len(ties) < cap(ties)))
 	}
-	g.best, g.exhausted = best, len(g.ties) == 0
+	g.ties, g.best, g.exhausted = ties, best, len(ties) == 0
 }
 
 func (g *group) dropFirstTie() {

@@ -54,7 +54,6 @@ const (
 	ServiceIndexBits = 17
 	SlotNumberBits   = 20
 	slotOrderBits    = 40
-	loadPlaneCount = 13
 )
 
 // SlotWriteCost is what WriteSlot adds to the cost of a block, in units of about 0.2 microseconds. Package orchestrator

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"math/bits"
-
 	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
@@ -27,19 +25,6 @@ func (ws *workerSets) FilterByConstraints(arena *bitmap.Arena, workers bitmap.Se
 	return workers
 }
 
-// FilterByResources clears, in place, the workers that lack the CPU or the memory of demand.
-func (ws *workerSets) FilterByResources(workers bitmap.Set, demand Resources) {
-	for position, word := range workers {
-		chunk := ws.loads.Get(word.Index)
-		for rest := word.Bits; rest != 0; rest &= rest - 1 {
-			if bit := bits.TrailingZeros64(rest) % bitmap.WordSize; chunk.freeCPU[bit] < demand.CPUMillis || chunk.freeMemory[bit] < demand.MemoryMiB {
-				word.Bits &^= 1 << bit
-			}
-		}
-		workers[position] = word
-	}
-}
-
 func (ws *workerSets) CountContainerWorkers() int {
 	workers, _ := ws.ByTerm.Get(spec.ContainerTerm)
 	return workers.Count()
@@ -59,44 +44,31 @@ type workerSets struct {
 	ByTerm table.Map[string, bitmap.Set]
 	// byCapacity is keyed by CPU millis in the high 32 bits, and MiB of memory in the low ones.
 	byCapacity                     table.Map[uint64, bitmap.Set]
-	loads                          table.Array[loadChunk]
 	totalCPUMillis, totalMemoryMiB int64
 
-	// owner marks the load chunks that this version has copied, and may therefore write.
-	owner uint64
+	workerLoads
+
 	// isExclusive is set while no other version shares the sets.
 	isExclusive bool
 }
 
-func (ws *workerSets) fork(owner uint64) workerSets {
+func (ws *workerSets) fork() workerSets {
 	fork := *ws
-	fork.owner, fork.ByTerm, fork.byCapacity, fork.loads = owner, ws.ByTerm.Fork(), ws.byCapacity.Fork(), ws.loads.Fork()
+	fork.ByTerm, fork.byCapacity, fork.workerLoads = ws.ByTerm.Fork(), ws.byCapacity.Fork(), ws.workerLoads.fork()
 	return fork
 }
 
 func (ws *workerSets) indexStatus(w *Worker) {
 	ws.All = ws.updateSet(ws.All, w.Index, w.Spec != nil)
+	if ws.Schedulable.Has(w.Index) != w.IsSchedulable() {
+		ws.toggleSchedulable(w.Index)
+	}
 	ws.Schedulable = ws.updateSet(ws.Schedulable, w.Index, w.IsSchedulable())
 	ws.Unreconciled = ws.updateSet(ws.Unreconciled, w.Index, w.ReconcileCause != nil)
 }
 
 func (ws *workerSets) indexTerm(term spec.Term, index uint32, present bool) {
 	indexMember(ws, &ws.ByTerm, term, index, present)
-}
-
-// GetTaskCounts returns the numbers of assigned tasks of the workers in the bitmap word with wordIndex.
-func (ws *workerSets) GetTaskCounts(wordIndex uint32) bitmap.Planes {
-	chunk := ws.loads.Get(wordIndex)
-	return chunk.taskCounts[:chunk.planeCount]
-}
-
-// loadChunk holds what the scheduler compares, for the workers of one bitmap word. It is derived.
-type loadChunk struct {
-	owner      uint64
-	taskCounts [loadPlaneCount]uint64
-	// planeCount is at least the number of planes of TaskCounts that are not zero.
-	planeCount          int
-	freeCPU, freeMemory [bitmap.WordSize]uint32
 }
 
 // indexSpec adds w to the sets of its terms and of its capacity, or deletes it from them.
@@ -126,21 +98,4 @@ func indexMember[K table.Key](ws *workerSets, sets *table.Map[K, bitmap.Set], ke
 	} else {
 		sets.Set(key, members)
 	}
-}
-
-// PublishLoad copies a worker's task count and free resources to its loadChunk.
-func (ws *workerSets) PublishLoad(w *Worker) {
-	chunk := ws.loads.Get(w.Index / bitmap.WordSize)
-	if chunk == nil || chunk.owner != ws.owner {
-		clone := new(loadChunk)
-		if chunk != nil {
-			*clone = *chunk
-		}
-		chunk, clone.owner = clone, ws.owner
-		ws.loads.Set(w.Index/bitmap.WordSize, chunk)
-	}
-	position := w.Index % bitmap.WordSize
-	chunk.planeCount = max(chunk.planeCount, bits.Len32(w.AssignedCount))
-	bitmap.Planes(chunk.taskCounts[:chunk.planeCount]).Set(position, w.AssignedCount)
-	chunk.freeCPU[position], chunk.freeMemory[position] = w.Free.CPUMillis, w.Free.MemoryMiB
 }

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// workerLoads indexes what the scheduler compares, for the 64 workers of each bitmap word. It is derived.
+//
+// A block changes the loads of scattered workers, and every search reads all of them. So they are one flat array, which
+// a version copies as a whole.
+type workerLoads struct {
+	// rows holds a loadRow of rowSize numbers for each word.
+	rows    []uint64
+	rowSize int
+	// isOwned is false while rows is shared with another version.
+	isOwned bool
+	// free is large, and is read only once a worker lacks room. So it is brought up to date only then.
+	free table.Array[freeResources]
+}
+
+// loadRow is the fields below, followed by the planes of the workers' numbers of assigned tasks.
+type loadRow []uint64
+
+const (
+	// fieldLevel is the lowest task count among the workers in the mask fieldSchedulable.
+	fieldLevel = iota
+	fieldSchedulable
+	// fieldStale is the mask of the workers whose entries in workerLoads.free are outdated.
+	fieldStale
+	fieldCount
+)
+
+// freeResources is an immutable copy of Worker.Free for the workers of one word.
+type freeResources struct{ cpuMillis, memoryMiB [bitmap.WordSize]uint32 }
+
+func (l *workerLoads) fork() workerLoads {
+	return workerLoads{rows: l.rows, rowSize: l.rowSize, free: l.free.Fork()}
+}
+
+func (l *workerLoads) getRow(wordIndex uint32) loadRow {
+	return l.rows[int(wordIndex)*l.rowSize:][:l.rowSize]
+}
+
+// editRow returns the writable row of a word, with at least planeCount planes.
+func (l *workerLoads) editRow(wordIndex uint32, planeCount int) loadRow {
+	if rowSize := fieldCount + planeCount; rowSize > l.rowSize {
+		var widened []uint64
+		for row := range slices.Chunk(l.rows, max(l.rowSize, 1)) {
+			widened = append(append(widened, row...), make([]uint64, rowSize-l.rowSize)...)
+		}
+		l.rows, l.rowSize = widened, rowSize
+	} else if !l.isOwned {
+		l.rows = slices.Clone(l.rows)
+	}
+	l.isOwned = true
+	if missingCount := int(wordIndex+1)*l.rowSize - len(l.rows); missingCount > 0 {
+		l.rows = append(l.rows, make([]uint64, missingCount)...)
+	}
+	return l.getRow(wordIndex)
+}
+
+func (r loadRow) updateLevel() {
+	r[fieldLevel] = math.MaxUint32
+	if r[fieldSchedulable] != 0 {
+		level, _ := bitmap.Planes(r[fieldCount:]).SelectExtreme(r[fieldSchedulable], false)
+		r[fieldLevel] = uint64(level)
+	}
+}
+
+// PublishLoad records a worker's task count, and that its free resources have changed.
+func (l *workerLoads) PublishLoad(w *Worker) {
+	row, position := l.editRow(w.Index/bitmap.WordSize, bits.Len32(w.AssignedCount)), w.Index%bitmap.WordSize
+	bitmap.Planes(row[fieldCount:]).Set(position, w.AssignedCount)
+	row[fieldStale] |= 1 << position
+	row.updateLevel()
+}
+
+// toggleSchedulable records that the worker with index has become schedulable, or has ceased to be.
+func (l *workerLoads) toggleSchedulable(index uint32) {
+	row := l.editRow(index/bitmap.WordSize, 0)
+	row[fieldSchedulable] ^= 1 << (index % bitmap.WordSize)
+	row.updateLevel()
+}
+
+// GetTaskCounts returns the numbers of assigned tasks of the workers in the bitmap word with wordIndex.
+func (l *workerLoads) GetTaskCounts(wordIndex uint32) bitmap.Planes {
+	return bitmap.Planes(l.getRow(wordIndex)[fieldCount:])
+}
+
+// GetLoadLevel returns the lowest number of assigned tasks of a schedulable worker in the word with wordIndex.
+func (l *workerLoads) GetLoadLevel(wordIndex uint32) uint32 {
+	return uint32(l.rows[int(wordIndex)*l.rowSize+fieldLevel])
+}
+
+// getFreeResources returns the current free resources of the workers in a word, and whether the index has them.
+func (st *Store) getFreeResources(wordIndex uint32) (free *freeResources, isIndexed bool) {
+	loads := &st.WorkerSets.workerLoads
+	indexed, stale := loads.free.Get(wordIndex), bitmap.Word{Index: wordIndex, Bits: loads.getRow(wordIndex)[fieldStale]}
+	if stale.Bits == 0 {
+		return indexed, true
+	}
+	free = &freeResources{}
+	if indexed != nil {
+		*free = *indexed
+	}
+	for ; stale.Bits != 0; stale.Bits &= stale.Bits - 1 {
+		if w := st.Workers.Get(stale.First()); w != nil {
+			position := w.Index % bitmap.WordSize
+			free.cpuMillis[position], free.memoryMiB[position] = w.Free.CPUMillis, w.Free.MemoryMiB
+		}
+	}
+	return free, false
+}
+
+// IndexFreeResources makes later calls of FilterByResources for these workers cheap. It writes the store.
+func (st *Store) IndexFreeResources(workers bitmap.Set) {
+	loads := &st.WorkerSets.workerLoads
+	for _, word := range workers {
+		if free, isIndexed := st.getFreeResources(word.Index); !isIndexed {
+			loads.free.Set(word.Index, free)
+			loads.editRow(word.Index, 0)[fieldStale] = 0
+		}
+	}
+}
+
+// FilterByResources clears, in place, the workers that lack the CPU or the memory of demand.
+func (st *Store) FilterByResources(workers bitmap.Set, demand Resources) {
+	for index, word := range workers {
+		free, _ := st.getFreeResources(word.Index)
+		// A difference has its top bit set if the demand is the greater number. A branch would be unpredictable here.
+		var lacking uint64
+		for position := range bitmap.WordSize {
+			spareCPU := uint64(free.cpuMillis[position]) - uint64(demand.CPUMillis)
+			spareMemory := uint64(free.memoryMiB[position]) - uint64(demand.MemoryMiB)
+			lacking = lacking>>1 | (spareCPU|spareMemory)&(1<<63)
+		}
+		workers[index].Bits &^= lacking
+	}
+}
