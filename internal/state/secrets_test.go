@@ -26,7 +26,8 @@ func (c *cluster) listSecretReferences(workerIndex uint32) (references []*api.Se
 	assignment, _, _ := c.state.Fleet().GetAssignment(workerIndex)
 	for _, task := range assignment.Tasks {
 		spec := &api.TaskSpec{}
-		if err := spec.UnmarshalVT(c.state.Fleet().GetTaskSpec(task.SpecHash)); err != nil {
+		encoded := c.state.Fleet().ListTaskSpecs(workerIndex, []certificate.Hash{certificate.Hash(task.SpecHash)})[0]
+		if err := spec.UnmarshalVT(encoded); err != nil {
 			c.t.Fatal(err)
 		}
 		references = append(references, spec.Secrets...)

@@ -58,11 +58,8 @@ func (w *workerStream) buildAssignmentUpdate(committed *statestore.Committed) *w
 	})
 	slices.SortFunc(specs, compareHashes)
 	specs = slices.Compact(specs)
-	for index, hash := range specs {
-		if !w.hasSentSpec(hash) {
-			update.Specs = append(update.Specs, committed.State.Fleet().GetTaskSpec(specs[index][:]))
-		}
-	}
+	unsentSpecs := slices.DeleteFunc(slices.Clone(specs), w.hasSentSpec)
+	update.Specs = committed.State.Fleet().ListTaskSpecs(w.index, unsentSpecs)
 	if w.sentSpecs == nil {
 		w.sentSpecs = []certificate.Hash{}
 	}

@@ -66,7 +66,7 @@ func (c *dataChecker) receiveAssignment(worker string, assignment *workerpb.Assi
 		index := slices.IndexFunc(c.containers, func(known *container) bool { return known.id == assigned.GetId() })
 		if index < 0 {
 			var taskSpec api.TaskSpec
-			c.simulation.requireNoError(taskSpec.UnmarshalVT(c.simulation.fleet.store.GetTaskSpec(assigned.GetSpecHash())))
+			c.simulation.requireNoError(taskSpec.UnmarshalVT(c.simulation.fleet.store.FindTask(assigned.GetId()).Template.Encoded))
 			index = len(c.containers)
 			c.containers = append(c.containers, &container{id: assigned.GetId(), worker: worker, image: taskSpec.GetImage(), slot: assigned.GetSlot()})
 		}

@@ -215,7 +215,7 @@ func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 		})
 		s.runUntilSettled()
 		o := s.fleet
-		s.require(o.store.Totals == store.Totals{} && o.store.Services.Len()+o.store.Queues.Timers.Len()+o.store.WaitGroups.Len()+o.store.TaskSpecs.Len()+o.store.SecretUses.Len() == 0,
+		s.require(o.store.Totals == store.Totals{} && o.store.Services.Len()+o.store.Queues.Timers.Len()+o.store.WaitGroups.Len()+o.store.SecretUses.Len() == 0,
 			"state is left after all services are removed: %+v", o.store.Totals)
 	})
 }

@@ -89,7 +89,7 @@ func (c *replicaController) placeRestrictedSlots(s *store.Service, r *store.Pars
 	}
 	for key := store.MakePhaseKey(store.PhaseVacant); ; key++ {
 		var found bool
-		key, _, found = s.UnsteadySlots.Seek(key)
+		key, found = s.UnsteadySlots.Seek(key)
 		if !found || key >= store.MakePhaseKey(store.PhaseVacant+1) {
 			return
 		}

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
@@ -35,8 +37,29 @@ func (q *Reader) GetChangeCounter(index uint32) uint64 {
 	return 0
 }
 
-// GetTaskSpec returns the encoded api.TaskSpec with hash if an assigned task has it, or nil.
-func (q *Reader) GetTaskSpec(hash []byte) []byte { return q.store.GetTaskSpec(hash) }
+// ListTaskSpecs returns the encoded api.TaskSpec for each of hashes, which are sorted and distinct. An element is nil
+// unless a task of the worker with index has that spec.
+func (q *Reader) ListTaskSpecs(index uint32, hashes []certificate.Hash) [][]byte {
+	w := q.store.Workers.Get(index)
+	if w == nil || len(hashes) == 0 {
+		return nil
+	}
+	specs, missingCount := make([][]byte, len(hashes)), len(hashes)
+	// The specs that a worker lacks are those of its newest tasks.
+	for _, t := range slices.Backward(w.Tasks) {
+		position, found := slices.BinarySearchFunc(hashes, t.Template.Hash, func(a, b certificate.Hash) int {
+			return slices.Compare(a[:], b[:])
+		})
+		if found && specs[position] == nil {
+			specs[position] = t.Template.Encoded
+			missingCount--
+		}
+		if missingCount == 0 {
+			break
+		}
+	}
+	return specs
+}
 
 // GetFinalAssignment returns the encoded assignment of a removed worker and its path to the assignments root, or nil.
 func (q *Reader) GetFinalAssignment(key certificate.PublicKey) (encoded []byte, path *api.MerkleProof) {

@@ -44,6 +44,9 @@ const (
 	maxTreeJobCostUs = 40
 )
 
+// nameHintCount is the number of hints for the lookup of services by name.
+const nameHintCount = 1 << 16
+
 // maxFingerprintedTasks is the number of tasks of a worker above which a lookup is a binary search.
 const maxFingerprintedTasks = 32
 

@@ -190,8 +190,7 @@ func (st *Store) GetUsage(prefix string) Usage {
 // MeasureGrowth returns the most by which the scaling of a service to replicas can raise a Usage.
 func (st *Store) MeasureGrowth(name string, replicas uint32) Usage {
 	var sum usageSum
-	if index, found := st.ServicesByName.Get(name); found {
-		s := st.Services.Get(index)
+	if s := st.LookUpService(name); s != nil {
 		added := footprint{replicas: replicas - min(replicas, s.Replicas)}
 		added.cpuMillis, added.memoryMiB = s.Config.footprint.cpuMillis, s.Config.footprint.memoryMiB
 		sum.add(&added, 1)

@@ -73,7 +73,7 @@ type volumes struct {
 	// users holds the stateful tasks of replicated services that may have a process, by makeSlotPrefix and task ID.
 	users table.Map[string, struct{}]
 	// waiters holds the unplaced slots of replicated services, by awaited worker, service index and slot number.
-	waiters table.Map[uint64, struct{}]
+	waiters table.Set
 	// lostCount is the number of users that are assigned and lost.
 	lostCount int
 }

@@ -65,6 +65,7 @@ func TestTailsThatBranchConcurrentlyKeepTheirOwnItems(t *testing.T) {
 		for index, branch := range branches {
 			require.Equal(t, append(kept, 10*item+index), branch.List())
 		}
-		tail, expected = branches[item%3], append(kept, 10*item+item%3)
+		tail = branches[item%3]
+		expected = slices.Clone(tail.List())
 	}
 }
