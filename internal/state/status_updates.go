@@ -1,11 +1,11 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/query"
+	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -55,16 +55,16 @@ func (w *witnessStore) getClaims(taskID uint64) (claims taskClaims) {
 	return claims
 }
 
-func (w *witnessStore) setClaims(taskID uint64, claims taskClaims) {
-	if claims == (taskClaims{}) {
+func (w *witnessStore) setClaims(taskID uint64, claims *taskClaims) {
+	if *claims == (taskClaims{}) {
 		w.claims.Delete(taskID)
-	} else if claims != w.getClaims(taskID) {
-		stored := commonClaims[claims]
-		if stored == nil {
-			stored = encodeClaims(claims)
-		}
-		w.claims.Set(taskID, stored)
+		return
 	}
+	stored := commonClaims[*claims]
+	if stored == nil {
+		stored = encodeClaims(*claims)
+	}
+	w.claims.Set(taskID, stored)
 }
 
 // commonClaims holds the rows that nearly all tasks have between the first and the second report of a status update.
@@ -117,38 +117,21 @@ func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *
 // applyStatusUpdates adds the status updates of reports to the claims, and applies those that two managers now agree
 // on. It groups them by task first, so that a status update that two reports of one block hold is never stored.
 func (s *State) applyStatusUpdates(reports []Report, timeAdvanced bool) {
-	type signedStatusUpdate struct {
-		taskID uint64
-		// position keeps the order of the block among the status updates of one task.
-		position, signer int32
-		statusUpdate     *statepb.TaskStatusUpdate
-	}
-	statusUpdateCount := 0
-	for _, report := range reports {
-		statusUpdateCount += len(report.Body.StatusUpdates)
-	}
-	statusUpdates := make([]signedStatusUpdate, 0, statusUpdateCount)
-	for _, report := range reports {
-		for _, statusUpdate := range report.Body.StatusUpdates {
-			statusUpdates = append(statusUpdates, signedStatusUpdate{statusUpdate.GetTaskId(), int32(len(statusUpdates)), int32(report.Signer), statusUpdate})
-		}
-	}
-	// The position makes this a total order.
-	slices.SortFunc(statusUpdates, func(left, right signedStatusUpdate) int {
-		if left.taskID == right.taskID {
-			return int(left.position - right.position)
-		}
-		return cmp.Compare(left.taskID, right.taskID)
-	})
-
+	grouped := groupedUpdatesPool.Get().(*groupedUpdates)
+	defer groupedUpdatesPool.Put(grouped)
+	grouped.groupByTask(reports)
 	rowsBefore := s.witnesses.claims.Len()
-	for len(statusUpdates) > 0 {
-		taskID := statusUpdates[0].taskID
-		claims := s.witnesses.getClaims(taskID)
-		for ; len(statusUpdates) > 0 && statusUpdates[0].taskID == taskID; statusUpdates = statusUpdates[1:] {
-			claims[statusUpdates[0].signer] = claims[statusUpdates[0].signer].addStatusUpdate(statusUpdates[0].statusUpdate)
+	for taskIDs := range slices.Chunk(grouped.taskIDs, store.PrefetchBatchSize) {
+		s.getStore().PrefetchTasks(taskIDs)
+		for _, taskID := range taskIDs {
+			stored := s.witnesses.getClaims(taskID)
+			claims := stored
+			for update := range grouped.listUpdates(taskID) {
+				signer := reports[update.reportIndex].Signer
+				claims[signer] = claims[signer].addStatusUpdate(reports[update.reportIndex].Body.StatusUpdates[update.index])
+			}
+			s.settleClaims(taskID, &stored, &claims)
 		}
-		s.settleClaims(taskID, claims)
 	}
 
 	// The sweep drops claims about tasks that ended without a confirmed exit, and settles those about tasks that
@@ -160,13 +143,14 @@ func (s *State) applyStatusUpdates(reports []Report, timeAdvanced bool) {
 	var taskIDs []uint64
 	taskIDs, s.header.ClaimCursor = listKeysFrom(&s.witnesses.claims, s.header.ClaimCursor, sweepRows)
 	for _, taskID := range taskIDs {
-		s.settleClaims(taskID, s.witnesses.getClaims(taskID))
+		stored := s.witnesses.getClaims(taskID)
+		s.settleClaims(taskID, &stored, new(stored))
 	}
 }
 
 // settleClaims applies what claims confirm, and stores the rest. Claims about an unknown task are dropped, so a
 // manager holds at most one claim for each task.
-func (s *State) settleClaims(taskID uint64, claims taskClaims) {
+func (s *State) settleClaims(taskID uint64, stored, claims *taskClaims) {
 	progress, found := s.Fleet().GetTaskProgress(taskID)
 	if !found {
 		s.witnesses.claims.Delete(taskID)
@@ -196,7 +180,7 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 		// The claims stay stored, so that managers do not repeat them in every report.
 		confirmed.Started, confirmed.Healthy, confirmed.Failing = progress.Started, progress.Healthy, progress.Failing
 	}
-	exit := confirmExit(&claims, progress.Stopping)
+	exit := confirmExit(claims, progress.Stopping)
 	if confirmed != progress || exit.exited {
 		s.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
 			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
@@ -207,9 +191,11 @@ func (s *State) settleClaims(taskID uint64, claims taskClaims) {
 		claims[index] = claims[index].omitConfirmed(confirmed)
 	}
 	if exit.exited {
-		claims = taskClaims{}
+		*claims = taskClaims{}
 	}
-	s.witnesses.setClaims(taskID, claims)
+	if *claims != *stored {
+		s.witnesses.setClaims(taskID, claims)
+	}
 }
 
 // confirmExit returns the exit that claims establish, or the zero claim. No part of the outcome ever depends on one

@@ -24,7 +24,7 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 		// Nothing can replace the task before its worker returns.
 		return true
 	}
-	if !t.IsServing() || !r.Template.Spec.IsContainer() || !c.tasks.holdsSuccessor(s, id, r) {
+	if !t.IsServing() || !r.Template.IsContainer || !c.tasks.holdsSuccessor(s, id, r) {
 		return false
 	}
 	hasNewImage := r.Template.Spec.GetImage() != t.Template.Spec.GetImage() || r.Template.Spec.GetUnresolvedImage()
@@ -88,7 +88,7 @@ func (c *rolloutController) startSuccessor(s *store.Service, number uint32, next
 	if next.PredecessorID == 0 {
 		return
 	}
-	if t := c.store.FindTask(s.GetSlot(number).TaskID); t.Held && !t.Template.Spec.IsContainer() {
+	if t := c.store.FindTask(s.GetSlot(number).TaskID); t.Held && !t.Template.IsContainer {
 		c.endHold(s, t)
 	}
 }

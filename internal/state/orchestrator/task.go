@@ -177,7 +177,7 @@ func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, 
 		return false
 	case c.mustStopFirst(s, predecessor, r.Template):
 		return true
-	case !r.Template.Spec.IsContainer() || s.GetRolloutPolicy().GetStartFirst():
+	case !r.Template.IsContainer || s.GetRolloutPolicy().GetStartFirst():
 		return false
 	}
 	// An update of only the placement rules takes the task to a worker that may lack the image.

@@ -62,7 +62,7 @@ func (sc *Scheduler) countReplicasOn(w *store.Worker, serviceID uint64, replaced
 	}
 	hasUnheldContainer, hasWaitingSuccessor := map[uint32]bool{}, map[uint32]bool{}
 	for _, t := range w.Tasks {
-		if hasHeld && t.Template.ServiceID == serviceID && !t.Held && !t.IsStopping() && t.Template.Spec.IsContainer() {
+		if hasHeld && t.Template.ServiceID == serviceID && !t.Held && !t.IsStopping() && t.Template.IsContainer {
 			hasUnheldContainer[t.Slot] = true
 		}
 	}

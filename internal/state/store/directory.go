@@ -63,11 +63,11 @@ func (t *Template) listInternalNames() (names []directory.Selection) {
 
 // publishEndpoint records next, the new version of the task subject of s. next is nil after the task's exit.
 func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
-	taskSpec := subject.Template.Spec
-	ports := listIngressPorts(taskSpec)
-	if len(ports)+len(taskSpec.GetNetworks()) == 0 {
+	if !subject.Template.hasEndpoint {
 		return
 	}
+	taskSpec := subject.Template.Spec
+	ports := listIngressPorts(taskSpec)
 	var endpoint workerpb.DirectoryEndpoint
 	hasOwnName := subject.Address != 0 && !st.IsBelowLevel3()
 	if hasOwnName {

@@ -44,6 +44,9 @@ const (
 	maxTreeJobCostUs = 40
 )
 
+// PrefetchBatchSize is the number of tasks or services whose records are loaded together. They fit in the first-level cache.
+const PrefetchBatchSize = 32
+
 // nameHintCount is the number of hints for the lookup of services by name.
 const nameHintCount = 1 << 16
 

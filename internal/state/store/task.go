@@ -45,7 +45,7 @@ func (t *Task) IsReady() bool { return t.HasBeenReady() && !t.Failing }
 // HasBeenReady reports whether the task has started and, if it has a health check, passed it. Only the worker knows
 // whether a container's image has one.
 func (t *Task) HasBeenReady() bool {
-	return t.Healthy || t.Started && t.Template.Spec.GetHealthCheck() == nil && !t.Template.Spec.IsContainer()
+	return t.Healthy || (t.Started && t.Template.isReadyOnceStarted)
 }
 
 // GetPublicSlot returns the slot number that workers and operators see.

@@ -73,7 +73,7 @@ func (w *Worker) CountAssignedTasks(serviceID uint64) uint32 {
 func (w *Worker) findInSlot(t *Task, held bool) *Task {
 	for _, other := range w.Tasks {
 		if other.Slot == t.Slot && other.Template.ServiceID == t.Template.ServiceID && other.Held == held && !other.IsStopping() &&
-			other.Template.Spec.IsContainer() {
+			other.Template.IsContainer {
 			return other
 		}
 	}
@@ -83,7 +83,7 @@ func (w *Worker) findInSlot(t *Task, held bool) *Task {
 // getSharedDemand returns what a held task and its predecessor in the slot of t would reserve twice on w. They never run
 // together, so a hold takes no room from other tasks.
 func (w *Worker) getSharedDemand(t *Task) Resources {
-	if !t.Template.Spec.IsContainer() {
+	if !t.Template.IsContainer {
 		return Resources{}
 	}
 	held, predecessor := w.findInSlot(t, true), w.findInSlot(t, false)

@@ -39,7 +39,7 @@ func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string
 	for _, port := range r.Template.Ports {
 		key = append(append(key, '\n'), port...)
 	}
-	if r.Template.Spec.IsContainer() && !st.IsBelowLevel3() {
+	if r.Template.IsContainer && !st.IsBelowLevel3() {
 		key = append(key, '\n', byte(spec.GetBlockingScope(r.Template.Spec)))
 	}
 	return string(key)
