@@ -192,7 +192,8 @@ func (m *Manager) Run(ctx context.Context) error {
 	group.Go(func() error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
 		isReady := func() bool { return m.CheckReady() == nil }
-		return m.config.Network.Serve(transport.WithReadiness(ctx, isReady), m.config.Listener, getKey, m.serveStream)
+		serveContext := transport.WithThrottling(transport.WithReadiness(ctx, isReady), m.throttling)
+		return m.config.Network.Serve(serveContext, m.config.Listener, getKey, m.serveStream)
 	})
 	group.Go(func() error {
 		m.archive.RunWriter(ctx, func(err error) { m.config.Logger.Error("writing the event archive failed; retrying", "error", err) })

@@ -22,14 +22,23 @@ func NewSemaphore[K comparable](resource Resource, slotCount int) *Semaphore[K] 
 
 // Run calls work in a slot. If ctx ends first, it returns ctx.Err() without the call.
 func (s *Semaphore[K]) Run(ctx context.Context, key K, work func()) error {
-	err := s.acquireSlot(ctx, key)
+	release, err := s.Acquire(ctx, key)
 	if err != nil {
 		return err
 	}
-	startedAt := time.Now()
-	defer func() { s.releaseSlot(key, time.Since(startedAt)) }()
+	defer release()
 	work()
 	return nil
+}
+
+// Acquire waits for a slot, or until ctx ends. The caller must call release once.
+func (s *Semaphore[K]) Acquire(ctx context.Context, key K) (release func(), _ error) {
+	err := s.acquireSlot(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	startedAt := time.Now()
+	return func() { s.releaseSlot(key, time.Since(startedAt)) }, nil
 }
 
 func (s *Semaphore[K]) acquireSlot(ctx context.Context, key K) error {

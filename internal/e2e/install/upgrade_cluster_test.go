@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -31,8 +32,10 @@ type processCluster struct {
 	shell
 	oldBinary, newBinary string
 	nodes                *launcher.Launcher
-	// admin is a client of this release.
+	// admin is a client of this release. Like newBinary, it cannot connect to managers of release.Level1Commit.
 	admin *client.Client
+	// cliBinary is the program whose commands watch and load the cluster.
+	cliBinary atomic.Pointer[string]
 	// taskCount is the number of tasks that deployProbe has started.
 	taskCount int
 }
@@ -48,6 +51,7 @@ func startRelease(t *testing.T, commit string) *processCluster {
 		oldBinary: release.BuildProgram(t, release.ExtractCommit(t, commit), "./cmd/quorate"),
 		newBinary: release.BuildProgram(t, repositoryRoot, "./cmd/quorate"),
 	}
+	c.cliBinary.Store(&c.oldBinary)
 	c.nodes = launcher.New(launcher.Config{Directory: directory, Executable: c.oldBinary, Environment: c.environment})
 	secretsDirectory := lo.Must(os.MkdirTemp("/dev/shm", "quorate-test-"))
 	t.Cleanup(func() {
@@ -69,7 +73,7 @@ func startRelease(t *testing.T, commit string) *processCluster {
 			"--driver", "process", "--allow-commands", "--secrets-dir", secretsDirectory))
 	}
 	testcluster.WaitUntil(t, func() error {
-		if count := len(readDesiredState(t, c.admin).Workers); count != len(workerNames) {
+		if count := len(bytes.Fields(c.readOutput(c.oldBinary, "node", "ls", "--quiet"))); count != len(workerNames) {
 			return fmt.Errorf("%d workers have joined", count)
 		}
 		return nil
@@ -129,7 +133,7 @@ func (c *processCluster) stopAll() {
 func (c *processCluster) waitUntilAllVote() {
 	c.t.Helper()
 	testcluster.WaitUntil(c.t, func() error {
-		if output, err := c.newCommand(c.oldBinary, "status").CombinedOutput(); err != nil || bytes.Count(output, []byte("voting")) != len(managerNames) {
+		if output, err := c.newCommand(*c.cliBinary.Load(), "status").CombinedOutput(); err != nil || bytes.Count(output, []byte("voting")) != len(managerNames) {
 			return fmt.Errorf("not all managers vote:\n%s", output)
 		}
 		return nil
@@ -156,35 +160,36 @@ func (c *processCluster) checkTasks() error {
 			return fmt.Errorf("the task with PID %s has exited", pid)
 		}
 	}
-	cluster, err := c.admin.GetCluster(c.t.Context())
-	if running := int(cluster.GetFleet().GetRunningTasks()); err == nil && (len(pids) != c.taskCount || running != c.taskCount) {
+	taskIDs, err := c.newCommand(*c.cliBinary.Load(), "service", "ps", "--quiet", "--filter", "state=running").Output()
+	if running := len(bytes.Fields(taskIDs)); err == nil && (len(pids) != c.taskCount || running != c.taskCount) {
 		return fmt.Errorf("%d tasks have started and %d are reported as running, expected %d", len(pids), running, c.taskCount)
 	}
 	return err
 }
 
-// mixedLoad creates services without tasks, through the previous release's CLI and this release's client.
+// mixedLoad creates services without tasks, through cliBinary and, if clientCount is 2, this release's client.
 type mixedLoad struct {
-	cluster *processCluster
-	stop    func()
-	mutex   sync.Mutex
+	cluster     *processCluster
+	clientCount int
+	stop        func()
+	mutex       sync.Mutex
 	// acknowledged holds the names of the created services, for each of the two clients.
 	acknowledged [2][]string
 }
 
-func (c *processCluster) startLoad() *mixedLoad {
+func (c *processCluster) startLoad(clientCount int) *mixedLoad {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup
-	load := &mixedLoad{cluster: c, stop: func() { cancel(); group.Wait() }}
+	load := &mixedLoad{cluster: c, clientCount: clientCount, stop: func() { cancel(); group.Wait() }}
 	c.t.Cleanup(load.stop)
 	for clientIndex, createService := range []func(name string) error{
 		func(name string) error {
-			return c.newCommand(c.oldBinary, "service", "create", "--detach", "--timeout", "2s", "--name", name, "--replicas", "0", "nginx").Run()
+			return c.newCommand(*c.cliBinary.Load(), "service", "create", "--detach", "--timeout", "2s", "--name", name, "--replicas", "0", "nginx").Run()
 		},
 		func(name string) error {
 			return c.admin.Execute(ctx, newDeployOperation(&api.ServiceSpec{Name: name, Replicas: new(uint32(0)), Task: &api.TaskSpec{Image: "nginx"}})).Err
 		},
-	} {
+	}[:clientCount] {
 		group.Go(func() {
 			for index := 0; wait.Sleep(ctx, 10*time.Millisecond) == nil; index++ {
 				if name := fmt.Sprintf("load%d-%d", clientIndex, index); createService(name) == nil {
@@ -210,7 +215,7 @@ func (l *mixedLoad) waitForProgress() {
 	before := l.listAcknowledged()
 	testcluster.WaitUntil(l.cluster.t, func() error {
 		for clientIndex, names := range l.listAcknowledged() {
-			if count := len(names) - len(before[clientIndex]); count < 5 {
+			if count := len(names) - len(before[clientIndex]); count < 5 && clientIndex < l.clientCount {
 				return fmt.Errorf("%d more commands of client %d have applied, expected 5", count, clientIndex)
 			}
 		}

@@ -1,6 +1,7 @@
 package install
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ import (
 func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 	t.Parallel()
 	c := startRelease(t, release.Level2Commit)
-	load, signals := c.startLoad(), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
+	load, signals := c.startLoad(2), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 	for index, name := range slices.Concat(managerNames, workerNames[:1]) {
 		c.upgradeProcess(name, signals[index%2])
 		c.waitUntilAllVote()
@@ -75,10 +76,11 @@ func (c *processCluster) raiseFeatureLevel() {
 func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	t.Parallel()
 	c := startRelease(t, release.Level1Commit)
-	load := c.startLoad()
+	load := c.startLoad(1)
 	// Over 1 MiB of blocks causes a snapshot.
 	for revision := range 12 {
-		require.NoError(t, c.admin.Execute(t.Context(), newPaddedDeployOperation(revision)).Err)
+		c.runProgram(c.oldBinary, "service", "create", "--detach", "--name", fmt.Sprint("padded", revision), "--replicas", "0",
+			"--env", "PADDING="+strings.Repeat("x", 100_000), "nginx")
 	}
 	namesInBackup := load.listAcknowledged()
 	c.runProgram(c.oldBinary, "backup", "create", backupFile)
@@ -90,6 +92,7 @@ func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	for _, name := range slices.Concat(managerNames, workerNames) {
 		c.upgradeProcess(name, syscall.SIGKILL)
 	}
+	c.cliBinary.Store(&c.newBinary)
 	c.waitUntilAllVote()
 	load.waitForProgress()
 	load.stop()
@@ -110,4 +113,3 @@ func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
 	c.runProgram(c.newBinary, restore...)
 	requireServices(t, c.dialCluster(filepath.Join(c.directory, "restored", bootstrap.AdminConfigFile)), namesInBackup)
 }
-

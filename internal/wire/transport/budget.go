@@ -1,60 +1,74 @@
 package transport
 
 import (
-	"errors"
-	"fmt"
+	"context"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 )
 
-// ErrKeyBudget reports that the streams of the peer's key together hold too much memory.
-var ErrKeyBudget = errors.New("the streams of this key hold too many bytes")
+type monitorKey struct{}
 
-// keyBudget bounds the unsent messages, and the last received message, of all accepted streams of one key. The limits
-// of one stream would not do, because a key may open many. A nil budget, that of a dialed stream, has no limit.
-type keyBudget struct {
-	maxBytes  int64
-	usedBytes atomic.Int64
-	// streamCount is guarded by budgetTable.mutex.
-	streamCount int
+// WithThrottling returns a context with which Network.Serve reports the keys and addresses that it throttles to monitor.
+func WithThrottling(ctx context.Context, monitor *fairshare.Monitor) context.Context {
+	return context.WithValue(ctx, monitorKey{}, monitor)
 }
 
-func (b *keyBudget) reserveBytes(count int) error {
-	if b != nil && b.usedBytes.Add(int64(count)) > b.maxBytes {
-		b.releaseBytes(count)
-		return fmt.Errorf("%w: limit %d", ErrKeyBudget, b.maxBytes)
+// streamBudget charges the unsent messages and the last received message of one accepted stream to its key. A nil
+// budget, that of a dialed stream, has no limit.
+type streamBudget struct {
+	quota *fairshare.Quota[certificate.PublicKey]
+	key   certificate.PublicKey
+
+	mutex     sync.Mutex
+	usedBytes int64
+}
+
+// getChargedBytes rounds usedBytes down to whole units, so that small messages never take the lock of the quota.
+func getChargedBytes(usedBytes int64) int64 { return usedBytes - usedBytes%budgetUnitBytes }
+
+func (b *streamBudget) reserveBytes(count int) error {
+	if b == nil {
+		return nil
 	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if increase := getChargedBytes(b.usedBytes+int64(count)) - getChargedBytes(b.usedBytes); increase > 0 {
+		err := b.quota.Acquire(b.key, increase)
+		if err != nil {
+			return err
+		}
+	}
+	b.usedBytes += int64(count)
 	return nil
 }
 
-func (b *keyBudget) releaseBytes(count int) {
-	if b != nil {
-		b.usedBytes.Add(-int64(count))
+func (b *streamBudget) releaseBytes(count int) {
+	if b == nil {
+		return
 	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if decrease := getChargedBytes(b.usedBytes) - getChargedBytes(b.usedBytes-int64(count)); decrease > 0 {
+		b.quota.Release(b.key, decrease)
+	}
+	b.usedBytes -= int64(count)
 }
 
-// budgetTable holds the budget of each key that has a stream.
-type budgetTable struct {
-	mutex   sync.Mutex
-	budgets map[certificate.PublicKey]*keyBudget
+// framePacer slows a reader down whose frames reach no Handler, and so are charged to no key.
+type framePacer struct {
+	frameCount int
+	resumedAt  time.Time
 }
 
-func (t *budgetTable) addStream(key certificate.PublicKey, maxBytes int64) *keyBudget {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.budgets[key] == nil {
-		t.budgets[key] = &keyBudget{maxBytes: maxBytes}
+// countFrame blocks as long as is needed to keep to maxFrames in each framePacingInterval.
+func (p *framePacer) countFrame(maxFrames int) {
+	p.frameCount++
+	if p.frameCount < maxFrames {
+		return
 	}
-	t.budgets[key].streamCount++
-	return t.budgets[key]
-}
-
-func (t *budgetTable) removeStream(key certificate.PublicKey) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.budgets[key].streamCount--; t.budgets[key].streamCount == 0 {
-		delete(t.budgets, key)
-	}
+	time.Sleep(framePacingInterval - time.Since(p.resumedAt))
+	p.frameCount, p.resumedAt = 0, time.Now()
 }

@@ -7,8 +7,7 @@ import (
 )
 
 // A frame is a big-endian 32-bit header and a body. The low bits of the header hold the size of the body. If the high
-// bits are 0, as always in version 1, the body is a whole message. Otherwise it is the next fragment of the message in
-// progress at that priority.
+// bits are 0, the body is a whole message. Otherwise it is the next fragment of the message in progress at that priority.
 const (
 	frameHeaderSize    = 4
 	framePriorityShift = 30

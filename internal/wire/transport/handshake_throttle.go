@@ -3,43 +3,44 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 )
 
 // handshakeThrottle keeps the handshakes of a reconnecting fleet from delaying peers, clients and the rest of the process.
 //
 // A handshake costs about 1 ms of CPU time, and its ClientHello names the channel before any of that is spent. Those of
-// workers then take turns on a few processors. After a start, when all workers arrive at once, they also leave their
-// admission slots, so that a peer's connection does not wait behind them in the listener's queue.
+// workers then take turns on a few processors, and all others on a few more. No key is known yet, so the turns are divided
+// among source addresses. After a start, when all workers arrive at once, they also leave their admission slots, so that
+// a peer's connection does not wait behind them.
 type handshakeThrottle struct {
-	limits      *limits
-	workerALPNs []string
-	// turns is a semaphore. A turn lasts from the ClientHello until the next read, so it never waits for the peer.
-	turns         chan struct{}
-	startupEndsAt time.Time
+	limits *limits
+	// A turn lasts from the ClientHello until the next read, so it never waits for the peer.
+	workerTurns, otherTurns *fairshare.Semaphore[netip.Addr]
+	startupEndsAt           time.Time
 	// maxOpenCount is the number of connections from which waiting ones keep their slots, and openCount the current one.
 	maxOpenCount int64
 	openCount    atomic.Int64
 }
 
-var errHandshakeQueueTimeout = errors.New("the handshake has waited too long for its turn")
-
-func newHandshakeThrottle(limits *limits, workerALPNs []string) *handshakeThrottle {
+func newHandshakeThrottle(limits *limits, monitor *fairshare.Monitor) *handshakeThrottle {
 	return &handshakeThrottle{
-		limits: limits, workerALPNs: workerALPNs, turns: make(chan struct{}, limits.workerHandshakeCount),
+		limits:        limits,
+		workerTurns:   fairshare.NewSemaphore[netip.Addr](monitor.NewResource("worker_handshakes"), limits.workerHandshakeCount),
+		otherTurns:    fairshare.NewSemaphore[netip.Addr](monitor.NewResource("handshakes"), limits.otherHandshakeCount),
 		startupEndsAt: time.Now().Add(limits.startupDuration),
 		maxOpenCount:  min(getOpenFileLimit()-reservedFileCount, maxStartupConnections),
 	}
 }
 
-// countWorkerHandshakeTurns leaves processors for the rest of each handshake, the garbage collector and consensus.
-func countWorkerHandshakeTurns() int { return max(2, runtime.GOMAXPROCS(0)*3/8) }
+// countHandshakeTurns leaves processors for the rest of each handshake, the garbage collector and consensus.
+func countHandshakeTurns() int { return max(2, runtime.GOMAXPROCS(0)*3/8) }
 
 // pendingKey is the key of the *pendingConnection in the context of a server's handshake.
 type pendingKey struct{}
@@ -52,22 +53,16 @@ func (t *handshakeThrottle) runHandshake(connection *tls.Conn, pending *pendingC
 
 // waitForTurn is a tls.Config.GetConfigForClient.
 func (t *handshakeThrottle) waitForTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !slices.ContainsFunc(hello.SupportedProtos, func(protocol string) bool { return slices.Contains(t.workerALPNs, protocol) }) {
-		return nil, nil
+	pending, turns := hello.Context().Value(pendingKey{}).(*pendingConnection), t.otherTurns
+	if slices.Contains(hello.SupportedProtos, alpnPrefix+string(ChannelWorker)) {
+		turns = t.workerTurns
+		if time.Now().Before(t.startupEndsAt) && t.openCount.Load() < t.maxOpenCount {
+			pending.leaveSlot()
+		}
 	}
-	pending := hello.Context().Value(pendingKey{}).(*pendingConnection)
-	if time.Now().Before(t.startupEndsAt) && t.openCount.Load() < t.maxOpenCount {
-		pending.leaveSlot()
-	}
-	timeout := time.NewTimer(t.limits.handshakeQueueTimeout)
-	defer timeout.Stop()
-	select {
-	case t.turns <- struct{}{}:
-		pending.socket.readHook = func() { <-t.turns }
-		return nil, nil
-	case <-timeout.C:
-		return nil, errHandshakeQueueTimeout
-	case <-pending.socket.closed:
-		return nil, ErrClosed
-	}
+	ctx, cancel := context.WithTimeout(pending.ctx, t.limits.handshakeQueueTimeout)
+	defer cancel()
+	endTurn, err := turns.Acquire(ctx, pending.source)
+	pending.socket.readHook = endTurn
+	return nil, err
 }

@@ -85,7 +85,7 @@ func TestStalledWorkerHandshakeHoldsNoTurn(t *testing.T) {
 		server := startServer(t, n, echoMessages)
 		isStalled, finished := make(chan struct{}), make(chan error, 1)
 		ctx, cancel := context.WithCancel(t.Context())
-		config := newTLSConfig(n.listALPNs(ChannelWorker))
+		config := newTLSConfig(listALPNs(ChannelWorker))
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			close(isStalled)
 			<-ctx.Done()

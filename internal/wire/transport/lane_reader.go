@@ -124,7 +124,7 @@ func (r *laneReader) serveLane(lane *wire) {
 	// One lane may stay unused. idleTimer watches them all together.
 	lane.socket.idleTimeout = laneIdleTimeout
 	_, err := lane.connection.Write(make([]byte, frameHeaderSize))
-	for err == nil {
+	for shards := (framePacer{}); err == nil; shards.countFrame(maxLaneShards) {
 		err = r.readShard(lane)
 	}
 	r.mutex.Lock()

@@ -18,7 +18,7 @@ import (
 // syncLanesSuffix ends the application protocol of a Sync stream whose dialer opens lanes on request.
 const syncLanesSuffix = "+lanes"
 
-func (n *network) getSyncLanesALPN() string { return n.listALPNs(ChannelSync)[0] + syncLanesSuffix }
+func getSyncLanesALPN() string { return listALPNs(ChannelSync)[0] + syncLanesSuffix }
 
 func hasSyncLanes(connection *tls.Conn) bool {
 	return strings.HasSuffix(connection.ConnectionState().NegotiatedProtocol, syncLanesSuffix)

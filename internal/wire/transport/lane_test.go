@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 )
 
 // stallingConnection discards writes while isStalled is set, which a receiver cannot tell from a long stall. It also
@@ -237,14 +238,15 @@ func FuzzFrames(f *testing.F) {
 	f.Add(appendFragment(nil, priorityControl, make([]byte, len(laneToken{})), true))
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		const maxBytes = maxFirstMessageBytes
-		receiver := &wire{source: bytes.NewReader(frames), hasFragments: true, budget: &keyBudget{maxBytes: 2 * maxBytes}}
+		quota := fairshare.NewQuota[certificate.PublicKey](fairshare.Resource{}, fairshare.QuotaLimits{KeyLimit: 2 * maxBytes})
+		receiver := &wire{source: bytes.NewReader(frames), budget: &streamBudget{quota: quota}}
 		for message, err := receiver.readMessage(maxBytes); err == nil; message, err = receiver.readMessage(maxBytes) {
 			if len(message.data) > min(maxBytes, len(frames)) {
 				t.Errorf("read a message of %d bytes from %d", len(message.data), len(frames))
 			}
 		}
-		if receiver.releaseReceivedBytes(); receiver.budget.usedBytes.Load() != 0 {
-			t.Errorf("%d bytes stay charged", receiver.budget.usedBytes.Load())
+		if receiver.releaseReceivedBytes(); receiver.budget.usedBytes != 0 {
+			t.Errorf("%d bytes stay charged", receiver.budget.usedBytes)
 		}
 	})
 }

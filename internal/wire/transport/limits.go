@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
 
 const (
 	// maxFirstMessageBytes limits the first message of an accepted stream, which precedes authorization.
@@ -9,10 +13,27 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxKeyBytes limits the messages that all accepted streams of one key hold together.
 	maxKeyBytes = 256 << 20
+	// Clients and workers also share maxSharedBytes, beyond the keyReserveBytes that hold one message of each key.
+	maxSharedBytes  = 1 << 30
+	keyReserveBytes = api.MaxMessageBytes + 4<<20
+	// budgetUnitBytes is the granularity of those limits.
+	budgetUnitBytes = 32 << 10
+	// The buffer of a message grows by at most bufferGrowthFactor times what has arrived, or minBufferGrowthBytes.
+	bufferGrowthFactor   = 7
+	minBufferGrowthBytes = 64 << 10
+	// In each framePacingInterval, a stream is read for at most maxOverheadFrames consecutive frames that carry no
+	// message, and a lane for maxLaneShards.
+	framePacingInterval = 100 * time.Millisecond
+	maxOverheadFrames   = 16
+	maxLaneShards       = 1024
 	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of peerpb.MaxPayloadBytes.
 	maxPooledBufferBytes = 8 << 20
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.
 	maxPendingConnections = 1024
+	// The source addresses share maxWaitingConnections beyond those, or half of the limit on open files.
+	maxWaitingConnections = 16384
+	// An IPv6 host can use any address of its network of ipv6SourceBits.
+	ipv6SourceBits = 64
 	// After a start, workers wait for their handshakes without a slot while fewer than maxStartupConnections are open,
 	// and reservedFileCount more files can be opened.
 	maxStartupConnections = 1 << 16
@@ -90,10 +111,12 @@ type limits struct {
 	closeTimeout time.Duration
 	// startupDuration is the time from the start of Serve in which workers wait for their handshakes without a slot.
 	startupDuration time.Duration
-	// handshakeQueueTimeout bounds the wait of a worker's handshake for its turn. A worker gives up after 5 s.
+	// handshakeQueueTimeout bounds the wait of a connection for its slot, and that for its handshake's turn. A dialer
+	// gives up after 5 s.
 	handshakeQueueTimeout time.Duration
 
 	workerHandshakeCount  int
+	otherHandshakeCount   int
 	maxPendingConnections int
 	maxQueuedBytes        int
 	maxKeyBytes           int64
@@ -108,7 +131,8 @@ var defaultLimits = limits{
 	closeTimeout:          time.Second,
 	startupDuration:       10 * time.Second,
 	handshakeQueueTimeout: 4 * time.Second,
-	workerHandshakeCount:  countWorkerHandshakeTurns(),
+	workerHandshakeCount:  countHandshakeTurns(),
+	otherHandshakeCount:   countHandshakeTurns(),
 	maxPendingConnections: maxPendingConnections,
 	maxQueuedBytes:        maxQueuedBytes,
 	maxKeyBytes:           maxKeyBytes,

@@ -18,6 +18,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 )
 
 func dialTCP(t *testing.T, server *testServer) net.Conn {
@@ -268,7 +269,7 @@ func TestInvalidTLSClientsNeverReachTheHandler(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, n *network) {
 		server := startServer(t, n, func(context.Context, Channel, Stream) { t.Error("the handler was called") })
 		for name, mutate := range cases {
-			config, err := newClientTLSConfig(n.listALPNs(ChannelPeer), certificate.GenerateKey())
+			config, err := newClientTLSConfig(listALPNs(ChannelPeer), certificate.GenerateKey())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -303,7 +304,7 @@ func TestStreamsOfOneKeyShareABudget(t *testing.T) {
 			return waitForValue(t, results)
 		}
 		key := certificate.GenerateKey()
-		for index, expected := range []error{nil, nil, ErrKeyBudget} {
+		for index, expected := range []error{nil, nil, fairshare.ErrExhausted} {
 			if err := sendMessage(key); !errors.Is(err, expected) {
 				t.Errorf("stream %d: got error %v, expected %v", index, err, expected)
 			}

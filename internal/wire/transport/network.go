@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/panics"
 )
 
@@ -21,30 +22,26 @@ var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClie
 // channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
 
-// alpnPrefix starts every TLS application protocol. The version of the frame format, a slash and the channel follow.
-const alpnPrefix = "quorate/"
+// alpnPrefix starts every TLS application protocol, and holds the version of the frame format. The channel follows.
+const alpnPrefix = "quorate/2/"
 
-// listALPNs returns the application protocols of channels, the newest version first.
-func (n *network) listALPNs(channels ...Channel) (protocols []string) {
-	for _, version := range n.versions {
-		for _, channel := range channels {
-			protocols = append(protocols, alpnPrefix+version+"/"+string(channel))
-		}
+// listALPNs returns the application protocols of channels.
+func listALPNs(channels ...Channel) (protocols []string) {
+	for _, channel := range channels {
+		protocols = append(protocols, alpnPrefix+string(channel))
 	}
 	return protocols
 }
 
-func parseALPN(connection *tls.Conn) (version string, channel Channel) {
-	version, name, _ := strings.Cut(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix), "/")
-	name, _, _ = strings.Cut(name, "+")
-	return version, Channel(name)
+func getChannel(connection *tls.Conn) Channel {
+	name, _, _ := strings.Cut(strings.TrimPrefix(connection.ConnectionState().NegotiatedProtocol, alpnPrefix), "+")
+	return Channel(name)
 }
 
 // network implements Network, with one TCP connection for each stream.
 type network struct {
-	dial     DialFunc
-	limits   limits
-	versions []string
+	dial   DialFunc
+	limits limits
 }
 
 // NewNetwork returns a Network that writes length-prefixed frames on TLS. A nil dial opens plain TCP connections;
@@ -55,7 +52,7 @@ func NewNetwork(dial DialFunc) Network {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	return &network{dial: dial, limits: defaultLimits, versions: []string{"2", "1"}}
+	return &network{dial: dial, limits: defaultLimits}
 }
 
 func (n *network) Dial(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (Stream, error) {
@@ -66,7 +63,7 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 	if hasSyncLanes(opened.connection) {
 		return n.newSyncStream(opened, address, key, peerKey), nil
 	}
-	if channel != ChannelPeer || !opened.hasFragments {
+	if channel != ChannelPeer {
 		return newStream(opened, peerKey, &n.limits, nil, nil), nil
 	}
 	streamContext, cancel := context.WithCancel(context.Background())
@@ -81,7 +78,7 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 func (n *network) dialWire(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (_ *wire, peerKey certificate.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
-	config, err := newClientTLSConfig(n.listOfferedALPNs(channel), key)
+	config, err := newClientTLSConfig(listOfferedALPNs(channel), key)
 	if err != nil {
 		return nil, peerKey, err
 	}
@@ -110,7 +107,8 @@ type server struct {
 	config   *tls.Config
 	handler  Handler
 	throttle *handshakeThrottle
-	budgets  budgetTable
+	// Nothing that clients and workers hold can displace the messages of managers.
+	managerBytes, sharedBytes *fairshare.Quota[certificate.PublicKey]
 	// laneReaders maps a laneKey to its *laneReader.
 	laneReaders sync.Map
 	// awaitedLanes maps the laneKey of a Sync stream to the chan *wire on which its writer waits for lanes.
@@ -118,16 +116,21 @@ type server struct {
 }
 
 func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error {
+	monitor, _ := ctx.Value(monitorKey{}).(*fairshare.Monitor)
+	managerLimits := fairshare.QuotaLimits{KeyLimit: n.limits.maxKeyBytes}
+	sharedLimits := fairshare.QuotaLimits{Total: maxSharedBytes, KeyLimit: n.limits.maxKeyBytes, KeyReserve: keyReserveBytes}
 	server := &server{
-		limits: &n.limits, config: newServerTLSConfig(n.listALPNs(append(allChannels, channelLane)...), getKey), handler: handler,
-		budgets:  budgetTable{budgets: map[certificate.PublicKey]*keyBudget{}},
-		throttle: newHandshakeThrottle(&n.limits, n.listALPNs(ChannelWorker)),
+		limits: &n.limits, config: newServerTLSConfig(listALPNs(append(allChannels, channelLane)...), getKey), handler: handler,
+		managerBytes: fairshare.NewQuota[certificate.PublicKey](monitor.NewResource("peer_message_bytes"), managerLimits),
+		sharedBytes:  fairshare.NewQuota[certificate.PublicKey](monitor.NewResource("message_bytes"), sharedLimits),
+		throttle:     newHandshakeThrottle(&n.limits, monitor),
 	}
-	server.config.NextProtos = append([]string{n.getSyncLanesALPN()}, server.config.NextProtos...)
+	server.config.NextProtos = append([]string{getSyncLanesALPN()}, server.config.NextProtos...)
 	server.config.GetConfigForClient = server.throttle.waitForTurn
-	admission := newAdmission(&n.limits)
+	admission := newAdmission(&n.limits, monitor)
+	defer admission.closeWaiting()
 
-	n.enableReadinessAnnouncement(ctx, server.config)
+	enableReadinessAnnouncement(ctx, server.config)
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -136,12 +139,16 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 		<-ctx.Done()
 		_ = listener.Close()
 	})
+	group.Go(func() {
+		admission.admitConnections(ctx, func(pending *pendingConnection) {
+			group.Go(func() { server.serveConnection(ctx, pending) })
+		})
+	})
 	for {
 		raw, err := listener.Accept()
 		switch {
 		case err == nil:
-			pending := admission.admitConnection(ctx, newSocket(raw, n.limits.idleTimeout))
-			group.Go(func() { server.serveConnection(ctx, pending) })
+			admission.queueConnection(newSocket(raw, n.limits.idleTimeout))
 		case ctx.Err() != nil:
 			return nil
 		case isTemporary(err):
@@ -176,14 +183,17 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	if err != nil {
 		return
 	}
-	_, channel := parseALPN(connection)
+	channel := getChannel(connection)
 	if channel == channelLane {
 		s.acceptLane(newWire(connection, nil), peerKey, releaseSlot)
 		return
 	}
 	keepOpen()
-	opened := newWire(connection, s.budgets.addStream(peerKey, s.limits.maxKeyBytes))
-	defer s.budgets.removeStream(peerKey)
+	budget := &streamBudget{quota: s.managerBytes, key: peerKey}
+	if channel == ChannelClient || channel == ChannelWorker {
+		budget.quota = s.sharedBytes
+	}
+	opened := newWire(connection, budget)
 	if channel == ChannelPeer {
 		opened.laneAnnouncements = rate.NewLimiter(rate.Every(laneCheckInterval), maxLaneAnnouncementBurst)
 		opened.expectLanes = func(token laneToken) *laneReader { return s.expectLanes(ctx, laneKey{peerKey, token}) }

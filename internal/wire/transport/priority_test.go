@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -70,22 +71,6 @@ func TestSmallMessagesOfClientsAndWorkersOvertakeBulkData(t *testing.T) {
 	}
 }
 
-func TestPeerOfVersion1GetsWholeMessagesInOrder(t *testing.T) {
-	runOnNetwork(t, func(t *testing.T, current *network) {
-		old := *current
-		old.versions = []string{"1"}
-		for _, ends := range [][2]*network{{current, &old}, {&old, current}} {
-			stream := dialServer(t, ends[0], startServer(t, ends[1], func(ctx context.Context, _ Channel, stream Stream) {
-				sendAllPriorities(stream)
-				<-ctx.Done()
-			}))
-			if actual, expected := receiveEpochs(t, stream, 4), []uint64{1, 2, 3, 4}; !slices.Equal(actual, expected) {
-				t.Errorf("messages arrived in order %v, expected %v", actual, expected)
-			}
-		}
-	})
-}
-
 func TestInterleavedMessagesArriveIntactAndInOrderWithinAPriority(t *testing.T) {
 	dialed, accepted := openPair(t, NewNetwork(nil).(*network))
 	rapid.Check(t, func(t *rapid.T) {
@@ -117,7 +102,7 @@ func TestInterleavedMessagesArriveIntactAndInOrderWithinAPriority(t *testing.T) 
 func TestIncompleteMessagesCountTowardTheKeyBudget(t *testing.T) {
 	runOnNetwork(t, func(t *testing.T, n *network) {
 		n.limits.maxKeyBytes = 3 << 20
-		results, budgets := make(chan error, 1), make(chan *keyBudget, 1)
+		results, budgets := make(chan error, 1), make(chan *streamBudget, 1)
 		server := startServer(t, n, func(_ context.Context, _ Channel, accepted Stream) {
 			budgets <- accepted.(*stream).wire.budget
 			results <- drainStream(accepted)
@@ -127,11 +112,11 @@ func TestIncompleteMessagesCountTowardTheKeyBudget(t *testing.T) {
 		defer dialed.Close()
 		frames := appendFragment(make([]byte, frameHeaderSize), priorityBlock, make([]byte, 2<<20), false)
 		_ = dialed.(*stream).wire.writeFrames(&buffer{appendFragment(frames, priorityBulk, make([]byte, 2<<20), false)})
-		if err := waitForValue(t, results); !errors.Is(err, ErrKeyBudget) {
-			t.Errorf("Receive returned %v, expected ErrKeyBudget", err)
+		if err := waitForValue(t, results); !errors.Is(err, fairshare.ErrExhausted) {
+			t.Errorf("Receive returned %v, expected fairshare.ErrExhausted", err)
 		}
 		server.stop()
-		if usedBytes := (<-budgets).usedBytes.Load(); usedBytes != 0 {
+		if usedBytes := (<-budgets).usedBytes; usedBytes != 0 {
 			t.Errorf("the closed stream holds %d bytes of the budget, expected 0", usedBytes)
 		}
 	})

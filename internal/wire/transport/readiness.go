@@ -30,26 +30,26 @@ func (s *stream) HasAnnouncedReadiness() bool {
 	return strings.HasSuffix(s.wire.connection.ConnectionState().NegotiatedProtocol, readySuffix)
 }
 
-func (n *network) getReadyALPN() string { return n.listALPNs(ChannelClient)[0] + readySuffix }
+func getReadyALPN() string { return listALPNs(ChannelClient)[0] + readySuffix }
 
 // listOfferedALPNs returns the application protocols that a dialer of channel offers.
-func (n *network) listOfferedALPNs(channel Channel) []string {
+func listOfferedALPNs(channel Channel) []string {
 	switch channel {
 	case ChannelClient:
-		return append(n.listALPNs(channel), n.getReadyALPN())
+		return append(listALPNs(channel), getReadyALPN())
 	case ChannelSync:
-		return append(n.listALPNs(channel), n.getSyncLanesALPN())
+		return append(listALPNs(channel), getSyncLanesALPN())
 	}
-	return n.listALPNs(channel)
+	return listALPNs(channel)
 }
 
 // enableReadinessAnnouncement makes config announce the readiness that ctx has from WithReadiness, if any.
-func (n *network) enableReadinessAnnouncement(ctx context.Context, config *tls.Config) {
+func enableReadinessAnnouncement(ctx context.Context, config *tls.Config) {
 	isReady, found := ctx.Value(readinessKey{}).(func() bool)
 	if !found {
 		return
 	}
-	readyALPN, readyConfig, getDefaultConfig := n.getReadyALPN(), config.Clone(), config.GetConfigForClient
+	readyALPN, readyConfig, getDefaultConfig := getReadyALPN(), config.Clone(), config.GetConfigForClient
 	readyConfig.NextProtos = []string{readyALPN}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (selected *tls.Config, err error) {
 		if getDefaultConfig != nil {

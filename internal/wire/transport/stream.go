@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -68,11 +67,8 @@ func newStream(wire *wire, peerKey certificate.PublicKey, limits *limits, onFirs
 func (s *stream) PeerKey() certificate.PublicKey { return s.peerKey }
 
 func (s *stream) Send(message api.Message) {
-	size, level := message.SizeVT(), priorityUrgent
-	if s.wire.hasFragments {
-		level = getPriority(message, size)
-	}
-	s.enqueueFrame(level, size, func(body []byte) error {
+	size := message.SizeVT()
+	s.enqueueFrame(getPriority(message, size), size, func(body []byte) error {
 		_, err := message.MarshalToSizedBufferVT(body)
 		return err
 	})
@@ -190,30 +186,25 @@ func (s *stream) receiveMessage(message api.Message) (err error) {
 	if s.onFirstMessage != nil {
 		maxBytes = maxFirstMessageBytes
 	}
-	for {
-		if err := s.getFailure(); err != nil {
-			return err
-		}
-		encoded, err := s.wire.readMessage(maxBytes)
-		if err != nil {
-			return err
-		}
-		if bytes.Equal(encoded.data, keepaliveMessage) {
-			encoded.release()
-			continue
-		}
-		if s.onFirstMessage != nil {
-			s.onFirstMessage()
-			s.onFirstMessage = nil
-		}
-		// UnmarshalVT copies bytes and strings, so message does not alias the buffer.
-		err = message.UnmarshalVT(encoded.data)
-		encoded.release()
-		if err != nil {
-			return fmt.Errorf("decode %T: %w", message, err)
-		}
-		return nil
+	err = s.getFailure()
+	if err != nil {
+		return err
 	}
+	encoded, err := s.wire.readMessage(maxBytes)
+	if err != nil {
+		return err
+	}
+	if s.onFirstMessage != nil {
+		s.onFirstMessage()
+		s.onFirstMessage = nil
+	}
+	// UnmarshalVT copies bytes and strings, so message does not alias the buffer.
+	err = message.UnmarshalVT(encoded.data)
+	encoded.release()
+	if err != nil {
+		return fmt.Errorf("decode %T: %w", message, err)
+	}
+	return nil
 }
 
 func (s *stream) Close() { _ = s.fail(ErrClosed, s.limits.closeTimeout) }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
@@ -16,9 +17,7 @@ import (
 type wire struct {
 	connection *tls.Conn
 	socket     *socket
-	budget     *keyBudget
-	// hasFragments is set from protocol version 2 on.
-	hasFragments bool
+	budget     *streamBudget
 	// incompleteBytes is charged to budget for the messages that have begun to arrive.
 	incompleteBytes atomic.Int64
 	// lastMessageBytes stays charged to budget until the next read, because the handler holds the decoded message.
@@ -35,13 +34,14 @@ type wire struct {
 	expectLanes       func(laneToken) *laneReader
 	laneAnnouncements *rate.Limiter
 	isDraining        bool
-	header            [frameHeaderSize]byte
-	incomplete        [priorityCount]*buffer
+	// overheadFrames counts keepalives, control frames and tiny fragments since the last message.
+	overheadFrames framePacer
+	header         [frameHeaderSize]byte
+	incomplete     [priorityCount]*buffer
 }
 
-func newWire(connection *tls.Conn, budget *keyBudget) *wire {
-	version, _ := parseALPN(connection)
-	return &wire{connection: connection, source: connection, socket: connection.NetConn().(*socket), budget: budget, hasFragments: version != "1"}
+func newWire(connection *tls.Conn, budget *streamBudget) *wire {
+	return &wire{connection: connection, source: connection, socket: connection.NetConn().(*socket), budget: budget}
 }
 
 // writeFrames sends whole frames, and takes ownership of the buffer.
@@ -86,7 +86,7 @@ func (w *wire) readStatistics(lanes *laneWriter) (pathStatistics, bool) {
 	return w.socket.readStatistics()
 }
 
-// readMessage returns the next encoded message. The caller releases the buffer.
+// readMessage returns the next encoded message other than a keepalive. The caller releases the buffer.
 func (w *wire) readMessage(maxBytes int) (*buffer, error) {
 	w.readMutex.Lock()
 	defer w.readMutex.Unlock()
@@ -95,8 +95,18 @@ func (w *wire) readMessage(maxBytes int) (*buffer, error) {
 	}
 	w.releaseLastMessage()
 	for {
-		if message, err := w.readFrame(maxBytes); message != nil || err != nil {
-			return message, err
+		message, err := w.readFrame(maxBytes)
+		switch {
+		case err != nil:
+			return nil, err
+		case message == nil:
+		case bytes.Equal(message.data, keepaliveMessage):
+			message.release()
+			w.releaseLastMessage()
+			w.overheadFrames.countFrame(maxOverheadFrames)
+		default:
+			w.overheadFrames.frameCount = 0
+			return message, nil
 		}
 	}
 }
@@ -114,9 +124,10 @@ func (w *wire) readFrame(maxBytes int) (*buffer, error) {
 		if _, err := io.ReadFull(w.source, body); err != nil {
 			return nil, err
 		}
+		w.overheadFrames.countFrame(maxOverheadFrames)
 		return nil, w.applyControl(body)
 	}
-	if isFragment := header > frameSizeMask; isFragment && (!w.hasFragments || level == priorityUrgent || level >= priorityCount) {
+	if isFragment := header > frameSizeMask; isFragment && (level == priorityUrgent || level >= priorityCount) {
 		return nil, fmt.Errorf("receive: frame header %#x is invalid", header)
 	}
 	message := w.incomplete[level]
@@ -131,11 +142,14 @@ func (w *wire) readFrame(maxBytes int) (*buffer, error) {
 		return nil, fmt.Errorf("receive: %w", err)
 	}
 	w.incompleteBytes.Add(int64(size))
-	message.data = slices.Grow(message.data, size)[:offset+size]
-	if _, err := io.ReadFull(w.source, message.data[offset:]); err != nil {
+	err := w.readBody(message, size)
+	if err != nil {
 		return nil, err
 	}
 	if header&frameIncompleteBit != 0 {
+		if size < minFragmentBytes/2 {
+			w.overheadFrames.countFrame(maxOverheadFrames)
+		}
 		w.incomplete[level] = message
 		return nil, nil
 	}
@@ -143,6 +157,20 @@ func (w *wire) readFrame(maxBytes int) (*buffer, error) {
 	w.incompleteBytes.Add(-int64(len(message.data)))
 	w.lastMessageBytes.Store(int64(len(message.data)))
 	return message, nil
+}
+
+// readBody appends size bytes to message. The buffer grows with what has arrived, so a header alone allocates little.
+func (w *wire) readBody(message *buffer, size int) error {
+	for end := len(message.data) + size; len(message.data) < end; {
+		offset := len(message.data)
+		count := min(end-offset, max(cap(message.data)-offset, bufferGrowthFactor*offset, minBufferGrowthBytes))
+		message.data = slices.Grow(message.data, count)[:offset+count]
+		_, err := io.ReadFull(w.source, message.data[offset:])
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *wire) releaseLastMessage() { w.budget.releaseBytes(int(w.lastMessageBytes.Swap(0))) }
