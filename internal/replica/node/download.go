@@ -250,7 +250,8 @@ func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.OpaqueState) e
 		n.config.Logger.Info("installed a snapshot", "height", info.checkpoint.Height)
 		n.hasJumped = true
 		for peer := range n.peers {
-			n.peers[peer].source.retryAt = n.now
+			// A peer that has offered a newer snapshot probably has the blocks from this one on.
+			n.peers[peer].source.retryAt, n.peers[peer].source.offers = n.now, nil
 		}
 		if err := n.renewNonce(); err != nil {
 			return err
