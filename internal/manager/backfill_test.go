@@ -98,8 +98,8 @@ func TestStallingPeerCannotDelayTheBackfillAfterHonestPeersFailedOnce(t *testing
 		for deadline := time.Now().Add(time.Minute); honestDialCount.Load() < 2; time.Sleep(time.Second) {
 			require.True(t, time.Now().Before(deadline), "the manager has not dialed its peers")
 		}
-		// The faulty peer could fill 2 * segmentCount * 9 s with responses.
-		for deadline := time.Now().Add(45 * time.Second); len(listSegmentFiles()) < len(paths); time.Sleep(time.Second) {
+		// The faulty peer takes 9 s for each response.
+		for deadline := time.Now().Add(20 * time.Second); len(listSegmentFiles()) < len(paths); time.Sleep(time.Second) {
 			require.True(t, time.Now().Before(deadline), "the archive has %d of %d segments", len(listSegmentFiles()), len(paths))
 		}
 	})

@@ -10,10 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager/archive"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
@@ -31,33 +30,53 @@ type Config struct {
 	Archive *archive.Archive
 	Network transport.Network
 	Logger  *slog.Logger
+	// Throttling is optional. It names the peers that exceed their shares.
+	Throttling *fairshare.Monitor
 }
 
 // Backfiller copies segments from the peers, and serves their requests for segments.
 type Backfiller struct {
 	config Config
-	// segmentLimiters count the bytes of the segments sent to each manager.
-	segmentLimiters [certificate.ManagerCount]*rate.Limiter
+	// servedBytes is each peer's share of the segments that are sent.
+	servedBytes *fairshare.Rate[certificate.PublicKey]
 	// segmentStreams maps the index of a manager to its only accepted transport.Stream for segments.
 	segmentStreams sync.Map
-	// missingSegments is the result of the last check of the archive.
-	missingSegments atomic.Int64
+	// missing is the result of the last check of the archive. The slice is immutable.
+	missing atomic.Pointer[[]*statepb.SegmentRecord]
+	// requested has a segmentKey for each segment that a peer is being asked for.
+	requested sync.Map
+}
+
+type segmentKey struct {
+	stream     api.EventStream
+	lastNumber uint64
 }
 
 // New returns a Backfiller.
 func New(config Config) *Backfiller {
-	b := &Backfiller{config: config}
-	for index := range b.segmentLimiters {
-		b.segmentLimiters[index] = rate.NewLimiter(segmentBytesPerSecond, segmentBurstBytes)
+	limits := fairshare.RateLimits{KeyPerSecond: segmentBytesPerSecond, KeyBurst: segmentBurstBytes}
+	b := &Backfiller{
+		config:      config,
+		servedBytes: fairshare.NewRate[certificate.PublicKey](config.Throttling.NewResource("segment_bytes"), limits),
 	}
+	b.missing.Store(new([]*statepb.SegmentRecord))
 	return b
 }
 
 // CountMissingSegments returns how many segments the archive lacked at the last check.
-func (b *Backfiller) CountMissingSegments() int64 { return b.missingSegments.Load() }
+func (b *Backfiller) CountMissingSegments() int64 { return int64(len(*b.missing.Load())) }
 
 // Run removes expired segments, and copies those that an installed snapshot skipped or the disk lost.
+//
+// Each peer has a goroutine of its own, which waits for no other. A faulty peer therefore delays nothing.
 func (b *Backfiller) Run(ctx context.Context) {
+	var copiers sync.WaitGroup
+	defer copiers.Wait()
+	var copySignals [certificate.ManagerCount]wait.Signal
+	for index := range copySignals {
+		copySignals[index] = wait.NewSignal()
+		copiers.Go(func() { b.runCopier(ctx, index, copySignals[index]) })
+	}
 	ticker := time.NewTicker(archiveCheckInterval)
 	defer ticker.Stop()
 	var earlierStreams []*api.StreamInfo
@@ -75,71 +94,84 @@ func (b *Backfiller) Run(ctx context.Context) {
 				earlierStreams = streams[:]
 			}
 		}
-		if committed := b.config.States.GetLatest(); committed != nil {
-			missing, err := b.config.Archive.ListMissing(committed.State.ListSegments())
-			if err != nil {
-				b.config.Logger.Warn("listing the event archive failed", "error", err)
-			}
-			if b.missingSegments.Store(int64(len(missing))); len(missing) > 0 {
-				b.copySegments(ctx, missing)
-				b.config.Archive.Missing.Notify()
-				_ = wait.Sleep(ctx, archiveRetryDelay) // The loop checks ctx.
-			}
+		b.checkArchive()
+		if b.CountMissingSegments() == 0 {
+			continue
 		}
+		for _, signal := range copySignals {
+			signal.Notify()
+		}
+		b.config.Archive.Missing.Notify()
+		_ = wait.Sleep(ctx, archiveRetryDelay) // The loop checks ctx.
 	}
 }
 
-// copySegments asks all peers at once, each for the next segment that none has been asked for. What a peer does not
-// deliver is then offered to every peer, so that a faulty one can only delay it by requestgroup.Timeout. The last peer
-// gets lastPeerTimeout, so that a faulty one cannot postpone the next attempt with peers that have failed.
-func (b *Backfiller) copySegments(ctx context.Context, missing []*statepb.SegmentRecord) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	status := b.config.Replica.GetStatus()
-	queue := make(chan *statepb.SegmentRecord, len(missing))
-	for _, record := range missing {
-		queue <- record
+// checkArchive updates the list of missing segments.
+func (b *Backfiller) checkArchive() {
+	committed := b.config.States.GetLatest()
+	if committed == nil {
+		return
 	}
-	close(queue)
-	var peers sync.WaitGroup
-	var finishedCount atomic.Int32
-	for index, peer := range status.Trust.Current().Set().Managers {
+	missing, err := b.config.Archive.ListMissing(committed.State.ListSegments())
+	if err != nil {
+		b.config.Logger.Warn("listing the event archive failed", "error", err)
+	}
+	b.missing.Store(&missing)
+}
+
+// runCopier asks the manager at index for the missing segments after each signal.
+func (b *Backfiller) runCopier(ctx context.Context, index int, signal wait.Signal) {
+	for signal.Wait(ctx) {
+		status := b.config.Replica.GetStatus()
 		if index == status.Index || status.Index < 0 {
 			continue
 		}
-		peers.Go(func() {
-			defer func() {
-				if finishedCount.Add(1) == peerCount-1 {
-					time.AfterFunc(lastPeerTimeout, cancel)
-				}
-			}()
-			stream, err := link.Dial(ctx, b.config.Network, transport.ChannelArchive, status.Keys.Signing, status.Trust, peer)
-			if err != nil {
-				b.config.Logger.Debug("dialing a peer's event archive failed", "peer", index, "error", err)
-				return
-			}
-			defer stream.Close()
-			defer context.AfterFunc(ctx, stream.Close)()
-			for record := range queue {
-				if err = b.copySegment(stream, record); err != nil {
-					break
-				}
-			}
-			for _, record := range missing {
-				if err == nil && !b.config.Archive.HasSegment(record) {
-					err = b.copySegment(stream, record)
-				}
-			}
-			if err != nil && ctx.Err() == nil {
-				b.config.Logger.Warn("copying event segments from a peer failed", "peer", index, "error", err)
-			}
-		})
+		peer := status.Trust.Current().Set().Managers[index]
+		stream, err := link.Dial(ctx, b.config.Network, transport.ChannelArchive, status.Keys.Signing, status.Trust, peer)
+		if err != nil {
+			b.config.Logger.Debug("dialing a peer's event archive failed", "peer", index, "error", err)
+			continue
+		}
+		err = b.copySegments(ctx, stream)
+		if err != nil && ctx.Err() == nil {
+			b.config.Logger.Warn("copying event segments from a peer failed", "peer", index, "error", err)
+		}
 	}
-	peers.Wait()
 }
 
-// copySegment stores the segment of record, unless the peer lacks it.
+// copySegments asks one peer for each missing segment, and closes stream. The segments that another peer is being asked
+// for come last, so that the peers' bandwidths add up and none can withhold a segment.
+func (b *Backfiller) copySegments(ctx context.Context, stream transport.Stream) error {
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Close)()
+	var postponed []*statepb.SegmentRecord
+	for _, record := range *b.missing.Load() {
+		key := segmentKey{record.Stream, record.Last.GetNumber()}
+		_, isRequested := b.requested.LoadOrStore(key, nil)
+		if isRequested {
+			postponed = append(postponed, record)
+			continue
+		}
+		err := b.copySegment(stream, record)
+		b.requested.Delete(key)
+		if err != nil {
+			return err
+		}
+	}
+	for _, record := range postponed {
+		err := b.copySegment(stream, record)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copySegment stores the segment of record, unless the archive has it or the peer lacks it.
 func (b *Backfiller) copySegment(stream transport.Stream, record *statepb.SegmentRecord) error {
+	if b.config.Archive.HasSegment(record) {
+		return nil
+	}
 	defer time.AfterFunc(requestgroup.Timeout, stream.Close).Stop()
 	stream.Send(&statepb.SegmentRequest{Segment: record})
 	response := &statepb.SegmentResponse{}
@@ -177,7 +209,9 @@ func (b *Backfiller) ServeSegments(ctx context.Context, stream transport.Stream)
 		if committed := b.config.States.GetLatest(); committed != nil && committed.State.HasSegment(request.Segment) {
 			response.CompressedSegment, _ = b.config.Archive.ReadCompressed(request.Segment, nil)
 		}
-		if err := b.segmentLimiters[peer].WaitN(ctx, len(response.CompressedSegment)+segmentOverheadBytes); err != nil {
+		cost := float64(len(response.CompressedSegment) + segmentOverheadBytes)
+		err := b.servedBytes.ChargeAndWait(ctx, stream.PeerKey(), cost)
+		if err != nil {
 			return err
 		}
 		stream.Send(response)

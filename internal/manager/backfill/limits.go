@@ -1,16 +1,8 @@
 package backfill
 
-import (
-	"time"
-
-	"github.com/quorate/quorate/certificate"
-)
+import "time"
 
 const (
-	peerCount = certificate.ManagerCount - 1
-	// lastPeerTimeout is how long an attempt to copy missing segments continues once only one peer is left in it.
-	lastPeerTimeout = 30 * time.Second
-
 	// segmentOverheadBytes is charged to a peer for each request, besides the segment.
 	segmentOverheadBytes = 8 << 10
 

@@ -34,11 +34,7 @@ func newFlooder(floods ...func(*flooder)) func(omissionFault) strategy {
 }
 
 func (f *flooder) sendConsensus(to int, message *peerpb.PeerMessage) {
-	if message.Ping != nil {
-		message = message.CloneVT()
-		message.Ping.Height += claimedHeightExcess
-	}
-	f.omissionFault.sendConsensus(to, message)
+	heightInflater{f.omissionFault}.sendConsensus(to, message)
 }
 
 func (f *flooder) sendClientResponse(s *stream, response *api.ClientResponse) {

@@ -34,6 +34,9 @@ const (
 	// maxStaleReplyBytes bounds the read replies that StaleRead keeps.
 	maxStaleReplyBytes = 64 << 20
 
+	// slowServingDelay is below the timeouts of catch-up and backfill, and serves fewer blocks than peak load commits.
+	slowServingDelay = 1400 * time.Millisecond
+
 	// SkewClock is ahead by clockSkew for one clockSkewPeriod, then behind by as much for the next.
 	clockSkew       = 365 * 24 * time.Hour
 	clockSkewPeriod = 2 * time.Second

@@ -22,6 +22,8 @@ type strategy interface {
 	sendGossip(to int, gossip *statepb.Gossip)
 	sendWorkerResponse(s *stream, response *workerpb.WorkerResponse)
 	sendClientResponse(s *stream, response *api.ClientResponse)
+	sendSyncResponse(s *stream, response *peerpb.SyncResponse)
+	sendSegment(s *stream, response *statepb.SegmentResponse)
 
 	editPing(from int, ping *peerpb.Ping)
 	editPeerMessage(message *peerpb.PeerMessage) bool
@@ -35,7 +37,7 @@ type strategy interface {
 
 // omissionFault is the strategy that all others extend. It leads its own views well and says that it is ready, but
 // casts no block vote in another's view, relays nothing, witnesses nothing, and sends no assignment update, lease,
-// share, read reply or receipt. Every quorum therefore waits for the slowest honest manager.
+// share, read reply, receipt or event segment. Every quorum therefore waits for the slowest honest manager.
 //
 // While a peer is absent the cluster would stop without this help, which would expose the faulty manager, so it gives it.
 type omissionFault struct {

@@ -84,6 +84,13 @@ func (s *stream) Send(message api.Message) {
 		} else {
 			current.strategy.sendWorkerResponse(s, response)
 		}
+	case transport.ChannelArchive:
+		response, isResponse := message.(*statepb.SegmentResponse)
+		if isResponse && current.strategy != nil {
+			current.strategy.sendSegment(s, response)
+		} else {
+			s.Stream.Send(message)
+		}
 	case transport.ChannelClient:
 		if current.strategy == nil {
 			s.Stream.Send(message)
@@ -113,6 +120,10 @@ func (s *stream) sendPeerMessage(message *peerpb.PeerMessage) {
 	if isMember && s.channel == transport.ChannelPeer {
 		current.epoch.recordSent(s, to, message)
 	}
+	if message.SyncResponse != nil && current.strategy != nil {
+		current.strategy.sendSyncResponse(s, message.SyncResponse)
+		return
+	}
 	if !isMember || current.strategy == nil {
 		s.Stream.Send(message)
 		return
@@ -125,9 +136,6 @@ func (s *stream) sendPeerMessage(message *peerpb.PeerMessage) {
 	rest := &peerpb.PeerMessage{
 		BlockRequest: message.BlockRequest, RequestedBlockCount: message.RequestedBlockCount,
 		StartupReply: message.StartupReply, SyncRequest: message.SyncRequest,
-	}
-	if !current.epoch.areAllPeersVoting() && current.behavior.Name != ExtendChain {
-		rest.SyncResponse = message.SyncResponse
 	}
 	if rest.SizeVT() > 0 {
 		rest.Epoch = message.Epoch
