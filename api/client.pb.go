@@ -798,15 +798,16 @@ func (x *ManagerStatus) GetError() string {
 
 // PeerStatus is what a manager observes of a peer.
 type PeerStatus struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Index       uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Connected   bool                   `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
-	RoundTripUs uint64                 `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
-	// The tail of the time from forwarding a command to the peer until it committed, when the peer last led.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Index     uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Connected bool                   `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
+	// The lowest recent round trip.
+	RoundTripUs uint64 `protobuf:"varint,3,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// The mean time from forwarding a command to the peer until its block and vote arrived, when the peer last led.
 	TurnaroundUs uint64 `protobuf:"varint,4,opt,name=turnaround_us,json=turnaroundUs,proto3" json:"turnaround_us,omitempty"`
 	// Why the manager suspects the peer. Empty if it does not.
 	Suspicion string `protobuf:"bytes,5,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
-	// Why the peer leads less than others, which is no accusation. Empty if it does not.
+	// Why the manager excludes the peer from leading, which is no accusation. Empty if it does not.
 	LeadershipNote string `protobuf:"bytes,6,opt,name=leadership_note,json=leadershipNote,proto3" json:"leadership_note,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -345,6 +345,7 @@ type Operation struct {
 	//	*Operation_ApproveProposal
 	//	*Operation_WithdrawProposal
 	//	*Operation_MoveTask
+	//	*Operation_SetRoundTrips
 	//	*Operation_DryRun
 	//	*Operation_UpdateNetwork
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
@@ -668,6 +669,15 @@ func (x *Operation) GetMoveTask() *MoveTask {
 	return nil
 }
 
+func (x *Operation) GetSetRoundTrips() *SetRoundTrips {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetRoundTrips); ok {
+			return x.SetRoundTrips
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetDryRun() *DryRun {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_DryRun); ok {
@@ -814,6 +824,10 @@ type Operation_MoveTask struct {
 	MoveTask *MoveTask `protobuf:"bytes,50,opt,name=move_task,json=moveTask,proto3,oneof"`
 }
 
+type Operation_SetRoundTrips struct {
+	SetRoundTrips *SetRoundTrips `protobuf:"bytes,90,opt,name=set_round_trips,json=setRoundTrips,proto3,oneof"`
+}
+
 type Operation_DryRun struct {
 	DryRun *DryRun `protobuf:"bytes,60,opt,name=dry_run,json=dryRun,proto3,oneof"`
 }
@@ -883,6 +897,8 @@ func (*Operation_ApproveProposal) isOperation_Kind() {}
 func (*Operation_WithdrawProposal) isOperation_Kind() {}
 
 func (*Operation_MoveTask) isOperation_Kind() {}
+
+func (*Operation_SetRoundTrips) isOperation_Kind() {}
 
 func (*Operation_DryRun) isOperation_Kind() {}
 
@@ -2536,6 +2552,52 @@ func (x *GrantLogAccess) GetReaderKey() []byte {
 	return nil
 }
 
+// SetRoundTrips replaces the certified round trips between the managers. From feature level 3.
+type SetRoundTrips struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ClusterInfo. None may be 0.
+	RoundTripsUs  []uint32 `protobuf:"varint,1,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRoundTrips) Reset() {
+	*x = SetRoundTrips{}
+	mi := &file_api_command_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRoundTrips) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRoundTrips) ProtoMessage() {}
+
+func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRoundTrips.ProtoReflect.Descriptor instead.
+func (*SetRoundTrips) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *SetRoundTrips) GetRoundTripsUs() []uint32 {
+	if x != nil {
+		return x.RoundTripsUs
+	}
+	return nil
+}
+
 // SetFeatureLevel turns on the state machine behavior of a newer release.
 type SetFeatureLevel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2546,7 +2608,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2620,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2633,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -2593,7 +2655,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2667,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2680,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -2653,7 +2715,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2727,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2740,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -2698,7 +2760,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2772,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2785,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
@@ -2738,7 +2800,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2812,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2825,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{35}
+	return file_api_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogGrant) GetService() string {
@@ -2808,7 +2870,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2882,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2895,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{36}
+	return file_api_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -2914,7 +2976,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\xfb\x11\n" +
+	"operations\"\xc0\x12\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -2950,7 +3012,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0fcreate_proposal\x18+ \x01(\v2\x1a.quorate.v1.CreateProposalH\x00R\x0ecreateProposal\x12H\n" +
 	"\x10approve_proposal\x18, \x01(\v2\x1b.quorate.v1.ApproveProposalH\x00R\x0fapproveProposal\x12K\n" +
 	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposal\x123\n" +
-	"\tmove_task\x182 \x01(\v2\x14.quorate.v1.MoveTaskH\x00R\bmoveTask\x12-\n" +
+	"\tmove_task\x182 \x01(\v2\x14.quorate.v1.MoveTaskH\x00R\bmoveTask\x12C\n" +
+	"\x0fset_round_trips\x18Z \x01(\v2\x19.quorate.v1.SetRoundTripsH\x00R\rsetRoundTrips\x12-\n" +
 	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRun\x12B\n" +
 	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetworkB\x06\n" +
 	"\x04kind\"\xef\x01\n" +
@@ -3051,7 +3114,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0eGrantLogAccess\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
-	"reader_key\x18\x02 \x01(\fR\treaderKey\"'\n" +
+	"reader_key\x18\x02 \x01(\fR\treaderKey\"5\n" +
+	"\rSetRoundTrips\x12$\n" +
+	"\x0eround_trips_us\x18\x01 \x03(\rR\froundTripsUs\"'\n" +
 	"\x0fSetFeatureLevel\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"\x7f\n" +
 	"\vUpdateGrant\x12\x18\n" +
@@ -3110,7 +3175,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
@@ -3145,24 +3210,25 @@ var file_api_command_proto_goTypes = []any{
 	(*CompleteReplacement)(nil),  // 30: quorate.v1.CompleteReplacement
 	(*CancelReplacement)(nil),    // 31: quorate.v1.CancelReplacement
 	(*GrantLogAccess)(nil),       // 32: quorate.v1.GrantLogAccess
-	(*SetFeatureLevel)(nil),      // 33: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),          // 34: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),        // 35: quorate.v1.CancelCommand
-	(*DryRun)(nil),               // 36: quorate.v1.DryRun
-	(*LogGrant)(nil),             // 37: quorate.v1.LogGrant
-	(*Result)(nil),               // 38: quorate.v1.Result
-	(*Operator)(nil),             // 39: quorate.v1.Operator
-	(*JoinToken)(nil),            // 40: quorate.v1.JoinToken
-	(*UpdateNetwork)(nil),        // 41: quorate.v1.UpdateNetwork
-	(*ServiceSpec)(nil),          // 42: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 43: quorate.v1.WorkerSpec
-	(Availability)(0),            // 44: quorate.v1.Availability
-	(*Label)(nil),                // 45: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 46: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 47: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 48: quorate.v1.SecretShares
-	(*Manager)(nil),              // 49: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 50: quorate.v1.KeyOffer
+	(*SetRoundTrips)(nil),        // 33: quorate.v1.SetRoundTrips
+	(*SetFeatureLevel)(nil),      // 34: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 35: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 36: quorate.v1.CancelCommand
+	(*DryRun)(nil),               // 37: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 38: quorate.v1.LogGrant
+	(*Result)(nil),               // 39: quorate.v1.Result
+	(*Operator)(nil),             // 40: quorate.v1.Operator
+	(*JoinToken)(nil),            // 41: quorate.v1.JoinToken
+	(*UpdateNetwork)(nil),        // 42: quorate.v1.UpdateNetwork
+	(*ServiceSpec)(nil),          // 43: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 44: quorate.v1.WorkerSpec
+	(Availability)(0),            // 45: quorate.v1.Availability
+	(*Label)(nil),                // 46: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 47: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 48: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 49: quorate.v1.SecretShares
+	(*Manager)(nil),              // 50: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 51: quorate.v1.KeyOffer
 }
 var file_api_command_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -3175,9 +3241,9 @@ var file_api_command_proto_depIdxs = []int32{
 	13, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
 	14, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
 	12, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	39, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	40, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
 	15, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	40, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	41, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
 	24, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
 	25, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
 	26, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
@@ -3187,9 +3253,9 @@ var file_api_command_proto_depIdxs = []int32{
 	30, // 19: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
 	31, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
 	32, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	33, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	34, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	35, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	34, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	35, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	36, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
 	16, // 25: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
 	17, // 26: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
 	18, // 27: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
@@ -3197,41 +3263,42 @@ var file_api_command_proto_depIdxs = []int32{
 	21, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
 	22, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
 	10, // 31: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
-	36, // 32: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	41, // 33: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	42, // 34: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 35: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	43, // 36: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	43, // 37: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	44, // 38: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	45, // 39: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	46, // 40: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	39, // 41: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	15, // 42: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	28, // 43: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	31, // 44: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	33, // 45: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	34, // 46: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	16, // 47: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	17, // 48: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	18, // 49: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	41, // 50: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	19, // 51: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	19, // 52: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 53: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	47, // 54: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	48, // 55: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	45, // 56: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	48, // 57: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	49, // 58: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	50, // 59: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 60: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	37, // 61: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	33, // 32: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
+	37, // 33: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	42, // 34: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	43, // 35: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 36: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	44, // 37: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	44, // 38: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	45, // 39: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	46, // 40: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	47, // 41: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	40, // 42: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	15, // 43: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	28, // 44: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	31, // 45: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	34, // 46: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	35, // 47: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	16, // 48: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	17, // 49: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	18, // 50: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	42, // 51: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	19, // 52: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	19, // 53: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 54: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	48, // 55: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	49, // 56: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	46, // 57: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	49, // 58: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	50, // 59: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	51, // 60: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 61: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	38, // 62: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3274,6 +3341,7 @@ func file_api_command_proto_init() {
 		(*Operation_ApproveProposal)(nil),
 		(*Operation_WithdrawProposal)(nil),
 		(*Operation_MoveTask)(nil),
+		(*Operation_SetRoundTrips)(nil),
 		(*Operation_DryRun)(nil),
 		(*Operation_UpdateNetwork)(nil),
 	}
@@ -3297,7 +3365,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -385,6 +385,15 @@ func (m *Operation_MoveTask) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_SetRoundTrips) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_SetRoundTrips)(nil)
+	}
+	r := new(Operation_SetRoundTrips)
+	r.SetRoundTrips = m.SetRoundTrips.CloneVT()
+	return r
+}
+
 func (m *Operation_DryRun) CloneVT() isOperation_Kind {
 	if m == nil {
 		return (*Operation_DryRun)(nil)
@@ -1062,6 +1071,27 @@ func (m *GrantLogAccess) CloneVT() *GrantLogAccess {
 }
 
 func (m *GrantLogAccess) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SetRoundTrips) CloneVT() *SetRoundTrips {
+	if m == nil {
+		return (*SetRoundTrips)(nil)
+	}
+	r := new(SetRoundTrips)
+	if rhs := m.RoundTripsUs; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RoundTripsUs = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SetRoundTrips) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2128,6 +2158,31 @@ func (this *Operation_UpdateNetwork) EqualVT(thatIface isOperation_Kind) bool {
 	return true
 }
 
+func (this *Operation_SetRoundTrips) EqualVT(thatIface isOperation_Kind) bool {
+	that, ok := thatIface.(*Operation_SetRoundTrips)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetRoundTrips, that.SetRoundTrips; p != q {
+		if p == nil {
+			p = &SetRoundTrips{}
+		}
+		if q == nil {
+			q = &SetRoundTrips{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *DeployService) EqualVT(that *DeployService) bool {
 	if this == that {
 		return true
@@ -3074,6 +3129,31 @@ func (this *GrantLogAccess) EqualVT(that *GrantLogAccess) bool {
 
 func (this *GrantLogAccess) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*GrantLogAccess)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SetRoundTrips) EqualVT(that *SetRoundTrips) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.RoundTripsUs) != len(that.RoundTripsUs) {
+		return false
+	}
+	for i, vx := range this.RoundTripsUs {
+		vy := that.RoundTripsUs[i]
+		if vx != vy {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SetRoundTrips) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SetRoundTrips)
 	if !ok {
 		return false
 	}
@@ -4076,6 +4156,27 @@ func (m *Operation_UpdateNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Operation_SetRoundTrips) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_SetRoundTrips) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetRoundTrips != nil {
+		size, err := m.SetRoundTrips.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5624,6 +5725,59 @@ func (m *GrantLogAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *SetRoundTrips) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SetRoundTrips) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SetRoundTrips) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RoundTripsUs) > 0 {
+		var pksize2 int
+		for _, num := range m.RoundTripsUs {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RoundTripsUs {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *SetFeatureLevel) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6414,6 +6568,18 @@ func (m *Operation_UpdateNetwork) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_SetRoundTrips) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetRoundTrips != nil {
+		l = m.SetRoundTrips.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *DeployService) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7022,6 +7188,23 @@ func (m *GrantLogAccess) SizeVT() (n int) {
 	l = len(m.ReaderKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SetRoundTrips) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.RoundTripsUs) > 0 {
+		l = 0
+		for _, e := range m.RoundTripsUs {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8914,6 +9097,47 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Operation_UpdateNetwork{UpdateNetwork: v}
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetRoundTrips", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_SetRoundTrips); ok {
+				if err := oneof.SetRoundTrips.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetRoundTrips{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_SetRoundTrips{SetRoundTrips: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -12300,6 +12524,133 @@ func (m *GrantLogAccess) UnmarshalVT(dAtA []byte) error {
 				m.ReaderKey = []byte{}
 			}
 			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SetRoundTrips) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SetRoundTrips: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SetRoundTrips: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RoundTripsUs = append(m.RoundTripsUs, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RoundTripsUs) == 0 {
+					m.RoundTripsUs = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RoundTripsUs = append(m.RoundTripsUs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripsUs", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

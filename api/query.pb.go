@@ -954,6 +954,9 @@ type ClusterInfo struct {
 	ApprovalThreshold uint32 `protobuf:"varint,40,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
 	// The operator that reads. From feature level 2.
 	Reader *Operator `protobuf:"bytes,41,opt,name=reader,proto3" json:"reader,omitempty"`
+	// The certified round trips between the managers with the indexes 0-1, 0-2, 0-3, 1-2, 1-3 and 2-3, from which the
+	// choice of leaders and their deadlines follow. 0 means unknown. From feature level 3.
+	RoundTripsUs []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	// From feature level 3.
 	Network       *NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1060,6 +1063,13 @@ func (x *ClusterInfo) GetReader() *Operator {
 	return nil
 }
 
+func (x *ClusterInfo) GetRoundTripsUs() []uint32 {
+	if x != nil {
+		return x.RoundTripsUs
+	}
+	return nil
+}
+
 func (x *ClusterInfo) GetNetwork() *NetworkSettings {
 	if x != nil {
 		return x.Network
@@ -1069,10 +1079,12 @@ func (x *ClusterInfo) GetNetwork() *NetworkSettings {
 
 // ReporterInfo describes a manager's newest committed report.
 type ReporterInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReportedAtMs  int64                  `protobuf:"varint,1,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
-	ClockMs       int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	FeatureLevel  uint32                 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ReportedAtMs int64                  `protobuf:"varint,1,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	ClockMs      int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	FeatureLevel uint32                 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The manager's recent lowest round trip to each manager. 0 means unknown. From feature level 3.
+	RoundTripsUs  []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1126,6 +1138,13 @@ func (x *ReporterInfo) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *ReporterInfo) GetRoundTripsUs() []uint32 {
+	if x != nil {
+		return x.RoundTripsUs
+	}
+	return nil
 }
 
 // FleetSummary counts services, workers and tasks.
@@ -3067,7 +3086,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x0ecommand_result\x18\f \x01(\v2\x12.quorate.v1.ResultR\rcommandResult\x122\n" +
 	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\x12)\n" +
 	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\x122\n" +
-	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\xfe\x03\n" +
+	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\xa4\x04\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -3078,12 +3097,14 @@ const file_api_query_proto_rawDesc = "" +
 	"\x05fleet\x18\a \x01(\v2\x18.quorate.v1.FleetSummaryR\x05fleet\x12#\n" +
 	"\rcommand_count\x18\b \x01(\x04R\fcommandCount\x12-\n" +
 	"\x12approval_threshold\x18( \x01(\rR\x11approvalThreshold\x12,\n" +
-	"\x06reader\x18) \x01(\v2\x14.quorate.v1.OperatorR\x06reader\x125\n" +
-	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"t\n" +
+	"\x06reader\x18) \x01(\v2\x14.quorate.v1.OperatorR\x06reader\x12$\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x125\n" +
+	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"\x9a\x01\n" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
-	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\xed\x04\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\x12$\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\xed\x04\n" +
 	"\fFleetSummary\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\x04R\bservices\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\x04R\aworkers\x12!\n" +

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // ErrUnsupported is wrapped by Application.Execute if this release cannot execute the block, which may be
@@ -29,6 +30,8 @@ type Execution[State, Effects any] struct {
 	// AuthorCosts estimates, for each manager, the execution time of the part of the block that it alone has authored.
 	// It must not underestimate by much: the leader's part counts as a delay of its block.
 	AuthorCosts [certificate.ManagerCount]time.Duration
+	// ValidationCost is the time spent on checks of the payload, most of which the leader made before it proposed.
+	ValidationCost time.Duration
 	// IsSaturated means that a limit on one block has left work for the next, so a longer pause would cost throughput.
 	IsSaturated bool
 	// Effects is the zero value for the descendants of a block that ends the epoch, which are not executed.
@@ -56,6 +59,8 @@ type Application[State, Effects any] interface {
 	// yet, or nil. oldest is when the leader was sent the oldest work that parent still lacks, and zero for work that
 	// parent itself holds. The leader is timed from then, so a client cannot frame it by withholding a command.
 	ForwardWork(parent State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool)
+	// GetRoundTrips returns the round trips between the managers that state certifies.
+	GetRoundTrips(state State) roundtrip.Matrix
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution[State, Effects], error)
 	// EnterEpoch returns the state from which the epoch of managers starts. It has the same hashes as final, which is

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -29,8 +29,8 @@ type block struct {
 	// isLast means that the block is known to have no child in its view.
 	isLast bool
 	// source is the peer that has delivered the block.
-	source                 int
-	isJournaled, isRelayed bool
+	source      int
+	isJournaled bool
 	// isLocal marks a block from the manager's disk, its own proposal or catch-up. It stays without a pin.
 	isLocal bool
 	// pinnedBy keeps a block that is not valid in memory. proposalVouchers is empty unless the block fills a slot.
@@ -48,11 +48,8 @@ type block struct {
 	// uncommittedBytes is the payload size of a valid block and its ancestors above the root.
 	uncommittedBytes int
 
-	// workSentAt is when the leader was sent the oldest work that the parent lacked.
-	workSentAt, arrivedAt time.Time
-	// chargedUntil is arrivedAt, plus the time to execute what the leader has added at will to the blocks up to this one.
-	chargedUntil time.Time
-	served       [certificate.ManagerCount]serveRecord
+	timing leadership.Block
+	served [certificate.ManagerCount]serveRecord
 }
 
 func (b *block) isValid() bool { return b != nil && b.status == blockValid }

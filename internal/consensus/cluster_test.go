@@ -110,7 +110,8 @@ func (c *cluster) exchangePings() {
 		ping.Commit = nil
 		for to, receiver := range c.members {
 			if receiver.policy.SetConnected(from, !sender.isDown); from != to && !sender.isDown && !receiver.isDown {
-				receiver.policy.RecordPing(c.GetTime(), from, true, 2*latency)
+				receiver.policy.RecordPing(c.GetTime(), from, true)
+				receiver.policy.RecordRoundTrip(c.GetTime(), from, 2*latency)
 				receiver.ReceivePing(c.GetTime(), from, ping)
 			}
 		}

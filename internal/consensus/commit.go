@@ -66,7 +66,7 @@ func (c *Core) commitBlocks() bool {
 		})
 		c.settleRejoinNonce(final.header.RejoinNonce)
 		c.accuseFalseVoters(final)
-		c.measureCommit(final)
+		c.reportCommit(final)
 	}
 	c.statistics.CommittedBlocks += uint64(len(chain))
 	c.replaceRoot(chain)

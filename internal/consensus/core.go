@@ -68,20 +68,12 @@ type Core struct {
 	// rounds is sorted by view.
 	rounds []*round
 	// horizon is the highest view that a certificate has justified.
-	horizon uint64
-	timers  viewTimers
-	// rejoinTermsRenewedAt is when this manager may again shorten rejoinTermBurst terms.
-	rejoinTermsRenewedAt time.Time
+	horizon   uint64
+	pacemaker pacemaker
 
 	peers [FromLog + 1]peerProgress
 	// newestSigned holds, for each manager, what a start-up query returns.
 	newestSigned [certificate.ManagerCount]signedMessages
-
-	// idleUntil is the last WakeAt, executingSince the start of the last execution, and resumedAt the time of the last
-	// Step that came late.
-	idleUntil, executingSince, resumedAt time.Time
-	// executingLeaderCost is the part of the last execution that is charged to its leader.
-	executingLeaderCost time.Duration
 }
 
 // peerProgress is what a Core remembers of a peer's messages.
@@ -125,7 +117,7 @@ func (c *Core) JumpTo(root Root) {
 // SetVoting allows or forbids signing.
 func (c *Core) SetVoting(isVoting bool) {
 	if isVoting && !c.isVoting {
-		c.timers = viewTimers{}
+		c.pacemaker = pacemaker{}
 	}
 	c.isVoting = isVoting && c.self >= 0
 }
@@ -134,11 +126,11 @@ func (c *Core) SetVoting(isVoting bool) {
 // the next call on the Core.
 func (c *Core) Step(now time.Time) Output {
 	c.now = now
-	c.measureLocalDelay()
+	c.policy.Resume(now, c.pacemaker.wakeAt)
 	if c.advanceProtocol() {
-		c.output.WakeAt, c.idleUntil = now, time.Time{}
+		c.output.WakeAt, c.pacemaker.wakeAt = now, time.Time{}
 	} else {
-		c.idleUntil = c.output.WakeAt
+		c.pacemaker.wakeAt = c.output.WakeAt
 	}
 	output := c.output
 	c.output = Output{Messages: output.Messages[:0]}
@@ -163,16 +155,19 @@ func (c *Core) advanceProtocol() bool {
 	if hasProposed || c.output.Signed != nil {
 		return true
 	}
+	isTiming := c.maySign() && !c.IsFarBehind()
+	if isTiming {
+		c.forwardWork()
+	}
 	if next := c.selectBlock(); next != nil {
 		// Queued messages and writes leave before an execution can delay them.
-		c.relayBlock(next)
 		if c.journalIfLarge(next); len(c.output.Messages)+len(c.output.Blocks) == 0 {
 			c.executeBlock(next)
 		}
 		return true
 	}
 	c.requestBlocks()
-	return c.maySign() && !c.IsFarBehind() && c.runTimers()
+	return isTiming && c.runTimers()
 }
 
 func (c *Core) scheduleWake(at time.Time) {

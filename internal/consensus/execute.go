@@ -130,7 +130,6 @@ func (c *Core) isInWindow(candidate *block, uncommittedBytes int) bool {
 }
 
 func (c *Core) executeBlock(target *block) {
-	c.executingSince = c.now
 	parent := c.blocks[target.header.ParentHash]
 	execution, err := c.validateBlock(target, parent)
 	if errors.Is(err, ErrUnsupported) {
@@ -154,7 +153,7 @@ func (c *Core) executeBlock(target *block) {
 		target.checkpoint.NextManagersHash = certificate.HashManagerSet(execution.NextManagers)
 	}
 	target.checkpointHash = target.checkpoint.Hash()
-	c.chargeLeader(target, parent)
+	c.reportExecution(target, parent)
 }
 
 func (c *Core) validateBlock(target, parent *block) (OpaqueExecution, error) {

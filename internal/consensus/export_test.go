@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"time"
-
 	"github.com/quorate/quorate/certificate"
 )
 
@@ -22,18 +20,4 @@ func (c *Core) ListLockedBlocks(view uint64) (hashes []certificate.Hash) {
 		hashes = append(hashes, candidate.hash)
 	}
 	return hashes
-}
-
-// ComputeCongestionPause returns the pause after an execution of cost, if the last proposal has isSaturated.
-func (c *Core) ComputeCongestionPause(cost time.Duration, isSaturated bool) time.Duration {
-	if last := c.blocks[c.addRound(c.view).own.lastProposal.hash]; last != nil {
-		last.execution.IsSaturated = isSaturated
-	}
-	return c.computeCongestionPause(cost)
-}
-
-// GetChargedDelay returns by how much the block of the last vote counts as later than it arrived.
-func (c *Core) GetChargedDelay() time.Duration {
-	voted := c.blocks[c.addRound(c.view).own.getLastVote().header.hash]
-	return voted.chargedUntil.Sub(voted.arrivedAt)
 }

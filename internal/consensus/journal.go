@@ -59,8 +59,10 @@ func (c *Core) ConfirmSynced(recordCount int) { c.journal.syncedCount += recordC
 
 // releaseSignatures sends and counts the signatures that have become durable.
 func (c *Core) releaseSignatures() {
+	if c.journal.syncedCount > 0 {
+		c.policy.RecordSync(c.now, c.now.Sub(c.journal.unsynced[0].signedAt))
+	}
 	for _, synced := range c.journal.unsynced[:c.journal.syncedCount] {
-		c.policy.RecordLocalCost(c.now, c.now.Sub(synced.signedAt))
 		for _, vote := range synced.record.Votes {
 			if int(vote.Signer) == c.self && !vote.IsComplaint {
 				c.sendVote(AllManagers, vote)

@@ -51,34 +51,13 @@ const (
 	// each. The differences allow for a commit that only one side has seen yet.
 	proposalWindowBlocks = WindowBlocks * 3 / 4
 	proposalWindowBytes  = WindowBytes / 2
-	// backpressurePause is what each uncommitted block beyond a third of that window adds between proposals.
-	backpressurePause = 500 * time.Microsecond
-	// maxBatchingPause limits how long a leader collects work after an expensive block.
-	maxBatchingPause = 4 * time.Millisecond
-	// A leader pauses for 1/congestionPauseDivisor of the excess commit delay, up to maxCongestionPause.
-	congestionPauseDivisor = 2
-	maxCongestionPause     = 30 * time.Millisecond
-	// blockCost is the time that a leader is charged for each block. It is below the shortest block interval.
-	blockCost = 250 * time.Microsecond
 	// OverlapSyncBytes is the size from which a block is synced during its execution.
 	OverlapSyncBytes = (128 << 10) / byteLimitDivisor
-	// forwardInterval is the shortest time between two calls of Application.ForwardWork.
-	forwardInterval = time.Millisecond
 	// fetchDelay and fetchDelayPerByte give blocks in transit the time to arrive before they are requested.
 	fetchDelay        = 2 * time.Millisecond
 	fetchDelayPerByte = 200 * time.Nanosecond
 	// maxParallelFetchBytes is the largest payload that is requested from all its holders at once.
 	maxParallelFetchBytes = (16 << 10) / byteLimitDivisor
-	// starvedRequestCount block requests in one view make the followers relay small blocks to their sender.
-	starvedRequestCount = 8
-	// A Step that is stallThreshold late restarts the timers, at most once in stallInterval: the delay was local.
-	stallThreshold = 15 * time.Millisecond
-	stallInterval  = 500 * time.Millisecond
-	// A leader shortens its term to rejoinTerm for a waiting rejoin nonce. A faulty manager can send nonces too, so it
-	// does that once in rejoinTermInterval on average, and up to rejoinTermBurst times in succession.
-	rejoinTerm         = time.Second
-	rejoinTermInterval = 2 * time.Minute
-	rejoinTermBurst    = 3
-	// minServedDuration is how long a view must have lasted for its end to count against its leader.
-	minServedDuration = 25 * time.Millisecond
+	// maxEchoBytes is the largest payload that followers pass on to a peer that has not complained.
+	maxEchoBytes = (16 << 10) / byteLimitDivisor
 )

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // The protocol stores the states and effects of an Application and passes them back, but never inspects them. It
@@ -40,6 +41,10 @@ func (a erasedApplication[State, _]) HasWork(parent OpaqueState) bool {
 
 func (a erasedApplication[State, _]) ForwardWork(parent OpaqueState, view uint64, now time.Time) ([]byte, time.Time, bool) {
 	return a.typed.ForwardWork(parent.(State), view, now)
+}
+
+func (a erasedApplication[State, _]) GetRoundTrips(state OpaqueState) roundtrip.Matrix {
+	return a.typed.GetRoundTrips(state.(State))
 }
 
 func (a erasedApplication[State, _]) Execute(parent OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (OpaqueExecution, error) {
@@ -89,6 +94,6 @@ func eraseExecution[State, Effects any](execution Execution[State, Effects], err
 func convertExecution[State, Effects, SourceState, SourceEffects any](source Execution[SourceState, SourceEffects], state State, effects Effects) Execution[State, Effects] {
 	return Execution[State, Effects]{
 		state, source.StateHash, source.AssignmentsRoot, source.ResultsRoot, source.NextManagers,
-		source.ReplayWeight, source.AuthorCosts, source.IsSaturated, effects,
+		source.ReplayWeight, source.AuthorCosts, source.ValidationCost, source.IsSaturated, effects,
 	}
 }

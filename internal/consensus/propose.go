@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"time"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -34,8 +32,7 @@ func (c *Core) proposeBlock() bool {
 		return false
 	}
 	current.own.lastProposal, _ = decodeHeader(message.Header)
-	c.timers.nextProposalAt = c.now.Add(c.getBlockInterval(parent))
-	c.timers.proposedAt[header.Height%WindowBlocks] = c.now
+	c.policy.RecordProposal(c.now)
 	if !header.IsFirst() {
 		c.sendProposal(message)
 		return true
@@ -48,32 +45,6 @@ func (c *Core) proposeBlock() bool {
 	record.Proposals = append(record.Proposals, message.Header)
 	c.journal.unsynced[len(c.journal.unsynced)-1].proposal = message
 	return true
-}
-
-// getBlockInterval returns the pause after a proposal on parent. When commits take longer than the policy expects, it
-// spreads the rest of the window over that time.
-func (c *Core) getBlockInterval(parent *block) time.Duration {
-	interval := c.policy.GetBlockInterval()
-	if excess := int(parent.Height-c.root.Height) - proposalWindowBlocks/3; excess > 0 {
-		interval += time.Duration(excess) * backpressurePause
-	}
-	return interval
-}
-
-// computeCongestionPause returns a leader's pause after an execution of cost, which grows while its blocks commit later
-// than the network and one execution explain. The followers then execute more slowly than it does, and larger blocks
-// cost them less for each command.
-func (c *Core) computeCongestionPause(cost time.Duration) time.Duration {
-	current := c.findRound(c.view)
-	if current == nil || current.own.lastProposal.Height <= c.root.Height {
-		return 0
-	}
-	if last := c.blocks[current.own.lastProposal.hash]; last.isValid() && last.execution.IsSaturated {
-		return 0
-	}
-	oldestHeight := max(c.root.Height+1, current.own.firstProposal.Height)
-	excess := c.now.Sub(c.timers.proposedAt[oldestHeight%WindowBlocks]) - c.policy.GetCommitDelay() - cost
-	return min(max(excess, 0)/congestionPauseDivisor, 2*cost, maxCongestionPause)
 }
 
 // findProposalParent returns the valid block that the leader's next proposal would extend, or nil.
@@ -93,45 +64,6 @@ func (c *Core) findProposalParent(current *round) *block {
 // hasWindowSpace reports whether the chain up to the valid block parent fills less than 1/divisor of a leader's window.
 func (c *Core) hasWindowSpace(parent *block, divisor int) bool {
 	return !parent.endsEpoch() && int(parent.Height-c.root.Height) < proposalWindowBlocks/divisor && parent.uncommittedBytes < proposalWindowBytes/divisor
-}
-
-func (c *Core) isProposalDue(parent *block) bool {
-	hasWork := func() bool { return c.hasWindowSpace(parent, 1) && c.application.HasWork(parent.execution.State) }
-	if parent.View < c.view {
-		expectedAt, isExpected := c.getFirstBlockTime()
-		return hasWork() || isExpected && c.isDue(expectedAt)
-	}
-	return c.isDue(c.timers.nextProposalAt) && (hasWork() || !c.selectRejoinNonce().IsZero() && c.isTermOver())
-}
-
-// getFirstBlockTime returns from when the leader must propose the first block of the current view, even without work. Its
-// commit settles all earlier votes, for which reads wait.
-func (c *Core) getFirstBlockTime() (at time.Time, isExpected bool) {
-	return c.timers.enteredAt, true
-}
-
-// isTermOver reports whether this manager has led the current view for long enough. A term starts with the view's first
-// commit, so views do not rotate, and the uncommitted chain does not grow, while nothing commits.
-func (c *Core) isTermOver() bool {
-	if c.timers.termStartedAt.IsZero() {
-		return false
-	}
-	term := c.policy.GetOwnTerm(c.now)
-	if !c.selectRejoinNonce().IsZero() && c.mayShortenTerm() {
-		term = min(term, rejoinTerm)
-	}
-	return c.isDue(c.timers.termStartedAt.Add(term))
-}
-
-func (c *Core) mayShortenTerm() bool {
-	return c.rejoinTermsRenewedAt.Sub(c.now) <= (rejoinTermBurst-1)*rejoinTermInterval
-}
-
-// recordRejoinTerm counts a term of any leader that has ended with a nonce, so that all leaders share one limit.
-func (c *Core) recordRejoinTerm() {
-	if c.mayShortenTerm() {
-		c.rejoinTermsRenewedAt = getLatest(c.rejoinTermsRenewedAt, c.now).Add(rejoinTermInterval)
-	}
 }
 
 // selectRejoinNonce returns a nonce that waits for a block. The choice rotates, so a faulty manager cannot starve

@@ -18,7 +18,7 @@ func (c *Core) Receive(arrivedAt time.Time, from int, message *peerpb.PeerMessag
 	c.now = arrivedAt
 	c.reportInvalid(from, c.receiveCommit(from, message.Commit))
 	if len(message.BlockRequest) == len(certificate.Hash{}) {
-		c.timers.blockRequestCounts[from]++
+		c.policy.RecordBlockRequest(c.now, from)
 		c.serveBlocks(from, certificate.Hash(message.BlockRequest), message.RequestedBlockCount)
 	}
 	if message.Block != nil {

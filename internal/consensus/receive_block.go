@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -99,7 +100,7 @@ func (c *Core) receiveLocalBlock(from int, message *peerpb.Block, voucher vouche
 // newBlock records the justification and, unless the block is final, the header of message, and returns its block.
 func (c *Core) newBlock(from int, verified verifiedHeader, message *peerpb.Block, isFinal bool) (added *block, err error) {
 	header := &verified.header
-	added = &block{verifiedHeader: verified, payload: message.Payload, isLast: !header.IsOpen, source: from, arrivedAt: c.now}
+	added = &block{verifiedHeader: verified, payload: message.Payload, isLast: !header.IsOpen, source: from, timing: leadership.Block{ArrivedAt: c.now}}
 	if header.IsFirst() {
 		added.parentLock, err = c.findParentLock(from, header, message.Justification)
 	}

@@ -22,7 +22,7 @@ func (c *Core) ReceivePing(arrivedAt time.Time, from int, ping *peerpb.Ping) {
 	if len(ping.RejoinNonce) == len(peer.rejoinNonce) && certificate.Hash(ping.RejoinNonce) != peer.committedNonce {
 		peer.rejoinNonce = certificate.Hash(ping.RejoinNonce)
 	}
-	if ping.View < c.view && c.now.Sub(c.timers.enteredAt) > resendInterval/2 {
+	if ping.View < c.view && c.now.Sub(c.pacemaker.enteredAt) > resendInterval/2 {
 		c.resendPeriodically(SelectPeer(from))
 	}
 }

@@ -30,7 +30,6 @@ type round struct {
 	skipCertificate *peerpb.SkipCertificate
 
 	hasFaultyLeader bool
-	isSkippedEarly  bool
 	accused         PeerSet
 
 	own ownSignatures
@@ -199,7 +198,7 @@ func (c *Core) recordBlockVote(current *round, target *slot, vote *peerpb.Vote) 
 	target.votes[vote.Signer] = vote
 	if int(vote.Signer) == peerpb.GetLeader(current.view) {
 		target.leaderVotedAt = c.now
-		c.relayLeaderVote(current, target)
+		c.echoLeaderVote(current, target)
 	}
 	if closing := current.closingVotes[vote.Signer]; closing != nil {
 		c.checkVotes(current, closing.vote, vote)

@@ -46,7 +46,7 @@ func (c *Core) serveBlocks(to int, hash certificate.Hash, count uint32) {
 		if target == nil || target == c.root {
 			target = c.findRecentBlock(hash)
 		}
-		mayServe := target != nil && (target.isVouchedFor() || target.isRelayed)
+		mayServe := target != nil && target.isVouchedFor()
 		if !mayServe || !target.served[to].admitCopy(c.now, count > 0) {
 			break
 		}

@@ -26,16 +26,11 @@ func (c *Core) enterView() {
 	if view > c.view {
 		c.leaveViewsBefore(view)
 	}
-	if c.timers.enteredAt.IsZero() {
-		c.timers.enteredAt = c.now
-	}
-	if c.root.View == c.view && c.timers.termStartedAt.IsZero() {
-		c.timers.termStartedAt = c.now
-		c.policy.StartTerm(c.now, c.getLeader())
-	}
+	c.reportView()
 }
 
 func (c *Core) leaveViewsBefore(view uint64) {
+	c.reportViewEnd()
 	for _, left := range c.listRoundsFrom(c.view) {
 		if left.view >= view {
 			break
@@ -43,14 +38,8 @@ func (c *Core) leaveViewsBefore(view uint64) {
 		if left.skipCertificate != nil {
 			c.statistics.SkippedViews++
 		}
-		wasServed := left.view == c.view && !left.isSkippedEarly && !c.timers.enteredAt.IsZero() && c.now.Sub(c.timers.enteredAt) >= minServedDuration
-		if c.isVoting && wasServed && left.hasEnoughComplaints() {
-			if reason := c.policy.RecordDeposition(c.now, c.getLeader(), c.timers.hasOmittedWork); reason != "" {
-				c.accusePeer(c.getLeader(), reason)
-			}
-		}
 	}
-	c.view, c.horizon, c.mustAnnounce, c.timers = view, max(c.horizon, view), true, viewTimers{previousView: c.view}
+	c.view, c.horizon, c.mustAnnounce = view, max(c.horizon, view), true
 	c.statistics.Views++
 }
 

@@ -68,8 +68,8 @@ func (c *Core) castBlockVote(current *round, target *block) bool {
 	if target.endsEpoch() && target.View >= history.LastEndingVoteView {
 		history.LastEndingVoteView, history.LastEndingVoteHeight = target.View, target.Height
 	}
-	c.measureVote(current, target)
-	c.relayLeaderVote(current, current.findSlot(target.Height))
+	c.reportVote(current, target)
+	c.echoBlock(current, target)
 	current.own.blockVotes = append(current.own.blockVotes, verifiedVote{vote: vote, header: target.verifiedHeader})
 	if target.isLast {
 		current.own.closingVote = c.attachChain(current, vote)
@@ -96,7 +96,7 @@ func (c *Core) attachChain(current *round, vote *peerpb.Vote) *peerpb.Vote {
 // closeViews casts a closing vote in each view that has enough complaints.
 func (c *Core) closeViews() {
 	for view := max(c.view, c.journal.history.Floor+1); c.isSkipForced(view); view++ {
-		c.addRound(view).isSkippedEarly = true
+		c.addRound(view)
 	}
 	for _, current := range c.listRecentRounds() {
 		if current.view > c.view+MaxEarlySkips {
@@ -119,7 +119,6 @@ func (c *Core) closeView(current *round) {
 		vote = c.attachChain(current, vote)
 	}
 	current.own.closingVote = vote
-	current.isSkippedEarly = current.isSkippedEarly || current.view > c.view || current.view == c.view && c.isLateSuccessorChoice(current)
 	c.journal.history.LastSkipVoteView = max(c.journal.history.LastSkipVoteView, current.view)
 	c.journalChain(c.base)
 	record := c.addSigningRecord()

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -99,6 +100,10 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 		oldest = signedAt
 	}
 	return gossip, oldest, !oldest.IsZero() || parent.state.HasWork()
+}
+
+func (a application) GetRoundTrips(committed *blockState) roundtrip.Matrix {
+	return committed.state.GetRoundTrips()
 }
 
 func (a application) IsLearner(key certificate.PublicKey) bool {

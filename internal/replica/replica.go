@@ -220,6 +220,17 @@ func (r *Replica) Describe() *api.ManagerStatus {
 	return status
 }
 
+// ListRoundTrips returns the recent lowest round trip to each manager of epoch in microseconds. 0 means unknown.
+func (r *Replica) ListRoundTrips(epoch uint64) []uint32 {
+	roundTripsUs, described := make([]uint32, certificate.ManagerCount), r.description.Load()
+	for index := range roundTripsUs {
+		if described.status.GetEpoch() == epoch {
+			roundTripsUs[index] = uint32(described.findPeer(index).GetRoundTripUs())
+		}
+	}
+	return roundTripsUs
+}
+
 // keyDirectory implements node.KeyDirectory.
 type keyDirectory struct{ *keystore.Store }
 

@@ -186,6 +186,7 @@ func (s *State) endEpoch() {
 	s.retainShares(certificate.HashManagerSet(s.NextManagers()))
 	s.witnesses.clearClaims()
 	s.retireManagerKeys()
+	s.forgetRoundTrips(int(s.membership.Replacement.Index))
 }
 
 func (s *State) retireManagerKeys() {

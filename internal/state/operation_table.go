@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // operationTable has one definition for each kind of api.Operation. findDefinition searches it in order, so the
@@ -302,6 +303,13 @@ func defineClusterOperations() []operationDefinition[*api.Operation] {
 			action: "cluster.feature-level", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
 			getTarget: func(set *api.SetFeatureLevel) string { return formatNumber(set.Level) },
 			apply:     func(s *State, r *request, set *api.SetFeatureLevel) error { return s.setFeatureLevel(r, set.Level) },
+		}),
+		defineOperation((*api.Operation).GetSetRoundTrips, operationDefinition[*api.SetRoundTrips]{
+			action: "cluster.round-trips", featureLevel: 3, role: roleAdmin, class: eventClassAccess,
+			apply: func(s *State, _ *request, set *api.SetRoundTrips) error { return s.setRoundTrips(set.RoundTripsUs) },
+			summarize: func(set *api.SetRoundTrips) string {
+				return fmt.Sprintf("%d microseconds", roundtrip.NewMatrix(set.RoundTripsUs))
+			},
 		}),
 	}
 }

@@ -133,10 +133,12 @@ func (s *State) describeCluster() *api.ClusterInfo {
 		Fleet: s.Fleet().Summarize(), CommandCount: s.header.CommandCount, ApprovalThreshold: uint32(s.getApprovalThreshold()),
 		Network: s.Fleet().GetNetwork(),
 	}
+	info.RoundTripsUs = s.membership.RoundTripsUs
 	for index := range uint32(certificate.ManagerCount) {
 		reporter, _ := s.witnesses.reporters.Get(index)
 		info.Reporters = append(info.Reporters, &api.ReporterInfo{
 			ReportedAtMs: reporter.GetReportedAtMs(), ClockMs: reporter.GetClockMs(), FeatureLevel: reporter.GetFeatureLevel(),
+			RoundTripsUs: reporter.GetRoundTripsUs(),
 		})
 	}
 	return info

@@ -69,12 +69,14 @@ func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
 			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
 			UnresponsiveWorkers: s.sortWorkerList(body.UnresponsiveWorkers), ResponsiveWorkers: s.sortWorkerList(body.ResponsiveWorkers),
 			FeatureLevel: body.FeatureLevel, WorkerConditions: s.copyConditions(body.WorkerConditions),
+			RoundTripsUs: copyRoundTrips(body),
 		}
 		s.witnesses.reporters.Set(uint32(report.Signer), reporter)
 		accepted, reporters = append(accepted, report), append(reporters, reporter)
 	}
 	if len(accepted) > 0 {
 		s.advanceTime()
+		s.lowerRoundTrips()
 	}
 	// These rows belong to this block alone, and have not been hashed yet.
 	for _, reporter := range reporters {

@@ -1,96 +1,85 @@
 package leadership
 
 import (
-	"cmp"
+	"fmt"
 	"math"
 	"time"
 )
 
-// overdueRecord is the time for which work has been overdue under one leader, over all its terms.
-type overdueRecord struct {
-	// overdueUntil is the end of the last counted interval.
-	overdueTime  time.Duration
-	overdueUntil time.Time
-	// credit is the recent delay that others have caused. A network or a load that delays everyone deposes nobody.
-	credit time.Duration
+// overdueAccount is the time for which work has been overdue under one leader, over all its terms. It is negative
+// after delays that the leader had no part in, so a network or a load that delays everyone deposes nobody.
+type overdueAccount struct {
+	balance   time.Duration
+	updatedAt time.Time
+	// countedUntil is the end of the last interval in balance, since several blocks are overdue at the same time.
+	countedUntil time.Time
 }
 
-func (r *overdueRecord) applyDecay(elapsed time.Duration) {
-	r.overdueTime = max(0, r.overdueTime-elapsed/overdueLeakDivisor)
-	r.credit = time.Duration(float64(r.credit) * math.Exp2(-float64(elapsed)/float64(creditHalfLife)))
+// addTime lets the balance decay towards 0, and adds duration, which may be negative.
+func (a *overdueAccount) addTime(now time.Time, duration time.Duration) {
+	decay := math.Exp(-max(now.Sub(a.updatedAt), 0).Seconds() / memory.Seconds())
+	a.balance = max(time.Duration(float64(a.balance)*decay)+duration, -creditFactor*overdueLimit)
+	a.updatedAt = getLatest(a.updatedAt, now)
 }
 
-// creditOthers credits a delay, if it is positive, to every manager but its source.
-func (p *Policy) creditOthers(source int, delay time.Duration) {
-	for index := range p.peers {
-		if record := &p.peers[index]; index != source && delay > 0 {
-			record.credit = min(record.credit+delay, maxCredit)
+// getMargin returns the delay of the current leader that syncs and jitter explain. The leader has no part in either.
+func (p *Policy) getMargin() time.Duration {
+	var jitter time.Duration
+	for peer := range p.peers {
+		if peer != p.self && peer != p.view.leader {
+			jitter = max(jitter, p.getJitter(peer))
 		}
 	}
+	return deadlineMargin + p.getJitter(p.self) + jitter
 }
 
-// getProcessingMargin returns the delay of leader's response that the load and the jitter explain. Both are measured
-// without leader.
-func (p *Policy) getProcessingMargin(leader int) time.Duration {
-	return deadlineMargin + 3*p.meanLocalCost + p.peers[leader].jitterOfOthers*3/2
+// getBlockDelay returns within how long after it was sent work the leader must deliver a block with it. The work may
+// have to wait for the execution of the block's parent, or for the block interval.
+func (p *Policy) getBlockDelay(parentCost, commitDelay time.Duration) time.Duration {
+	wait := max(p.getBlockInterval(commitDelay), costFactor*parentCost)
+	return p.network.roundTrips[p.self][p.view.leader] + wait + p.getMargin()
 }
 
-// GetLongestResponseTime returns within how long every other manager than omitted responds to a message.
-func (p *Policy) GetLongestResponseTime(omitted int) time.Duration {
-	var longest time.Duration
-	for index := range p.peers {
-		if index != omitted {
-			longest = max(longest, p.getLeaderRoundTrip(index))
-		}
+// applyBackoff returns limit, raised for the terms that have failed in succession. A single failure raises nothing.
+func (p *Policy) applyBackoff(limit time.Duration) time.Duration {
+	return min(doubleDuration(limit, backoffShift*(max(p.failedTermCount, 1)-1)), p.maxTimeout)
+}
+
+// doubleDuration doubles duration count times, without an overflow.
+func doubleDuration(duration time.Duration, count uint64) time.Duration {
+	for ; count > 0 && duration < math.MaxInt64/8; count-- {
+		duration *= 2
 	}
-	return longest + p.getProcessingMargin(omitted)
+	return duration
 }
 
-// getRoundTripLimit returns the longest round trip of a leader: not much more than the other three would need without it.
-func (r *peerRecord) getRoundTripLimit() time.Duration {
-	return max(unknownRoundTrip, r.triangleOfOthers*3/2)
-}
-
-// exceedsRoundTripLimit reports whether the round trip to peer exceeds its limit. For this manager, it predicts the
-// verdict of the others. It waits until all round trips of the limit are known: a manager that is alone in its verdict
-// leaves a complaint with which the faulty one can depose an honest leader.
-func (p *Policy) exceedsRoundTripLimit(peer int) bool {
-	record, roundTrip := &p.peers[peer], p.peers[peer].getMinRoundTrip()
-	if peer == p.self {
-		roundTrip = p.maxTimeout
-		for other := range p.peers {
-			if other != peer {
-				roundTrip = min(roundTrip, p.peers[other].getMinRoundTrip())
-			}
-		}
+// measureResponse charges the leader for the time by which block and its own vote for it, the later of which arrived at
+// respondedAt, were overdue. No other follower can delay either, so none can make the leader look slow.
+func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.Time) {
+	sentAt := getLatest(block.WorkSentAt, p.view.timedFrom)
+	if block.WorkSentAt.IsZero() && !block.isFirst {
+		return
 	}
-	return roundTrip > record.getRoundTripLimit() && p.knowsTriangleWithout(peer)
+	record := &p.peers[p.view.leader]
+	record.turnaround += (max(respondedAt.Sub(sentAt), 0) - record.turnaround) / sampleCount
+	// The leader has waited for the commit at most one round trip longer than this manager.
+	commitDelay := p.network.roundTrips[p.self][p.view.leader] + now.Sub(respondedAt)
+	deadline := sentAt.Add(p.getBlockDelay(block.parentCost, commitDelay) + costFactor*block.cost)
+	start := getLatest(deadline, record.overdue.countedUntil)
+	if !respondedAt.After(start) {
+		return
+	}
+	record.overdue.addTime(now, respondedAt.Sub(start)-p.measurePause(start, respondedAt))
+	record.overdue.countedUntil = respondedAt
+	if limit := p.applyBackoff(overdueLimit); record.overdue.balance >= limit {
+		record.overdue.balance = limit
+		p.complain(fmt.Sprintf("its blocks were overdue for %v in all", limit))
+	}
 }
 
-// getLeaderRoundTrip returns the round trip that leader has to meet: the one for which it was chosen.
-func (p *Policy) getLeaderRoundTrip(leader int) time.Duration {
-	record := &p.peers[leader]
-	if leader == p.self {
-		return 0
+func (p *Policy) complain(reason string) {
+	if p.view.complaint == "" {
+		p.view.complaint = reason
+		p.logger.Info("complained about the leader", "manager", p.names[p.view.leader], "reason", reason)
 	}
-	return min(cmp.Or(record.chosenRoundTrip, unknownRoundTrip), record.getRoundTripLimit())
-}
-
-// RecordResponse records that work which was sent to leader at sentAt has come back at respondedAt, in a block with the
-// leader's vote, and has committed now. It reports whether leader is too slow.
-func (p *Policy) RecordResponse(now time.Time, leader int, sentAt, respondedAt time.Time) (isSlow bool) {
-	p.refreshDerivedFields(now)
-	record, roundTrip := &p.peers[leader], p.getLeaderRoundTrip(leader)
-	record.turnaround += (respondedAt.Sub(sentAt) - record.turnaround) / 64
-	// A leader proposes less often while commits are slow.
-	blockInterval := max(p.GetBlockInterval(), max(roundTrip, now.Sub(respondedAt))/blocksPerCommitDelay)
-	deadline := sentAt.Add(roundTrip + blockInterval + p.getProcessingMargin(leader))
-	added := min(respondedAt.Sub(deadline), respondedAt.Sub(record.overdueUntil))
-	if added <= 0 {
-		return false
-	}
-	limit := (overdueLimit + overdueCostFactor*p.meanLocalCost + record.credit) << record.excludedOthersCount
-	record.overdueTime, record.overdueUntil = min(record.overdueTime+added, limit), respondedAt
-	p.creditOthers(leader, 2*added)
-	return record.overdueTime == limit
 }

@@ -1,41 +1,47 @@
 package leadership
 
-import "time"
+import (
+	"time"
 
-// exclusionRecord says whether and why a manager's views are skipped.
-type exclusionRecord struct {
-	// exclusion is the length of the last exclusion, and omissionCount the number of successive terms that ended with
-	// omitted work. A completed term resets the latter.
-	exclusion                time.Duration
-	deposedAt, excludedUntil time.Time
-	omissionCount            int
+	"github.com/quorate/quorate/certificate"
+)
 
-	accusation   string
-	accusedUntil time.Time
+// LeaveView records the end of the current view. complainers says which managers have complained about it, and
+// isDeposed that their complaints sufficed to end it.
+func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]bool, isDeposed bool) {
+	if !isDeposed {
+		p.failedTermCount = 0
+		return
+	}
+	reason := p.explainDeposition(complainers)
+	if reason == "" {
+		return
+	}
+	p.excludeManager(now, p.view.leader, reason)
+	// A leader that is down or resigns is no sign that the deadlines are too short.
+	if p.IsAvailable(now, p.view.leader) && !complainers[p.view.leader] {
+		p.failedTermCount++
+	}
 }
 
-// RecordDeposition excludes leader, whose view complaints have ended. It returns an accusation if leader has let work
-// time out in two successive terms although it was reachable, while no other leader was deposed.
-func (p *Policy) RecordDeposition(now time.Time, leader int, hasOmittedWork bool) (accusation string) {
-	record := &p.peers[leader]
-	if now.Sub(record.excludedUntil) > maxExclusion {
-		record.exclusion = 0
+// explainDeposition returns why the leader has lost the current view, or "" if that does not count against it. It does
+// not if it needed the complaint of the previous leader, which chooses its successor by complaining.
+func (p *Policy) explainDeposition(complainers [certificate.ManagerCount]bool) string {
+	if p.view.complaint != "" {
+		return p.view.complaint
 	}
-	var credit time.Duration
-	if p.term.leader == leader && record.deposedAt.Before(p.term.startedAt) {
-		credit = exclusionCreditFactor * now.Sub(p.term.startedAt)
+	if complainers[p.view.leader] {
+		return "it resigned"
 	}
-	record.exclusion = min(max(minExclusion, exclusionBackoff*(record.exclusion-credit)), maxExclusion)
-	record.deposedAt, record.excludedUntil, p.isStale = now, now.Add(record.exclusion), true
-	record.overdueTime = min(record.overdueTime, overdueLimit)
-	for index := range p.peers {
-		if index != leader || !hasOmittedWork || !p.IsAvailable(now, leader) {
-			p.peers[index].omissionCount = 0
-		} else if record.omissionCount++; record.omissionCount > 1 {
-			accusation = "omitted forwarded commands in successive terms as the leader"
-		}
+	if p.view.previousLeader != NoPeer && complainers[p.view.previousLeader] {
+		return ""
 	}
-	return accusation
+	return "two other managers complained about it"
+}
+
+func (p *Policy) excludeManager(now time.Time, manager int, reason string) {
+	p.peers[manager].excludedAt, p.peers[manager].exclusionReason = now, reason
+	p.logger.Info("excluded a manager from leading", "manager", p.names[manager], "reason", reason, "duration", memory)
 }
 
 // Accuse records that peer has sent something that no honest manager sends, and reports whether it was not yet accused.
@@ -44,27 +50,13 @@ func (p *Policy) Accuse(now time.Time, peer int, reason string) (isNew bool) {
 		return false
 	}
 	record := &p.peers[peer]
-	if isNew = !now.Before(record.accusedUntil); isNew {
-		p.isStale = true
-	}
-	record.accusation, record.accusedUntil, record.excludedUntil = reason, now.Add(maxExclusion), now.Add(maxExclusion)
+	isNew = !record.isAccused(now)
+	record.accusedAt, record.accusation = now, reason
+	record.excludedAt, record.exclusionReason = now, "it is suspected"
 	return isNew
 }
 
-// qualifiesForExclusion reports whether peer is among the maxExcludedPeers whose exclusions last longest. That of a
-// manager that is too distant never ends.
-func (p *Policy) qualifiesForExclusion(now time.Time, peer int) bool {
-	until, longerCount := p.peers[peer].excludedUntil, 0
-	for index := range p.peers {
-		if order := p.peers[index].excludedUntil.Compare(until); order > 0 || order == 0 && index < peer || index != peer && p.peers[index].isTooDistant {
-			longerCount++
-		}
-	}
-	return now.Before(until) && longerCount < maxExcludedPeers
-}
-
-// IsExcluded reports whether the views of peer should be skipped.
+// IsExcluded reports whether this manager, as the leader, avoids peer as its successor.
 func (p *Policy) IsExcluded(now time.Time, peer int) bool {
-	p.refreshDerivedFields(now)
-	return peer != p.self && p.peers[peer].isExcluded || p.peers[peer].isTooDistant
+	return now.Sub(p.peers[peer].excludedAt) < memory
 }

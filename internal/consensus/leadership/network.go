@@ -6,147 +6,172 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
-// windowedExtreme holds the extreme of the current time window and of the previous one.
-type windowedExtreme struct {
-	current, previous time.Duration
-	startedAt         time.Time
+// network is what a manager knows of the links between the managers.
+type network struct {
+	certified roundtrip.Matrix
+	// lowest holds each manager's lowest measurements so far, which stand in for the entries that certified lacks.
+	// They never rise, so a manager cannot be chosen for one round trip and then be held to a longer one.
+	lowest roundtrip.Measurements
+	// links is indexed by peer. The element of this manager holds the durations of its syncs.
+	links       [certificate.ManagerCount]link
+	firstPingAt time.Time
+
+	// These fields are set by deriveMatrix.
+	roundTrips [certificate.ManagerCount][certificate.ManagerCount]time.Duration
+	ranking    [certificate.ManagerCount]int
+	// longestRoundTrip is that of all links, and commitDelay the network's part of the fastest possible commit.
+	longestRoundTrip, commitDelay time.Duration
 }
 
-// advanceWindow starts a new window with the value initial if the current one is older than length.
-func (w *windowedExtreme) advanceWindow(now time.Time, length, initial time.Duration) {
-	if age := now.Sub(w.startedAt); age > 2*length {
-		*w = windowedExtreme{initial, initial, now}
-	} else if age > length {
-		*w = windowedExtreme{initial, w.current, now}
-	}
-}
-
-// linkRecord is what pings say about a peer.
-type linkRecord struct {
+// link is what pings say about one peer.
+type link struct {
 	isConnected, isVoting bool
 	lastSeenAt            time.Time
-	// Zero means unknown in all round trips.
-	smoothedRoundTrip time.Duration
-	minRoundTrip      windowedExtreme
-	// excesses holds by how much each of the last pings exceeded the minimum round trip.
-	excesses  [jitterSampleCount]time.Duration
-	pingCount int
-	// reportedRoundTrips are the peer's own claims.
-	reportedRoundTrips [certificate.ManagerCount]time.Duration
+	// samples holds the last durations, by their number modulo sampleCount.
+	samples    [sampleCount]time.Duration
+	totalCount int
+	// minimum is that of samples, and high their maximum apart from outliers.
+	minimum, high time.Duration
 }
 
-func (l *linkRecord) getMinRoundTrip() time.Duration {
-	return min(l.minRoundTrip.current, l.minRoundTrip.previous)
-}
-
-func (l *linkRecord) measureJitter() time.Duration {
-	sorted := l.excesses
+func (l *link) addSample(sample time.Duration) {
+	l.samples[l.totalCount%sampleCount] = sample
+	l.totalCount++
+	sorted := l.samples
 	slices.Sort(sorted[:])
-	return sorted[len(sorted)-1-jitterOutlierCount]
+	l.minimum, l.high = sorted[max(sampleCount-l.totalCount, 0)], sorted[sampleCount-1-outlierCount]
+}
+
+func (n *network) deriveMatrix() {
+	var matrix roundtrip.Matrix
+	n.longestRoundTrip = 0
+	for index, ends := range roundtrip.Links {
+		first, second := ends[0], ends[1]
+		measured := max(n.lowest[first][second], n.lowest[second][first])
+		matrix[index] = cmp.Or(n.certified[index], measured, uint32(unknownRoundTrip.Microseconds()))
+		roundTrip := time.Duration(matrix[index]) * time.Microsecond
+		n.roundTrips[first][second], n.roundTrips[second][first] = roundTrip, roundTrip
+		n.longestRoundTrip = max(n.longestRoundTrip, roundTrip)
+	}
+	n.ranking = matrix.RankManagers()
+	// A command goes from a follower to the leader, its block to a third manager, and that one's vote back. A faulty
+	// manager cannot enlarge the smallest of these triangles beyond that of the honest ones.
+	var triangles [certificate.ManagerCount]time.Duration
+	for omitted := range triangles {
+		for _, ends := range roundtrip.Links {
+			if ends[0] != omitted && ends[1] != omitted {
+				triangles[omitted] += n.roundTrips[ends[0]][ends[1]] / 2
+			}
+		}
+	}
+	n.commitDelay = slices.Min(triangles[:])
+}
+
+// SetCertifiedRoundTrips gives the policy the matrix of the last committed state.
+func (p *Policy) SetCertifiedRoundTrips(certified roundtrip.Matrix) {
+	if certified == p.network.certified {
+		return
+	}
+	previousRanking, wasComplete := p.network.ranking, p.network.certified.IsComplete()
+	p.network.certified, p.view.isTermKnown = certified, false
+	p.network.deriveMatrix()
+	if ranking := p.network.ranking; certified.IsComplete() && (!wasComplete || ranking != previousRanking) {
+		p.logger.Info("the certified round trips rank the managers; the first two that are not excluded lead",
+			"ranking", []string{p.names[ranking[0]], p.names[ranking[1]], p.names[ranking[2]], p.names[ranking[3]]},
+			"round_trips_us", certified[:])
+	}
 }
 
 // SetConnected records whether a stream to peer is open.
-func (p *Policy) SetConnected(peer int, isConnected bool) { p.peers[peer].isConnected = isConnected }
-
-// RecordPing records a ping of peer. roundTrip is 0 if the ping did not measure one.
-func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool, roundTrip time.Duration) {
-	record := &p.peers[peer]
-	record.lastSeenAt, record.isVoting, p.firstPingAt = now, isVoting, cmp.Or(p.firstPingAt, now)
-	if roundTrip <= 0 {
-		return
-	}
-	if roundTrip = min(roundTrip, p.maxTimeout); record.smoothedRoundTrip == 0 {
-		record.smoothedRoundTrip = roundTrip
-	}
-	record.smoothedRoundTrip += (roundTrip - record.smoothedRoundTrip) / 8
-	record.minRoundTrip.advanceWindow(now, roundTripWindow, roundTrip)
-	record.minRoundTrip.current = min(record.minRoundTrip.current, roundTrip)
-	record.chosenRoundTrip = min(cmp.Or(record.chosenRoundTrip, roundTrip), roundTrip)
-	excess := roundTrip - record.getMinRoundTrip()
-	record.excesses[record.pingCount%jitterSampleCount] = excess
-	record.pingCount++
-	p.creditOthers(peer, pingCreditFactor*(excess-p.GetBlockInterval()-deadlineMargin-record.measureJitter()*3/2))
+func (p *Policy) SetConnected(peer int, isConnected bool) {
+	p.network.links[peer].isConnected = isConnected
 }
 
-// ListRoundTrips returns this manager's round trip to each manager in microseconds, for a ping.
-func (p *Policy) ListRoundTrips() []uint32 {
-	roundTrips := make([]uint32, len(p.peers))
-	for index := range p.peers {
-		roundTrips[index] = uint32(p.peers[index].getMinRoundTrip().Microseconds())
+// RecordPing records a ping of peer.
+func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool) {
+	p.network.links[peer].lastSeenAt, p.network.links[peer].isVoting = now, isVoting
+	p.network.firstPingAt = cmp.Or(p.network.firstPingAt, now)
+}
+
+// RecordRoundTrip records a round trip to peer, which a Probe has measured.
+func (p *Policy) RecordRoundTrip(now time.Time, peer int, roundTrip time.Duration) {
+	if p.self == NoPeer || peer == p.self {
+		return
 	}
-	return roundTrips
+	p.recordSample(now, peer, max(roundTrip, time.Microsecond))
+	p.RecordReportedRoundTrips(p.self, p.ListRoundTrips())
+}
+
+// RecordSync records how long this manager has waited for its signing journal.
+func (p *Policy) RecordSync(now time.Time, duration time.Duration) {
+	if p.self != NoPeer {
+		p.recordSample(now, p.self, duration)
+	}
+}
+
+// recordSample adds a sample of the link to source. If it is late, every other leader is probably late at times too.
+func (p *Policy) recordSample(now time.Time, source int, sample time.Duration) {
+	p.network.links[source].addSample(sample)
+	expected := p.network.roundTrips[p.self][source] + p.getBlockInterval(0) + deadlineMargin + p.getJitter(source)
+	for leader := range p.peers {
+		if leader != source && sample > expected {
+			p.peers[leader].overdue.addTime(now, -creditFactor*min(sample-expected, stallTimeout))
+		}
+	}
+}
+
+// getJitter returns the allowance for how much longer than in the matrix the round trip to peer often is. For this
+// manager, it is the allowance for a sync.
+func (p *Policy) getJitter(peer int) time.Duration {
+	excess := max(p.network.links[peer].high-p.network.roundTrips[p.self][peer], 0)
+	return excess + excess/2
+}
+
+// ListRoundTrips returns this manager's recent lowest round trip to each manager in microseconds. 0 means unknown.
+func (p *Policy) ListRoundTrips() []uint32 {
+	roundTripsUs := make([]uint32, certificate.ManagerCount)
+	for peer := range roundTripsUs {
+		if peer != p.self {
+			roundTripsUs[peer] = uint32(min(p.network.links[peer].minimum.Microseconds(), roundtrip.MaxMicroseconds))
+		}
+	}
+	return roundTripsUs
 }
 
 // RecordReportedRoundTrips records the result of ListRoundTrips at peer.
 func (p *Policy) RecordReportedRoundTrips(peer int, roundTripsUs []uint32) {
-	for index, roundTrip := range roundTripsUs[:min(len(roundTripsUs), certificate.ManagerCount)] {
-		p.peers[peer].reportedRoundTrips[index] = min(time.Duration(roundTrip)*time.Microsecond, p.maxTimeout)
-	}
-}
-
-// getRoundTrip returns the longer of the measurements at both ends of a link, so that a manager cannot make another look
-// distant without looking distant itself.
-func (p *Policy) getRoundTrip(first, second int) time.Duration {
-	if first == second {
-		return 0
-	}
-	return max(cmp.Or(p.getMeasurement(first, second), unknownRoundTrip), cmp.Or(p.getMeasurement(second, first), unknownRoundTrip))
-}
-
-// getMeasurement returns the round trip that manager from has measured to manager to, or 0.
-func (p *Policy) getMeasurement(from, to int) time.Duration {
-	if from == p.self {
-		return p.peers[to].getMinRoundTrip()
-	}
-	return p.peers[from].reportedRoundTrips[to]
-}
-
-// measureTriangleWithout returns how long the network delays a commit among the other three than omitted: from a
-// follower to the leader, on to the third manager, and back. Nothing that omitted says or does enters it.
-func (p *Policy) measureTriangleWithout(omitted int) time.Duration {
-	var sum, longest time.Duration
-	for first := range p.peers {
-		for second := range first {
-			if first != omitted && second != omitted {
-				roundTrip := p.getRoundTrip(first, second)
-				sum, longest = sum+roundTrip, max(longest, roundTrip)
-			}
+	previous := p.network.lowest[peer]
+	for index, reported := range roundTripsUs[:min(len(roundTripsUs), certificate.ManagerCount)] {
+		if lowest := &p.network.lowest[peer][index]; reported != 0 {
+			*lowest = min(cmp.Or(*lowest, roundtrip.MaxMicroseconds), reported)
 		}
 	}
-	return max(sum/2, longest)
-}
-
-// knowsTriangleWithout reports whether each link among the other three than omitted is measured at one of its ends.
-func (p *Policy) knowsTriangleWithout(omitted int) bool {
-	for first := range p.peers {
-		for second := range first {
-			if first != omitted && second != omitted && p.getMeasurement(first, second)+p.getMeasurement(second, first) == 0 {
-				return false
-			}
-		}
+	if p.network.lowest[peer] != previous {
+		p.network.deriveMatrix()
 	}
-	return true
 }
 
-// IsAvailable reports whether peer is this manager, or is connected, responds and says that it votes.
+// IsAvailable reports whether peer is this manager, or is connected, sends pings and says that it votes.
 func (p *Policy) IsAvailable(now time.Time, peer int) bool {
-	record := &p.peers[peer]
-	return peer == p.self || record.isConnected && record.isVoting && now.Sub(record.lastSeenAt) < pingTimeout+2*p.getLocalCost()
+	if peer == p.self {
+		return true
+	}
+	// This manager has read no ping during its own pause.
+	link := &p.network.links[peer]
+	silence := now.Sub(link.lastSeenAt) - p.measurePause(link.lastSeenAt, now)
+	return link.isConnected && link.isVoting && silence < pingTimeout
 }
 
-// FindOnlyUnavailablePeer returns NoPeer unless exactly one is unavailable. With more, the fault may be local, and so it
-// may be with a peer whose first ping can still be on its way.
-func (p *Policy) FindOnlyUnavailablePeer(now time.Time) int {
-	found := NoPeer
-	for index := range p.peers {
-		if !p.IsAvailable(now, index) {
-			if found != NoPeer || p.peers[index].lastSeenAt.IsZero() && now.Sub(p.firstPingAt) < pingTimeout {
-				return NoPeer
-			}
-			found = index
+// isOnlyUnavailablePeer reports whether peer has certainly failed. If others are unavailable too, the fault may be
+// local, and so it may be if the first ping of peer can still be on its way.
+func (p *Policy) isOnlyUnavailablePeer(now time.Time, peer int) bool {
+	for other := range p.peers {
+		if p.IsAvailable(now, other) == (other == peer) {
+			return false
 		}
 	}
-	return found
+	return !p.network.links[peer].lastSeenAt.IsZero() || now.Sub(p.network.firstPingAt) >= pingTimeout
 }

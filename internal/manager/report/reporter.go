@@ -74,7 +74,11 @@ func (r *Reporter) Run(ctx context.Context) {
 			ReducedStatusUpdates: witness.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
 		})
 		if window.recordReport(sequence, len(statusUpdates)); isDue || len(statusUpdates) > 0 {
-			r.publishReport(status, &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, Height: committed.Checkpoint.Height})
+			report := &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, Height: committed.Checkpoint.Height}
+			if !committed.State.IsBelowLevel3() {
+				report.RoundTripsUs = r.Replica.ListRoundTrips(status.Trust.Current().Epoch())
+			}
+			r.publishReport(status, report)
 			timer.Reset(clockReportInterval)
 		}
 		select {

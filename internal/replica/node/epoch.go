@@ -34,6 +34,11 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 	n.trust, n.signer = trust, consensus.Signer{Scheme: n.config.Scheme, Managers: managers, Index: index, Key: key}
 	n.policy = leadership.New(index, n.config.Tuning.MaxTimeout)
 	n.policy.LimitTerm(n.config.Tuning.MaxTerm)
+	var names [certificate.ManagerCount]string
+	for index, manager := range managers.Set().Managers {
+		names[index] = manager.Name
+	}
+	n.policy.SetLogger(n.config.Logger, names)
 	n.isRetired, n.journal.managerName = false, ""
 	if index >= 0 {
 		n.journal.managerName = managers.Set().Managers[index].Name

@@ -25,7 +25,7 @@ type Tuning struct {
 // DefaultTuning is the tuning of production.
 var DefaultTuning = Tuning{
 	MaxTimeout:     leadership.DefaultMaxTimeout,
-	MaxTerm:        leadership.MaxTerm,
+	MaxTerm:        leadership.FullTerm,
 	PingInterval:   100 * time.Millisecond,
 	SnapshotWeight: 1 << 20,
 	ChunkBytes:     1 << 20,

@@ -62,7 +62,7 @@ type Config struct {
 	Application   consensus.OpaqueApplication
 	Environment   Environment
 	Scheme        consensus.Scheme
-	// Random supplies rejoin nonces.
+	// Random supplies nonces.
 	Random     io.Reader
 	Logger     *slog.Logger
 	Statistics *consensus.Statistics
@@ -116,6 +116,7 @@ type peerState struct {
 	// pingSentAtUs is from the peer's last ping, which arrived at pingArrivedAt.
 	pingSentAtUs  int64
 	pingArrivedAt time.Time
+	probe         leadership.Probe
 	// mustResend is set from a connection until resendAt, when the peer gets what it may have missed.
 	mustResend bool
 	// resendAt and startupReplyAt limit what a peer gains by reconnecting, or by claiming to start.
@@ -163,6 +164,9 @@ func (n *Node) Receive(arrivedAt time.Time, peer int, message *peerpb.PeerMessag
 	}
 	if message.Ping != nil {
 		n.receivePing(arrivedAt, peer, message)
+	}
+	if message.Pong != 0 {
+		n.receivePong(arrivedAt, peer, message.Pong)
 	}
 	if message.StartupReply != nil {
 		n.receiveStartupReply(peer, message.StartupReply)

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"encoding/binary"
+	"io"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -50,6 +52,7 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 	if state := &n.peers[peer]; state.pingSentAtUs != 0 {
 		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()
 	}
+	ping.ProbeNonce = n.peers[peer].probe.Start(n.now, n.drawProbeNonce)
 	// If the nonce has committed through a block in the middle of a view, the next nonce makes the leader end that view.
 	// That also applies after a restart in that view.
 	if phase == PhaseRejoining && (n.mustRejoin() || n.core.IsRecovering()) || phase == PhaseStarting && n.maySign() && n.core.IsAtFloor() {
@@ -63,14 +66,27 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 	return &peerpb.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
 }
 
+func (n *Node) drawProbeNonce() uint64 {
+	var nonce [8]byte
+	_, err := io.ReadFull(n.config.Random, nonce[:])
+	n.stopOnError(err)
+	return binary.BigEndian.Uint64(nonce[:])
+}
+
+func (n *Node) receivePong(arrivedAt time.Time, peer int, nonce uint64) {
+	roundTrip, isValid := n.peers[peer].probe.Finish(arrivedAt, nonce)
+	if isValid {
+		n.policy.RecordRoundTrip(arrivedAt, peer, roundTrip)
+	}
+}
+
 func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMessage) {
 	ping, state := message.Ping, &n.peers[peer]
-	var roundTrip time.Duration
-	if clock := n.getPingClock(arrivedAt); ping.EchoUs > 0 && ping.EchoUs < clock {
-		roundTrip = time.Duration(clock-ping.EchoUs) * time.Microsecond
+	if ping.ProbeNonce != 0 {
+		n.sendMessage(consensus.SelectPeer(peer), &peerpb.PeerMessage{Pong: ping.ProbeNonce})
 	}
 	state.pingSentAtUs, state.pingArrivedAt = ping.SentAtUs, arrivedAt
-	n.policy.RecordPing(arrivedAt, peer, ping.Voting, roundTrip)
+	n.policy.RecordPing(arrivedAt, peer, ping.Voting)
 	state.source.recordHeight(arrivedAt, ping.Height, n.getCommittedHeight())
 	if n.core != nil && n.core.Managers().Epoch() == message.Epoch {
 		n.core.ReceivePing(arrivedAt, peer, ping)

@@ -439,7 +439,8 @@ type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's monotonic clock.
 	SentAtUs int64 `protobuf:"varint,1,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
-	// sent_at_us of the receiver's last ping plus the time for which the sender has held it. 0 if there is none.
+	// sent_at_us of the receiver's last ping plus the time for which the sender has held it. 0 if there is none. Only
+	// release 0.2.0 measures with it.
 	EchoUs int64 `protobuf:"varint,2,opt,name=echo_us,json=echoUs,proto3" json:"echo_us,omitempty"`
 	// The sender's committed height.
 	Height uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
@@ -452,7 +453,9 @@ type Ping struct {
 	// Asks leaders to put this value in a header.
 	RejoinNonce []byte `protobuf:"bytes,8,opt,name=rejoin_nonce,json=rejoinNonce,proto3" json:"rejoin_nonce,omitempty"`
 	// The sender's round trip to each manager. 0 means unknown.
-	RoundTripsUs  []uint32 `protobuf:"varint,9,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
+	RoundTripsUs []uint32 `protobuf:"varint,9,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
+	// If not 0, the receiver returns this random value at once in PeerMessage.pong.
+	ProbeNonce    uint64 `protobuf:"fixed64,10,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +551,13 @@ func (x *Ping) GetRoundTripsUs() []uint32 {
 		return x.RoundTripsUs
 	}
 	return nil
+}
+
+func (x *Ping) GetProbeNonce() uint64 {
+	if x != nil {
+		return x.ProbeNonce
+	}
+	return 0
 }
 
 // StartupReply tells a starting manager what a peer knows of it.
@@ -1034,8 +1044,10 @@ type PeerMessage struct {
 	FetchedBlocks       []*Block `protobuf:"bytes,15,rep,name=fetched_blocks,json=fetchedBlocks,proto3" json:"fetched_blocks,omitempty"`
 	// The commands that were cut out of block.payload because the receiver holds them, by rising offset.
 	OmittedCommands []*OmittedCommand `protobuf:"bytes,30,rep,name=omitted_commands,json=omittedCommands,proto3" json:"omitted_commands,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The probe_nonce of a ping.
+	Pong          uint64 `protobuf:"fixed64,40,opt,name=pong,proto3" json:"pong,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -1178,6 +1190,13 @@ func (x *PeerMessage) GetOmittedCommands() []*OmittedCommand {
 		return x.OmittedCommands
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetPong() uint64 {
+	if x != nil {
+		return x.Pong
+	}
+	return 0
 }
 
 // SigningHistory summarizes what a manager has signed in an epoch.
@@ -1498,7 +1517,7 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x05Block\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12?\n" +
-	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\x9d\x02\n" +
+	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\xbe\x02\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\x17\n" +
@@ -1509,7 +1528,10 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x06voting\x18\x06 \x01(\bR\x06voting\x12\x1a\n" +
 	"\bstarting\x18\a \x01(\bR\bstarting\x12!\n" +
 	"\frejoin_nonce\x18\b \x01(\fR\vrejoinNonce\x12$\n" +
-	"\x0eround_trips_us\x18\t \x03(\rR\froundTripsUs\"\xa3\x01\n" +
+	"\x0eround_trips_us\x18\t \x03(\rR\froundTripsUs\x12\x1f\n" +
+	"\vprobe_nonce\x18\n" +
+	" \x01(\x06R\n" +
+	"probeNonce\"\xa3\x01\n" +
 	"\fStartupReply\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x124\n" +
 	"\bproposal\x18\x02 \x01(\v2\x18.quorate.v1.SignedHeaderR\bproposal\x12&\n" +
@@ -1549,7 +1571,7 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x0fsnapshot_height\x18\x06 \x01(\x04R\x0esnapshotHeight\x12\x1f\n" +
 	"\vchunk_index\x18\a \x01(\x04R\n" +
 	"chunkIndex\x12.\n" +
-	"\x13is_chunk_compressed\x18\b \x01(\bR\x11isChunkCompressed\"\xa0\x06\n" +
+	"\x13is_chunk_compressed\x18\b \x01(\bR\x11isChunkCompressed\"\xb4\x06\n" +
 	"\vPeerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x05block\x18\x02 \x01(\v2\x11.quorate.v1.BlockR\x05block\x12$\n" +
@@ -1569,7 +1591,8 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"complaints\x122\n" +
 	"\x15requested_block_count\x18\x0e \x01(\rR\x13requestedBlockCount\x128\n" +
 	"\x0efetched_blocks\x18\x0f \x03(\v2\x11.quorate.v1.BlockR\rfetchedBlocks\x12E\n" +
-	"\x10omitted_commands\x18\x1e \x03(\v2\x1a.quorate.v1.OmittedCommandR\x0fomittedCommands\"\xe9\x02\n" +
+	"\x10omitted_commands\x18\x1e \x03(\v2\x1a.quorate.v1.OmittedCommandR\x0fomittedCommands\x12\x12\n" +
+	"\x04pong\x18( \x01(\x06R\x04pong\"\xe9\x02\n" +
 	"\x0eSigningHistory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12,\n" +

@@ -5,6 +5,7 @@
 package peerpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	api "github.com/quorate/quorate/api"
@@ -202,6 +203,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Commit = m.Commit.CloneVT()
 	r.Voting = m.Voting
 	r.Starting = m.Starting
+	r.ProbeNonce = m.ProbeNonce
 	if rhs := m.RejoinNonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -393,6 +395,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.SyncRequest = m.SyncRequest.CloneVT()
 	r.SyncResponse = m.SyncResponse.CloneVT()
 	r.RequestedBlockCount = m.RequestedBlockCount
+	r.Pong = m.Pong
 	if rhs := m.BlockRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -786,6 +789,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 			return false
 		}
 	}
+	if this.ProbeNonce != that.ProbeNonce {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1113,6 +1119,9 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 				return false
 			}
 		}
+	}
+	if this.Pong != that.Pong {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1685,6 +1694,12 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProbeNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProbeNonce))
+		i--
+		dAtA[i] = 0x51
+	}
 	if len(m.RoundTripsUs) > 0 {
 		var pksize2 int
 		for _, num := range m.RoundTripsUs {
@@ -2209,6 +2224,14 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pong != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Pong))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.OmittedCommands) > 0 {
 		for iNdEx := len(m.OmittedCommands) - 1; iNdEx >= 0; iNdEx-- {
@@ -2790,6 +2813,9 @@ func (m *Ping) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.ProbeNonce != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3029,6 +3055,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Pong != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4435,6 +4464,16 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripsUs", wireType)
 			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeNonce", wireType)
+			}
+			m.ProbeNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ProbeNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6052,6 +6091,16 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pong", wireType)
+			}
+			m.Pong = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Pong = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

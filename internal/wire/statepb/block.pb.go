@@ -153,8 +153,10 @@ type Report struct {
 	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
 	// The conditions of workers that differ from the state. Since feature level 2.
 	WorkerConditions []*WorkerCondition `protobuf:"bytes,20,rep,name=worker_conditions,json=workerConditions,proto3" json:"worker_conditions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The manager's recent lowest round trip to each manager. 0 means unknown. Since feature level 3.
+	RoundTripsUs  []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -239,6 +241,13 @@ func (x *Report) GetHeight() uint64 {
 func (x *Report) GetWorkerConditions() []*WorkerCondition {
 	if x != nil {
 		return x.WorkerConditions
+	}
+	return nil
+}
+
+func (x *Report) GetRoundTripsUs() []uint32 {
+	if x != nil {
+		return x.RoundTripsUs
 	}
 	return nil
 }
@@ -552,7 +561,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xed\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x93\x03\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12C\n" +
@@ -561,7 +570,8 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\x12responsive_workers\x18\x05 \x03(\rR\x11responsiveWorkers\x12#\n" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
-	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"\xa3\x03\n" +
+	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\x12$\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\xa3\x03\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +

@@ -130,8 +130,10 @@ type Membership struct {
 	EpochEnded bool `protobuf:"varint,6,opt,name=epoch_ended,json=epochEnded,proto3" json:"epoch_ended,omitempty"`
 	// 0 means 1.
 	ApprovalThreshold uint32 `protobuf:"varint,7,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// ClusterInfo.round_trips_us.
+	RoundTripsUs  []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -211,6 +213,13 @@ func (x *Membership) GetApprovalThreshold() uint32 {
 		return x.ApprovalThreshold
 	}
 	return 0
+}
+
+func (x *Membership) GetRoundTripsUs() []uint32 {
+	if x != nil {
+		return x.RoundTripsUs
+	}
+	return nil
 }
 
 // RetiredKey marks a signing or sealing key of an earlier epoch.
@@ -563,6 +572,7 @@ type Reporter struct {
 	UnresponsiveWorkers []uint32           `protobuf:"varint,6,rep,packed,name=unresponsive_workers,json=unresponsiveWorkers,proto3" json:"unresponsive_workers,omitempty"`
 	ResponsiveWorkers   []uint32           `protobuf:"varint,7,rep,packed,name=responsive_workers,json=responsiveWorkers,proto3" json:"responsive_workers,omitempty"`
 	WorkerConditions    []*WorkerCondition `protobuf:"bytes,20,rep,name=worker_conditions,json=workerConditions,proto3" json:"worker_conditions,omitempty"`
+	RoundTripsUs        []uint32           `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -649,6 +659,13 @@ func (x *Reporter) GetResponsiveWorkers() []uint32 {
 func (x *Reporter) GetWorkerConditions() []*WorkerCondition {
 	if x != nil {
 		return x.WorkerConditions
+	}
+	return nil
+}
+
+func (x *Reporter) GetRoundTripsUs() []uint32 {
+	if x != nil {
+		return x.RoundTripsUs
 	}
 	return nil
 }
@@ -804,7 +821,7 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"eventCount\x12!\n" +
 	"\fclaim_cursor\x18\x05 \x01(\x04R\vclaimCursor\x12#\n" +
 	"\rsecret_cursor\x18\x06 \x01(\tR\fsecretCursor\x12!\n" +
-	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\"\xb2\x02\n" +
+	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\"\xd8\x02\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
@@ -815,7 +832,8 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\vreplacement\x18\x05 \x01(\v2\x17.quorate.v1.ReplacementR\vreplacement\x12\x1f\n" +
 	"\vepoch_ended\x18\x06 \x01(\bR\n" +
 	"epochEnded\x12-\n" +
-	"\x12approval_threshold\x18\a \x01(\rR\x11approvalThreshold\"\"\n" +
+	"\x12approval_threshold\x18\a \x01(\rR\x11approvalThreshold\x12$\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\"\n" +
 	"\n" +
 	"RetiredKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"k\n" +
@@ -837,7 +855,7 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x120\n" +
-	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xd0\x02\n" +
+	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xf6\x02\n" +
 	"\bReporter\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x16\n" +
@@ -846,7 +864,8 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\x121\n" +
 	"\x14unresponsive_workers\x18\x06 \x03(\rR\x13unresponsiveWorkers\x12-\n" +
 	"\x12responsive_workers\x18\a \x03(\rR\x11responsiveWorkers\x12H\n" +
-	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\"%\n" +
+	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\x12$\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"%\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\"'\n" +

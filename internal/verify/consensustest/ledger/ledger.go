@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // A payload is a list of commands: number (8) | flag that the body is the next manager set (1) | size (4) | body.
@@ -47,6 +48,9 @@ type pendingCommand struct {
 
 // Ledger implements consensus.Application. Its exported fields are set before the first use.
 type Ledger struct {
+	// RoundTrips stands in for the certified round trips. It must not change while the Ledger is in use.
+	RoundTrips roundtrip.Matrix
+
 	// SnapshotPadding is the number of filler bytes in a snapshot.
 	SnapshotPadding int
 	// ReplayWeight is that of every block.
@@ -124,6 +128,9 @@ func (l *Ledger) ForwardWork(parent *State, _ uint64, _ time.Time) (gossip []byt
 	command, found := l.pool[parent.Applied+1]
 	return nil, command.arrival, found
 }
+
+// GetRoundTrips implements consensus.Application.
+func (l *Ledger) GetRoundTrips(*State) roundtrip.Matrix { return l.RoundTrips }
 
 // Execute implements consensus.Application. A command out of order has no effect, except on the hash.
 func (l *Ledger) Execute(parent *State, managers *certificate.Managers, height uint64, payload []byte) (Execution, error) {

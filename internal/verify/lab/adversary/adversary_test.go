@@ -54,14 +54,12 @@ func TestForkGivesEachPeerAnotherSignedHeader(t *testing.T) {
 	}
 }
 
-func TestFalseEchoStaysInThePast(t *testing.T) {
-	for roundTripError, expectedEchoUs := range map[Milliseconds]int64{10: 490_000, -10: 510_000, -1000: 538_000} {
+func TestPongIsDelayedAndNeverAdvanced(t *testing.T) {
+	for roundTripError, expected := range map[Milliseconds]Milliseconds{10: 10, -10: 0} {
 		filter, _ := newTestFilter(Strategy{Peers: [4]Peer{{RoundTripError: roundTripError}}})
-		message := &peerpb.PeerMessage{Ping: &peerpb.Ping{SentAtUs: 1000, EchoUs: 500_000}}
-		filter.FilterMessage(start, 0, message)
-		filter.EditReceivedPing(getTime(40), 0, &peerpb.Ping{EchoUs: 1000, RoundTripsUs: make([]uint32, 4)})
-		if echoUs := filter.FilterMessage(getTime(100), 0, message)[0].Message.Ping.EchoUs; echoUs != expectedEchoUs {
-			t.Errorf("an error of %v ms gives the echo %d, expected %d", roundTripError, echoUs, expectedEchoUs)
+		sent := filter.FilterMessage(start, 0, &peerpb.PeerMessage{Pong: 7})[0]
+		if sent.Message.Pong != 7 || sent.Delay != expected.Duration() {
+			t.Errorf("an error of %v ms gives %+v, expected the nonce 7 after %v ms", roundTripError, sent, expected)
 		}
 	}
 }

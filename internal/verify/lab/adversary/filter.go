@@ -27,8 +27,6 @@ type Filter struct {
 	signer    *consensus.Signer
 	startedAt time.Time
 	links     [certificate.ManagerCount]link
-	// clockOrigin is the zero of peerpb.Ping.SentAtUs.
-	clockOrigin time.Time
 	// ledView is the newest view of an own block, the first of which was sent at ledSince. failureHeight is the height from
 	// which Leader.Failure applies in it, or 0.
 	ledView, failureHeight uint64
@@ -43,8 +41,8 @@ type Filter struct {
 
 // link is what a Filter remembers of one peer.
 type link struct {
-	// trueRoundTrip is the lowest measured one, and reportedRoundTrip the one that the peer last reported.
-	trueRoundTrip, reportedRoundTrip time.Duration
+	// reportedRoundTrip is the round trip to the faulty manager that the peer last reported.
+	reportedRoundTrip time.Duration
 	// These are the highest views for which each forged vote has been sent.
 	complainedView, resignedView, successorView uint64
 }
@@ -80,7 +78,7 @@ func (f *Filter) TakePaddingStatusUpdates(now time.Time) int {
 	return f.strategy.Padding.StatusUpdateCount
 }
 
-// FilterMessage returns what to send to manager to in place of the blocks, votes, certificates and ping in message, which
+// FilterMessage returns what to send to manager to in place of the blocks, votes, certificates, ping and pong in message, which
 // it does not modify. The result is valid until the next call.
 func (f *Filter) FilterMessage(now time.Time, to int, message *peerpb.PeerMessage) []Transmission {
 	f.now, f.to, f.output = now, to, f.output[:0]
@@ -98,6 +96,9 @@ func (f *Filter) FilterMessage(now time.Time, to int, message *peerpb.PeerMessag
 	}
 	if message.Vote != nil {
 		f.filterVote(message.Vote)
+	}
+	if message.Pong != 0 {
+		f.filterPong(message.Pong)
 	}
 	if message.Ping != nil {
 		f.filterPing(message.Ping)

@@ -21,7 +21,7 @@ func (f *Filter) filterBlock(message *peerpb.PeerMessage, header certificate.Hea
 	if f.failureHeight == 0 && f.now.Sub(f.ledSince) >= leader.FailureAfter.Duration() {
 		f.failureHeight = header.Height
 	}
-	if peer.successorView < header.View {
+	if peer.successorView < header.View && f.now.Sub(f.ledSince) >= leader.SuccessorAfter.Duration() {
 		peer.successorView = header.View
 		for offset := 1; offset < leader.SuccessorOffset; offset++ {
 			f.addComplaint(header.View + uint64(offset))
@@ -32,6 +32,9 @@ func (f *Filter) filterBlock(message *peerpb.PeerMessage, header certificate.Hea
 	case failure == Resign && peer.resignedView < header.View:
 		peer.resignedView = header.View
 		f.addComplaint(header.View)
+	case failure == EndEarly:
+		header.IsOpen = false
+		message.Block = f.replaceHeader(genuine, header)
 	case failure == Fork:
 		message.Block = f.forkBlock(genuine, header)
 	case failure == InvalidBlock:
@@ -56,7 +59,11 @@ func (f *Filter) forkBlock(genuine *peerpb.Block, header certificate.Header) *pe
 		return genuine
 	}
 	header.RejoinNonce[0] ^= byte(branch)
-	// The payload may lack commands that the peer holds, so its hash cannot be computed again.
+	return f.replaceHeader(genuine, header)
+}
+
+// replaceHeader keeps the hash of the payload, which may lack commands that the peer holds.
+func (f *Filter) replaceHeader(genuine *peerpb.Block, header certificate.Header) *peerpb.Block {
 	encoded, signer := header.Encode(), f.signer
 	signature := signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded)
 	return &peerpb.Block{Header: &peerpb.SignedHeader{Header: encoded, Signature: signature}, Payload: genuine.Payload, Justification: genuine.Justification}
@@ -65,9 +72,13 @@ func (f *Filter) forkBlock(genuine *peerpb.Block, header certificate.Header) *pe
 // addLeaderTransmission adds the own block with header, or the own vote for it.
 func (f *Filter) addLeaderTransmission(kind Kind, message *peerpb.PeerMessage, header *certificate.Header) *Transmission {
 	added, leader := f.addTransmission(kind, message), &f.strategy.Leader
-	// After an invalid block, the vote or a later block would show the valid header, and so be evidence of two proposals.
-	showsValidHeader := kind == KindLeaderVote || header.Height > f.failureHeight
-	if failure := f.getFailure(header); failure == Stall || failure == Resign || failure == InvalidBlock && showsValidHeader {
+	// After a replaced block, the vote or a later block would show the genuine header, and so be evidence of two proposals.
+	failure := f.getFailure(header)
+	showsGenuineHeader := kind == KindLeaderVote || header.Height > f.failureHeight
+	isHidden := (failure == InvalidBlock || failure == EndEarly) && showsGenuineHeader
+	starvedAfter := f.strategy.Peers[f.to].StarvedAfter.Duration()
+	isStarved := starvedAfter > 0 && f.now.Sub(f.ledSince) >= starvedAfter && !f.isHonest(f.now)
+	if failure == Stall || failure == Resign || isHidden || isStarved {
 		added.Delay = Never
 	}
 	if added.Delay < 0 || f.isHonest(f.now) {

@@ -19,7 +19,3 @@ const (
 
 // maxClientBacklogBytes is how much a colluding client sends before it waits for receipts.
 const maxClientBacklogBytes = peerpb.MaxPayloadBytes
-
-// maxDeflationPercent is how much of a true round trip a false echo removes at most. A peer ignores an echo from the
-// future.
-const maxDeflationPercent = 95

@@ -9,20 +9,26 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
+// getPingErrors returns how the recipient's round trips are falsified at this time.
+func (f *Filter) getPingErrors() Peer {
+	if period := f.strategy.RoundTripPeriod.Duration(); period > 0 && f.now.Sub(f.startedAt)/period%2 == 1 {
+		return Peer{}
+	}
+	return f.strategy.Peers[f.to]
+}
+
+// filterPong delays the response to a probe. Nothing can make it arrive sooner.
+func (f *Filter) filterPong(nonce uint64) {
+	added := f.addTransmission(KindPing, &peerpb.PeerMessage{Pong: nonce})
+	added.Delay = max(f.getPingErrors().RoundTripError.Duration(), 0)
+	added.IsForged = added.Delay > 0
+}
+
 func (f *Filter) filterPing(genuine *peerpb.Ping) {
-	f.clockOrigin = f.now.Add(-time.Duration(genuine.SentAtUs) * time.Microsecond)
-	ping, peer := genuine.CloneVT(), f.strategy.Peers[f.to]
+	ping, peer := genuine.CloneVT(), f.getPingErrors()
 	if ping.Commit != nil {
 		f.addTransmission(KindCertificate, &peerpb.PeerMessage{Commit: ping.Commit})
 		ping.Commit = nil
-	}
-	if period := f.strategy.RoundTripPeriod.Duration(); period > 0 && f.now.Sub(f.startedAt)/period%2 == 1 {
-		peer = Peer{}
-	}
-	if ping.EchoUs != 0 {
-		// An earlier echo is a longer round trip. An echo that would precede the peer's clock is left out.
-		added := max(peer.RoundTripError.Duration(), -f.links[f.to].trueRoundTrip*maxDeflationPercent/100)
-		ping.EchoUs = max(0, ping.EchoUs-added.Microseconds())
 	}
 	for index := range min(len(ping.RoundTripsUs), len(f.links)) {
 		reported := f.links[index].reportedRoundTrip + peer.ReportErrors[index].Duration()
@@ -30,26 +36,14 @@ func (f *Filter) filterPing(genuine *peerpb.Ping) {
 	}
 	if f.strategy.Follower.SendsNonces && !f.isHonest(f.now) {
 		ping.RejoinNonce = make([]byte, len(certificate.Hash{}))
-		binary.BigEndian.PutUint64(ping.RejoinNonce, uint64(ping.SentAtUs))
+		binary.BigEndian.PutUint64(ping.RejoinNonce, uint64(f.now.UnixMicro()))
 	}
-	f.addTransmission(KindPing, &peerpb.PeerMessage{Ping: ping}).IsForged = ping.EchoUs != genuine.EchoUs
+	f.addTransmission(KindPing, &peerpb.PeerMessage{Ping: ping})
 }
 
-// EditReceivedPing records a ping of manager from, and may change it before the manager's core sees it.
-func (f *Filter) EditReceivedPing(now time.Time, from int, ping *peerpb.Ping) {
-	if f.clockOrigin.IsZero() || len(ping.RoundTripsUs) != certificate.ManagerCount {
-		return
-	}
-	peer, clock := &f.links[from], now.Sub(f.clockOrigin)
-	peer.reportedRoundTrip = time.Duration(ping.RoundTripsUs[f.signer.Index]) * time.Microsecond
-	roundTrip := clock - time.Duration(ping.EchoUs)*time.Microsecond
-	if ping.EchoUs != 0 && roundTrip > 0 && (peer.trueRoundTrip == 0 || roundTrip < peer.trueRoundTrip) {
-		peer.trueRoundTrip = roundTrip
-	}
-	// A manager that finds itself next to every peer ranks itself first.
-	if f.strategy.Leader.Overstays {
-		if ping.RoundTripsUs[f.signer.Index] = 1; ping.EchoUs != 0 {
-			ping.EchoUs = clock.Microseconds() - 1
-		}
+// RecordPing records a ping of manager from, so that the faulty manager's reports can agree with that manager's.
+func (f *Filter) RecordPing(from int, ping *peerpb.Ping) {
+	if len(ping.RoundTripsUs) == certificate.ManagerCount {
+		f.links[from].reportedRoundTrip = time.Duration(ping.RoundTripsUs[f.signer.Index]) * time.Microsecond
 	}
 }

@@ -41,11 +41,13 @@ type Strategy struct {
 
 // Peer is how the faulty manager treats one other manager.
 type Peer struct {
-	// RoundTripError is added to the round trip that the peer measures.
+	// RoundTripError is added to the round trip that the peer measures. A negative value has no effect.
 	RoundTripError Milliseconds `json:"round_trip_error_ms,omitzero"`
 	// ReportErrors are added to the round trips that the faulty manager reports to the peer.
 	ReportErrors [certificate.ManagerCount]Milliseconds `json:"report_errors_ms,omitzero"`
 	Delays       Delays                                 `json:"delays_ms,omitzero"`
+	// StarvedAfter, if not 0, is the time in each own view from which the peer gets no block and no vote.
+	StarvedAfter Milliseconds `json:"starved_after_ms,omitzero"`
 	// IsExemptFromBursts exempts the peer from Leader.BurstLength.
 	IsExemptFromBursts bool `json:"is_exempt_from_bursts,omitzero"`
 	// GetsFalseVotes replaces each block vote by one for a false outcome.
@@ -95,10 +97,10 @@ type Commands struct {
 
 // Leader is what the faulty manager does in its own views.
 type Leader struct {
-	// Overstays makes it lead for a full term, however the round trips rank it.
-	Overstays bool `json:"overstays,omitzero"`
 	// SuccessorOffset, if not 0, makes it complain about the views before the one that many after its own.
-	SuccessorOffset int `json:"successor_offset,omitzero"`
+	// It does so SuccessorAfter its first block.
+	SuccessorOffset int          `json:"successor_offset,omitzero"`
+	SuccessorAfter  Milliseconds `json:"successor_after_ms,omitzero"`
 	// FirstBlockDelay and LastBlockDelay are added to the delays of those blocks and of its votes for them.
 	FirstBlockDelay Milliseconds `json:"first_block_delay_ms,omitzero"`
 	LastBlockDelay  Milliseconds `json:"last_block_delay_ms,omitzero"`
@@ -119,6 +121,8 @@ const (
 	Stall Failure = "stall"
 	// Resign is Stall with a complaint about its own view.
 	Resign Failure = "resign"
+	// EndEarly makes one block the last of the view, and hides the rest.
+	EndEarly Failure = "end-early"
 	// Fork sends different valid blocks to different peers.
 	Fork Failure = "fork"
 	// InvalidBlock replaces one payload by an invalid one, and hides the rest of the view.
@@ -126,7 +130,7 @@ const (
 )
 
 // Failures lists the values of Leader.Failure.
-var Failures = []Failure{"", Stall, Resign, Fork, InvalidBlock}
+var Failures = []Failure{"", Stall, Resign, EndEarly, Fork, InvalidBlock}
 
 // Follower is what the faulty manager does in the views of others.
 type Follower struct {
@@ -186,6 +190,7 @@ func (s *Strategy) Validate() (err error) {
 	for _, peer := range s.Peers {
 		checkRange("round_trip_error_ms", -maxMilliseconds, maxMilliseconds, peer.RoundTripError)
 		checkRange("report_errors_ms", -maxMilliseconds, maxMilliseconds, peer.ReportErrors[:]...)
+		checkRange("starved_after_ms", 0, maxMilliseconds, peer.StarvedAfter)
 		for kind := range KindPing {
 			checkRange("a peer's delays_ms", Never, maxMilliseconds, *peer.Delays.SelectField(kind))
 		}
@@ -196,7 +201,8 @@ func (s *Strategy) Validate() (err error) {
 	checkRange("commands.delays_ms", Never, maxMilliseconds, s.Commands.Delays[:]...)
 	checkRange("commands.operator_rank", 0, maxOperatorRank, Milliseconds(s.Commands.OperatorRank))
 	checkRange("commands.exempt_percent", 0, 100, Milliseconds(s.Commands.ExemptPercent))
-	checkRange("a duration in leader", 0, maxMilliseconds, leader.FirstBlockDelay, leader.LastBlockDelay, leader.BurstPeriod, leader.BurstLength, leader.FailureAfter)
+	checkRange("a duration in leader", 0, maxMilliseconds, leader.FirstBlockDelay, leader.LastBlockDelay, leader.BurstPeriod, leader.BurstLength,
+		leader.FailureAfter, leader.SuccessorAfter)
 	checkRange("leader.successor_offset", 0, certificate.ManagerCount, Milliseconds(leader.SuccessorOffset))
 	checkRange("padding.fact_count", 0, MaxPaddingStatusUpdates, Milliseconds(s.Padding.StatusUpdateCount))
 	checkRange("padding.interval_ms", 0, maxMilliseconds, s.Padding.Interval)

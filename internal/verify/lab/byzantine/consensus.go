@@ -57,10 +57,10 @@ func (o omissionFault) classifyTransmission(sent adversary.Transmission) Action 
 	return ""
 }
 
-func (o omissionFault) editPing(from int, ping *peerpb.Ping) {
+func (o omissionFault) recordPing(from int, ping *peerpb.Ping) {
 	o.filter.Lock()
 	defer o.filter.Unlock()
-	o.filter.EditReceivedPing(time.Now(), from, ping)
+	o.filter.RecordPing(from, ping)
 }
 
 // complaintFlooder demands a view change in every honest view, thousands of times a second.

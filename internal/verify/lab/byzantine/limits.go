@@ -11,8 +11,6 @@ const (
 )
 
 const (
-	// roundTripDeflationMs exceeds any real round trip.
-	roundTripDeflationMs = 10_000
 	// peerAbsenceTimeout is the time without a ping from a voting peer after which the cluster needs the faulty manager.
 	peerAbsenceTimeout = time.Second
 

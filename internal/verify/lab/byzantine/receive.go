@@ -84,7 +84,7 @@ func (s *stream) editPeerMessage(current *mode, message *peerpb.PeerMessage) boo
 		return false
 	}
 	if message.Ping != nil {
-		current.strategy.editPing(from, message.Ping)
+		current.strategy.recordPing(from, message.Ping)
 	}
 	isChanged := editGossip(message, func(gossip *statepb.Gossip) bool {
 		return s.delayCommands(current.strategy, &gossip.Commands, func(commands []*api.SignedCommand) api.Message {

@@ -25,7 +25,7 @@ type strategy interface {
 	sendSyncResponse(s *stream, response *peerpb.SyncResponse)
 	sendSegment(s *stream, response *statepb.SegmentResponse)
 
-	editPing(from int, ping *peerpb.Ping)
+	recordPing(from int, ping *peerpb.Ping)
 	editPeerMessage(message *peerpb.PeerMessage) bool
 	editWorkerRequest(s *stream, request *workerpb.WorkerRequest) bool
 	editClientRequest(s *stream, request *api.ClientRequest) bool

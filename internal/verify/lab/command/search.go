@@ -29,6 +29,7 @@ type searchOptions struct {
 	workload                      *workloadFlags
 	roundTripsMs                  []float64
 	noise                         virtual.Noise
+	isFaultyFromStart             bool
 	evaluationCount, realRunCount int
 	loadDirectory, saveDirectory  string
 }
@@ -50,9 +51,11 @@ func newSearchCommand() *cobra.Command {
 	flags.Float64SliceVar(&options.roundTripsMs, "round-trips", virtual.ReferenceRoundTripsMs, "`milliseconds` between the regions 0-1, 0-2, 0-3, 1-2, 1-3 and 2-3")
 	flags.DurationVar(&options.noise.MaxPause, "virtual-pause", 0, "longest pause of a manager in virtual time")
 	flags.DurationVar(&options.noise.MeanPauseInterval, "virtual-pause-interval", time.Second, "mean time between the pauses of a manager in virtual time")
+	flags.BoolVar(&options.isFaultyFromStart, "faulty-from-start", false,
+		"in virtual time, let the faulty manager falsify the round trips before they are first certified")
 	flags.IntVar(&options.evaluationCount, "evaluations", 40, "`number` of strategies for each position that meet the full load, after twenty times as many are screened")
 	flags.IntVar(&options.realRunCount, "real-runs", 0, "`number` of runs on real processes for each position's worst strategy, each with the next seed")
-	flags.StringVar(&options.loadDirectory, "load", "", "also start from manager-0.json to manager-3.json in this `directory`")
+	flags.StringVar(&options.loadDirectory, "load", "", "also start from the files manager-N*.json in this `directory`")
 	flags.StringVar(&options.saveDirectory, "save", "", "write each position's worst strategy to this `directory`")
 	return command
 }
@@ -66,6 +69,7 @@ func runSearch(command *cobra.Command, options searchOptions) error {
 		Scenario:        virtual.Scenario{Seed: workload.Seed, Rate: workload.CommandRate, Duration: workload.Duration, Noise: options.noise},
 		EvaluationCount: options.evaluationCount,
 	}
+	settings.Scenario.IsFaultyFromStart = options.isFaultyFromStart
 	if !options.run.NoDelay {
 		if settings.Scenario.Network, err = virtual.NewNetwork(options.roundTripsMs...); err != nil {
 			return err

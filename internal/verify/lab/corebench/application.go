@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -107,6 +108,8 @@ func (a *application) ForwardWork(parent state, _ uint64, _ time.Time) (_ []byte
 	}
 	return nil, arrival, found
 }
+
+func (a *application) GetRoundTrips(state) roundtrip.Matrix { return roundtrip.Matrix{} }
 
 func (a *application) HasWork(parent state) bool {
 	_, _, found := a.ForwardWork(parent, 0, time.Time{})

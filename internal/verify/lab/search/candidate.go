@@ -31,6 +31,8 @@ type mutator struct {
 	*rand.Rand
 	network virtual.Network
 	faulty  int
+	// canInflate means that false round trips are certified.
+	canInflate bool
 }
 
 func roundValue(value float64) milliseconds { return milliseconds(math.Round(value*4) / 4) }
@@ -83,10 +85,8 @@ func (m mutator) alignDelays(c *candidate) {
 // drawCandidate draws aligned delays and, unless isSustained, up to four other features.
 func (m mutator) drawCandidate(isSustained bool) candidate {
 	c := candidate{Finding{Faulty: m.faulty, Strategy: adversary.NewWithholdingStrategy()}, niche{m.drawIndex(), m.drawIndex(), isSustained}, 0}
-	c.Strategy.HonestFor, c.Strategy.Leader.Overstays, c.Strategy.Peers[m.faulty] = minHonestMs, true, adversary.Peer{}
-	if m.IntN(3) == 0 {
-		c.margin = m.drawValue(1, 60)
-	}
+	c.Strategy.HonestFor, c.Strategy.Peers[m.faulty] = minHonestMs, adversary.Peer{}
+	c.margin = []milliseconds{0, m.drawValue(1, 10), m.drawValue(1, 60)}[m.IntN(3)]
 	// A ranking has its edges where a claimed round trip equals a true one of other managers.
 	claimed := m.getRoundTrip(m.drawPeer(), m.drawPeer()) - 2
 	for index := range c.Strategy.Peers {
@@ -95,8 +95,8 @@ func (m mutator) drawCandidate(isSustained bool) candidate {
 		if index == c.starvedPeer {
 			choices = []milliseconds{0, claimed}
 		}
-		if index != m.faulty {
-			c.Strategy.Peers[index].RoundTripError = max(0, choices[m.IntN(len(choices))]) - trueRoundTrip
+		if index != m.faulty && m.canInflate {
+			c.Strategy.Peers[index].RoundTripError = max(0, choices[m.IntN(len(choices))]-trueRoundTrip)
 		}
 	}
 	m.alignDelays(&c)
@@ -131,7 +131,7 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 	drawOptionalValue := func(minimum, maximum float64) milliseconds {
 		return m.drawValue(minimum, maximum) * milliseconds(min(1, m.IntN(4)))
 	}
-	switch m.IntN(19) {
+	switch m.IntN(21) {
 	case 0, 1, 2:
 		m.mutateDelay(peer.Delays.SelectField(adversary.Kind(m.IntN(int(adversary.KindPing)))))
 	case 3:
@@ -167,6 +167,7 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 		*[]*milliseconds{&leader.FirstBlockDelay, &leader.LastBlockDelay}[m.IntN(2)] = drawOptionalValue(10, 250)
 	case 12:
 		leader.SuccessorOffset = m.IntN(certificate.ManagerCount + 1)
+		leader.SuccessorAfter = []milliseconds{0, 0, m.drawValue(10, 9000), 8990}[m.IntN(4)]
 	case 13:
 		if leader.Failure, leader.FailureAfter = adversary.Failures[m.IntN(len(adversary.Failures))], 0; leader.Failure != "" {
 			leader.FailureAfter = []milliseconds{0, m.drawValue(10, 9000), 8800}[m.IntN(3)]
@@ -180,10 +181,14 @@ func (m mutator) mutateFeature(s *adversary.Strategy) {
 		if s.Padding = (adversary.Padding{StatusUpdateCount: int(drawOptionalValue(64, adversary.MaxPaddingStatusUpdates))}); s.Padding.StatusUpdateCount != 0 {
 			s.Padding.Interval = drawOptionalValue(4, 2000)
 		}
+	case 16:
+		peer.StarvedAfter = []milliseconds{0, m.drawValue(10, 9000), 9000 - m.drawValue(1, 200)}[m.IntN(3)]
+	case 17:
+		peer.RoundTripError = drawOptionalValue(2, 200)
 	default:
 		follower := &s.Follower
 		flags := []*bool{
-			&peer.IsExemptFromBursts, &peer.GetsFalseVotes, &leader.Overstays,
+			&peer.IsExemptFromBursts, &peer.GetsFalseVotes,
 			&follower.Complains, &follower.SkipsEarly, &follower.Equivocates, &follower.SendsNonces,
 		}
 		flag := flags[m.IntN(len(flags))]

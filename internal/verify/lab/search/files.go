@@ -13,14 +13,24 @@ func getStrategyPath(directory string, faulty int) string {
 	return filepath.Join(directory, fmt.Sprintf("manager-%d.json", faulty))
 }
 
-// LoadFindings reads the strategy for each position from directory.
+// LoadFindings reads every strategy in directory. The name of a file starts with "manager-" and its position.
 func LoadFindings(directory string) (findings []Finding, err error) {
-	for faulty := range certificate.ManagerCount {
-		strategy, err := adversary.LoadStrategy(getStrategyPath(directory, faulty))
+	paths, err := filepath.Glob(filepath.Join(directory, "*.json"))
+	if err != nil || len(paths) == 0 {
+		return nil, fmt.Errorf("directory %s has no file manager-N*.json", directory)
+	}
+	for _, path := range paths {
+		found := Finding{Name: filepath.Base(path)}
+		_, err := fmt.Sscanf(found.Name, "manager-%d", &found.Faulty)
+		if err != nil || found.Faulty < 0 || found.Faulty >= certificate.ManagerCount {
+			return nil, fmt.Errorf("the name of %s does not start with manager-0 to manager-3", path)
+		}
+		strategy, err := adversary.LoadStrategy(path)
 		if err != nil {
 			return nil, err
 		}
-		findings = append(findings, Finding{Faulty: faulty, Strategy: *strategy})
+		found.Strategy = *strategy
+		findings = append(findings, found)
 	}
 	return findings, nil
 }

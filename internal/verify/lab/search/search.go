@@ -33,6 +33,8 @@ type Options struct {
 
 // Finding is a strategy in one position, with its result.
 type Finding struct {
+	// Name is that of the file from which the strategy was loaded, if any.
+	Name     string
 	Faulty   int
 	Strategy adversary.Strategy
 	Result   *virtual.Result
@@ -50,7 +52,7 @@ func FindWorstStrategies(ctx context.Context, options Options) (worst [certifica
 	processors := make(chan struct{}, runtime.GOMAXPROCS(0))
 	for faulty := range worst {
 		random := rand.New(rand.NewPCG(options.Scenario.Seed, uint64(faulty)))
-		position := &positionSearch{Options: options, mutator: mutator{random, options.Scenario.Network, faulty}, processors: processors}
+		position := &positionSearch{Options: options, mutator: mutator{random, options.Scenario.Network, faulty, options.Scenario.IsFaultyFromStart}, processors: processors}
 		group.Go(func() (err error) {
 			worst[faulty], err = position.findWorstStrategy(ctx)
 			return err

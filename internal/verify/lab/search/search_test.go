@@ -50,7 +50,7 @@ func TestShortSearchFindsMoreThanWithholding(t *testing.T) {
 
 func TestMutationsGiveValidStrategies(t *testing.T) {
 	for _, network := range []virtual.Network{{}, newScenario(t, 1, time.Second).Network} {
-		m := mutator{rand.New(rand.NewPCG(1, 2)), network, 2}
+		m := mutator{rand.New(rand.NewPCG(1, 2)), network, 2, true}
 		for index := range 200 {
 			c := m.drawCandidate(index%2 == 0)
 			for range 200 {

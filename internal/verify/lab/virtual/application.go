@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // commandCounts holds a number of commands for each session. As the replicated state, it counts the executed ones.
@@ -56,6 +57,8 @@ func (a *application) iteratePendingSessions(yield func(operator int) bool) {
 	}
 }
 
+func (a *application) GetRoundTrips(*commandCounts) roundtrip.Matrix { return a.certifiedRoundTrips }
+
 func (a *application) HasWork(parent *commandCounts) bool {
 	for operator := range a.iteratePendingSessions {
 		if a.received[operator] > parent[operator] {
@@ -88,7 +91,7 @@ var errInvalidPayload = errors.New("the payload has a command that no operator h
 func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ uint64, payload []byte) (blockExecution, error) {
 	executed := *parent
 	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
-	execution := blockExecution{State: &executed}
+	execution := blockExecution{State: &executed, ValidationCost: time.Duration(len(payload)) * validationCostPerByte}
 	if len(payload) > 0 && payload[0] == paddingMarker {
 		statusUpdateCount := int(binary.BigEndian.Uint16(payload[1:]))
 		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(statusUpdateCount*adversary.PaddingStatusUpdateBytes, statusUpdateCount)
@@ -102,10 +105,12 @@ func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ 
 		included := a.sessions[operator][executed[operator]]
 		if payload = payload[1+included.size:]; !included.holders.Contains(a.index) {
 			a.addCommand(operator, included)
+			execution.ValidationCost += time.Duration(included.size) * verificationCostPerByte
 		}
 		executed[operator]++
 		a.executionTime += a.Noise.CommandCost
 	}
+	a.executionTime += execution.ValidationCost
 	return execution, nil
 }
 

@@ -8,16 +8,18 @@ const (
 	hopCost = 300 * time.Microsecond
 	// deliveryCost covers building and verifying a receipt or an assignment update.
 	deliveryCost                        = 700 * time.Microsecond
-	executionCost, executionCostPerByte = 300 * time.Microsecond, 6 * time.Nanosecond
-	executionCostPerStatusUpdate        = 700 * time.Nanosecond
+	executionCost, executionCostPerByte = 300 * time.Microsecond, time.Nanosecond
+	// Each byte of a payload is decoded and hashed. A command that the manager has not seen is also verified.
+	validationCostPerByte, verificationCostPerByte = 2 * time.Nanosecond, 3 * time.Nanosecond
+	executionCostPerStatusUpdate                   = 700 * time.Nanosecond
 	// A sync takes from minSyncCost to twice that.
 	minSyncCost, syncCostPerByte = 400 * time.Microsecond, 2 * time.Nanosecond
 	transferCostPerByte          = time.Nanosecond
 )
 
 const (
-	// WarmUp is the time before the measured commands, in which the faulty manager is already active. It outlasts
-	// the true round trips that the managers measure before faultStart.
+	// WarmUp is the time before the measured commands, in which the faulty manager is already active. The managers
+	// have certified the true round trips before faultStart.
 	WarmUp = 20 * time.Second
 	// warmUpRate is the number of commands per second during WarmUp.
 	warmUpRate = 8
@@ -25,6 +27,8 @@ const (
 	// drainTimeout is the time after the last command in which all must commit.
 	drainTimeout = 2 * time.Second
 	pingInterval = 100 * time.Millisecond
+	// reportInterval is the time between the reports that certify round trips.
+	reportInterval = 250 * time.Millisecond
 	// minRetransmissionDelay is what a loss costs beyond one round trip.
 	minRetransmissionDelay = 5 * time.Millisecond
 

@@ -68,9 +68,7 @@ func (c *cluster) recordCommit(final *consensus.OpaqueCommitted) {
 	if checkpoint.Height <= uint64(len(c.finalBlocks)) {
 		return
 	}
-	if c.committedAt > WarmUp+pingInterval*4 && c.Elapsed < c.getEndTime() {
-		c.result.LongestCommitGap = max(c.result.LongestCommitGap, c.Elapsed-c.committedAt)
-	}
+	c.recordCommitGap()
 	entry := &peerpb.SyncEntry{Block: final.Block}
 	if len(final.Proof.Ancestors) == 0 {
 		entry.Commit = final.Proof.Certificate
@@ -81,6 +79,13 @@ func (c *cluster) recordCommit(final *consensus.OpaqueCommitted) {
 		*terms = append(*terms, Term{View: checkpoint.View, Start: c.Elapsed})
 	}
 	(*terms)[len(*terms)-1].End = c.Elapsed
+}
+
+// recordCommitGap records the time since the last commit. It omits the first commits after WarmUp, whose commands are
+// far apart.
+func (c *cluster) recordCommitGap() {
+	gap := min(c.Elapsed, c.getEndTime()) - max(c.committedAt, WarmUp+4*pingInterval)
+	c.result.LongestCommitGap = max(c.result.LongestCommitGap, gap)
 }
 
 // recordVote takes a vote, which may be nil, of an honest manager.
@@ -125,6 +130,8 @@ func (c *cluster) summarizeLatencies() {
 			}
 		}
 	}
+	// A gap that lasts until the end of the run has no commit that ends it.
+	c.recordCommitGap()
 	all := slices.Concat(latencies[:]...)
 	c.result.P50, c.result.P99, c.result.Max = getPercentile(all, 50), getPercentile(all, 99), getPercentile(all, 100)
 	c.result.P95 = getPercentile(all, 95)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // runScenario runs a light load on the reference network, as changed by configure. It requires that no honest manager is
@@ -125,13 +126,13 @@ func TestDistantManagerDoesNotComplainAboutAPeerBeforeItsFirstPing(t *testing.T)
 func TestSuccessorHasTimeToFetchItsBaseFromADistantManager(t *testing.T) {
 	t.Parallel()
 	strategy := newComplainingStrategy()
-	strategy.HonestFor, strategy.Leader.Overstays = 19_000, true
+	strategy.HonestFor = 19_000
 	for _, near := range []int{0, 2} {
 		strategy.Peers[near].RoundTripError, strategy.Peers[near].Delays.Block = 168, adversary.Never
 	}
 	result := runScenario(t, func(s *Scenario) {
 		s.Network, _ = NewNetwork(20, 40, 200, 30, 200, 200)
-		s.Strategy, s.Faulty, s.Rate = strategy, 1, 50
+		s.Strategy, s.Faulty, s.Rate, s.IsFaultyFromStart = strategy, 1, 50, true
 	})
 	requireDepositions(t, result, consensus.SelectPeer(1), 1)
 	requireDepositions(t, result, consensus.AllManagers, 1)
@@ -143,9 +144,11 @@ func TestSuccessorKeepsTheRelayedBranchOfAFork(t *testing.T) {
 	strategy := newComplainingStrategy()
 	strategy.HonestFor, strategy.Follower.SendsNonces = 19_000, true
 	strategy.Leader = adversary.Leader{SuccessorOffset: 2, Failure: adversary.Fork, FailureAfter: 8800}
-	strategy.Peers[1].RoundTripError, strategy.Peers[2].RoundTripError, strategy.Peers[3].RoundTripError = 28.5, 8, -12
-	strategy.Peers[1].ReportErrors[2], strategy.Peers[2].Delays.Block, strategy.Peers[3].Delays.Block = -197.25, adversary.Never, 4.5
-	result := runScenario(t, func(s *Scenario) { s.Strategy, s.Seed, s.Rate = strategy, 5, 50 })
+	strategy.Peers[2].Delays.Block, strategy.Peers[3].Delays.Block = adversary.Never, 4.5
+	result := runScenario(t, func(s *Scenario) {
+		s.Strategy, s.Seed, s.Rate = strategy, 5, 50
+		s.CertifiedRoundTrips = roundtrip.Matrix{48_500, 48_000, 48_000, 30_600, 50_600, 35_600}
+	})
 	requireDepositions(t, result, consensus.SelectPeer(0), 1)
 	requireRange(t, "the commit gap", result.LongestCommitGap, 30, 150)
 }

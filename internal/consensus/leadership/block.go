@@ -1,0 +1,96 @@
+package leadership
+
+import "time"
+
+// Block holds the times of one block. The caller keeps it with the block, and sets the exported fields.
+type Block struct {
+	ArrivedAt time.Time
+	// WorkSentAt is when the leader was sent the oldest work that the block's parent lacked, or zero.
+	WorkSentAt time.Time
+
+	// chargedUntil is ArrivedAt, plus the time to execute what the leader has added at will up to this block.
+	chargedUntil time.Time
+	// cost is the part of this manager's execution time that the leader has to spend too, and cannot choose.
+	cost, parentCost time.Duration
+	isFirst          bool
+	isSaturated      bool
+}
+
+// Execution describes a block that this manager has just found valid.
+type Execution struct {
+	// IsFirst is set for the first block of a view.
+	IsFirst bool
+	// LeaderCost is the time for the part that the leader alone has authored, and ValidationCost that for the
+	// checks that the leader had made before it proposed.
+	LeaderCost, ValidationCost time.Duration
+	// TransferTime is how long the block needs on a slow link. It is 0 if the followers echo blocks of its size.
+	TransferTime time.Duration
+	// IsSaturated means that a limit on one block has left work for the next, so a pause would cost throughput.
+	IsSaturated bool
+}
+
+// RecordExecution records that this manager began to execute block, a child of parent, at startedAt. The next call of
+// Resume ends that execution.
+//
+// The work that a leader is free to add, namely more blocks and its own part of each, counts as a delay of the block.
+// Otherwise it could meet every deadline while the followers' execution falls behind.
+func (p *Policy) RecordExecution(startedAt time.Time, block, parent *Block, execution Execution) {
+	block.isFirst, block.isSaturated, block.parentCost = execution.IsFirst, execution.IsSaturated, parent.cost
+	block.cost = -execution.LeaderCost - execution.ValidationCost
+	block.chargedUntil = block.ArrivedAt
+	if !execution.IsFirst {
+		// An honest leader's blocks can arrive in a burst, whose charge then drains faster than it grew.
+		blockCharge := max(p.getBlockInterval(0)/costFactor, minBlockInterval)
+		block.chargedUntil = getLatest(block.ArrivedAt, parent.chargedUntil.Add(blockCharge))
+	}
+	block.chargedUntil = block.chargedUntil.Add(execution.LeaderCost)
+	if execution.TransferTime > 0 {
+		p.largeBlockDueAt = getLatest(p.largeBlockDueAt, startedAt.Add(p.network.longestRoundTrip+execution.TransferTime))
+	}
+	p.executing, p.executingSince = block, startedAt
+}
+
+// Resume must be called whenever the manager starts to work. wakeAt is the timer for which it has been waiting, or zero.
+func (p *Policy) Resume(now, wakeAt time.Time) {
+	if !wakeAt.IsZero() && now.Sub(wakeAt) > costFactor*deadlineMargin {
+		p.pausedAt, p.resumedAt = wakeAt, now
+	}
+	executed := p.executing
+	if executed == nil {
+		return
+	}
+	p.executing = nil
+	elapsed := now.Sub(p.executingSince)
+	executed.cost = max(executed.cost+elapsed, 0)
+	p.view.longestCost = max(p.view.longestCost, elapsed)
+	if p.view.leader == p.self && !executed.isSaturated {
+		p.pauseAfterExecution(now, executed.cost)
+	}
+}
+
+// measurePause returns how much of this manager's last pause lies between start and end.
+func (p *Policy) measurePause(start, end time.Time) time.Duration {
+	if p.resumedAt.Before(end) {
+		end = p.resumedAt
+	}
+	return max(end.Sub(getLatest(start, p.pausedAt)), 0)
+}
+
+// RecordVote records a block vote of this manager in the current view. isOldest says that its earlier votes have committed.
+func (p *Policy) RecordVote(now time.Time, isOldest bool) {
+	p.view.votedAt = now
+	if isOldest {
+		p.view.uncommittedSince = now
+	}
+}
+
+// RecordCommit records the commit of block, which is of the current view. leaderVotedAt is when the leader's vote for
+// it arrived, or now if that has not.
+func (p *Policy) RecordCommit(now time.Time, block *Block, leaderVotedAt time.Time) {
+	p.view.uncommittedSince = now
+	if pacing := &p.view.pacing; p.view.leader == p.self {
+		pacing.uncommittedTimes = pacing.uncommittedTimes[min(1, len(pacing.uncommittedTimes)):]
+	} else if p.self != NoPeer {
+		p.measureResponse(now, block, getLatest(block.chargedUntil, leaderVotedAt))
+	}
+}

@@ -1,0 +1,44 @@
+package leadership
+
+import "time"
+
+// pacing is the state of the leader's pauses between its blocks.
+type pacing struct {
+	// uncommittedTimes holds when the leader proposed each block that has not committed, oldest first.
+	uncommittedTimes []time.Time
+	nextProposalAt   time.Time
+}
+
+// measureCommitDelay returns for how long the leader's oldest uncommitted block has waited.
+func (p *pacing) measureCommitDelay(now time.Time) time.Duration {
+	if len(p.uncommittedTimes) == 0 {
+		return 0
+	}
+	return now.Sub(p.uncommittedTimes[0])
+}
+
+// getBlockInterval returns the shortest time between two proposals while a commit takes commitDelay. Each block costs
+// every manager signatures, messages and a sync, so the interval is as long as the round trips let it go unnoticed.
+func (p *Policy) getBlockInterval(commitDelay time.Duration) time.Duration {
+	return max(p.network.commitDelay/blocksPerCommitDelay, commitDelay/maxBlocksInFlight, minBlockInterval)
+}
+
+// GetNextProposalTime returns from when this manager, as the leader, may propose another block of its view.
+func (p *Policy) GetNextProposalTime() time.Time { return p.view.pacing.nextProposalAt }
+
+// RecordProposal records a proposal of this manager.
+func (p *Policy) RecordProposal(now time.Time) {
+	pacing := &p.view.pacing
+	pacing.nextProposalAt = now.Add(p.getBlockInterval(pacing.measureCommitDelay(now)))
+	pacing.uncommittedTimes = append(pacing.uncommittedTimes, now)
+}
+
+// pauseAfterExecution delays the leader's next block while its blocks commit later than the network and one execution
+// explain. The followers then execute more slowly than it does, and larger blocks cost them less for each command.
+// The pause stays within the deadline of the next block.
+func (p *Policy) pauseAfterExecution(now time.Time, cost time.Duration) {
+	pacing := &p.view.pacing
+	excess := pacing.measureCommitDelay(now) - p.network.commitDelay - cost
+	pause := min(excess/2, (costFactor-1)*cost, stallTimeout/2)
+	pacing.nextProposalAt = getLatest(pacing.nextProposalAt, now.Add(pause))
+}
