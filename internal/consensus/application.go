@@ -30,8 +30,6 @@ type Execution[State, Effects any] struct {
 	// AuthorCosts estimates, for each manager, the execution time of the part of the block that it alone has authored.
 	// It must not underestimate by much: the leader's part counts as a delay of its block.
 	AuthorCosts [certificate.ManagerCount]time.Duration
-	// ValidationCost is the time spent on checks of the payload, most of which the leader made before it proposed.
-	ValidationCost time.Duration
 	// IsSaturated means that a limit on one block has left work for the next, so a longer pause would cost throughput.
 	IsSaturated bool
 	// Effects is the zero value for the descendants of a block that ends the epoch, which are not executed.

@@ -242,7 +242,7 @@ func TestCertificateCompletedAtOneManagerReachesTheOthers(t *testing.T) {
 func TestEarlySkipOfTheNextViewLeavesThisOneResolvable(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, c *cluster) {
 		c.dropFaultyMessages()
-		c.members[0].policy.Accuse(c.GetTime(), 2, "test")
+		c.members[0].ComplainAbout(2)
 		c.sendMessage(1, &peerpb.PeerMessage{Vote: c.signSkip(1, 2)}, 0, 0, 2, 3)
 		c.runUntil("view 2 has a skip certificate", time.Second, func() bool { return c.members[3].History().LastSkipVoteView == 2 })
 		for range 3 * latency / tick {

@@ -21,3 +21,6 @@ func (c *Core) ListLockedBlocks(view uint64) (hashes []certificate.Hash) {
 	}
 	return hashes
 }
+
+// ComplainAbout makes the manager complain about view, as the policy may make it do at any time.
+func (c *Core) ComplainAbout(view uint64) { c.sendComplaint(c.addRound(view)) }

@@ -58,6 +58,8 @@ const (
 	fetchDelayPerByte = 200 * time.Nanosecond
 	// maxParallelFetchBytes is the largest payload that is requested from all its holders at once.
 	maxParallelFetchBytes = (16 << 10) / byteLimitDivisor
+	// validationTimePerByte is the time to hash and verify a payload, most of which its leader has spent in advance.
+	validationTimePerByte = 5 * time.Nanosecond
 	// maxEchoBytes is the largest payload that followers pass on to a peer that has not complained.
 	maxEchoBytes = (16 << 10) / byteLimitDivisor
 )

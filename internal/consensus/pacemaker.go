@@ -53,7 +53,7 @@ func (c *Core) reportExecution(target, parent *block) {
 	execution := leadership.Execution{
 		IsFirst:        target.header.IsFirst(),
 		LeaderCost:     target.execution.AuthorCosts[peerpb.GetLeader(target.View)],
-		ValidationCost: target.execution.ValidationCost,
+		ValidationCost: time.Duration(len(target.payload)) * validationTimePerByte,
 		IsSaturated:    target.execution.IsSaturated,
 	}
 	if len(target.payload) > maxEchoBytes {

@@ -135,7 +135,9 @@ func (m *Manager) admitPeerCommands(peer int, signed []*api.SignedCommand) error
 		if err != nil {
 			return err
 		}
-		if added := m.pool.AddForwarded(commands, arrival); len(added) > 0 {
+		added := m.pool.AddForwarded(commands, arrival)
+		isAnyLarge := m.pool.MarkAwaited(peer, commands)
+		if len(added) > 0 || isAnyLarge {
 			m.replica.NotifyWork()
 			m.announceLargeCommands(added)
 		}

@@ -57,7 +57,6 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 	for _, report := range block.Reports {
 		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.StatusUpdates))
 	}
-	execution.ValidationCost = validated.Sub(start)
 	execution.Effects = &blockEffects{block, effects}
 	if !parent.IsLevel1() {
 		execution.ReplayWeight = estimateReplayWeight(block, effects, after)

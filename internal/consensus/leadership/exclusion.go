@@ -25,7 +25,7 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 }
 
 // explainDeposition returns why the leader has lost the current view, or "" if that does not count against it. It does
-// not if it needed the complaint of the previous leader, which chooses its successor by complaining.
+// not if the previous leader, which chooses its successor by complaining, may have had the view skipped.
 func (p *Policy) explainDeposition(complainers [certificate.ManagerCount]bool) string {
 	if p.view.complaint != "" {
 		return p.view.complaint
@@ -33,7 +33,7 @@ func (p *Policy) explainDeposition(complainers [certificate.ManagerCount]bool) s
 	if complainers[p.view.leader] {
 		return "it resigned"
 	}
-	if p.view.previousLeader != NoPeer && complainers[p.view.previousLeader] {
+	if p.view.startedAt.IsZero() && p.view.previousLeader != NoPeer && complainers[p.view.previousLeader] {
 		return ""
 	}
 	return "two other managers complained about it"

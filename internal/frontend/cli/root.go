@@ -71,6 +71,7 @@ func newRootCommand(a *app.App) *cobra.Command {
 		access.NewTrustCommand(a),
 		cluster.NewBackupCommand(a),
 		cluster.NewFeatureLevelCommand(a),
+		audit.NewRoundTripsCommand(a),
 	)
 	addSection(root, "Run a cluster:",
 		cluster.NewDevCommand(a),

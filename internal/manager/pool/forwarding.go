@@ -9,7 +9,7 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
-// leaderCopy says when a command was sent to the leader of a view.
+// leaderCopy says when a command was sent to the leader of a view. For a large one, that includes its transfer time.
 type leaderCopy struct {
 	epoch, view uint64
 	sentAt      time.Time
@@ -29,9 +29,9 @@ func (p *Pool) HasRunnable(parent *state.State) bool {
 	return false
 }
 
-// ForwardToLeader returns the oldest small commands that are executable on parent and that the leader of view has not
-// been sent yet. oldest is when it was sent the first of those that parent still lacks, or zero. That time restarts for
-// a signer if isThrottled says that an honest leader could not have included more of its commands.
+// ForwardToLeader returns the oldest commands that are executable on parent and that the leader of view has not been
+// sent yet. oldest is from when it is timed for the first of those that parent still lacks, or zero. That time restarts
+// for a signer if isThrottled says that an honest leader could not have included more of its commands.
 func (p *Pool) ForwardToLeader(
 	parent *state.State, view uint64, now time.Time, isThrottled func(certificate.PublicKey) bool,
 ) (commands []*api.SignedCommand, oldest time.Time) {
@@ -42,22 +42,29 @@ func (p *Pool) ForwardToLeader(
 	for key, pending := range p.sampleSessions {
 		next := p.findHead(parent, key, pending)
 		for ; next != nil && next.leaderCopy.view == view && next.leaderCopy.epoch == epoch; next = pending.entries[next.command.Body.Sequence+1] {
-			if isThrottled(next.command.Signer) {
+			if next.leaderCopy.sentAt.Before(now) && isThrottled(next.command.Signer) {
 				next.leaderCopy.sentAt = now
 			}
 			if oldest.IsZero() || next.leaderCopy.sentAt.Before(oldest) {
 				oldest = next.leaderCopy.sentAt
 			}
 		}
-		if next != nil && next.large == nil {
+		isDue := next != nil && (next.large == nil || (!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)))
+		if isDue {
 			unsent = append(unsent, next)
 		}
 	}
 	slices.SortFunc(unsent, compareArrival)
 	for _, selected := range unsent[:min(len(unsent), maxLeaderCopies)] {
-		selected.leaderCopy, commands = leaderCopy{epoch, view, now}, append(commands, selected.command.Signed)
-		if oldest.IsZero() {
-			oldest = now
+		sentAt := now.Add(selected.estimateTransferTime())
+		pending := p.backlogs[selected.command.Signer].sessions[selected.command.Session]
+		// A command waits for a large one before it.
+		if previous := pending.entries[selected.command.Body.Sequence-1]; previous != nil && previous.leaderCopy.sentAt.After(sentAt) {
+			sentAt = previous.leaderCopy.sentAt
+		}
+		selected.leaderCopy, commands = leaderCopy{epoch, view, sentAt}, append(commands, selected.command.Signed)
+		if oldest.IsZero() || sentAt.Before(oldest) {
+			oldest = sentAt
 		}
 	}
 	return commands, oldest

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/stretchr/testify/require"
 )
 
 func isNeverThrottled(certificate.PublicKey) bool { return false }
@@ -75,4 +76,51 @@ func TestForwardedSessionsAreBounded(t *testing.T) {
 	if expected := forwardedLimitFactor * maxSignerSessions; pool.Size() != expected {
 		t.Errorf("the pool holds %d commands, expected %d", pool.Size(), expected)
 	}
+}
+
+func TestLargeCommandIsTimedWithThoseBehindIt(t *testing.T) {
+	const size = 2 * MinLargeCommandBytes
+	pool, chain := newPool(t)
+	start := time.Now()
+	pool.Add(append(signCommands(chain, 0, 2), signLargeCommand(chain, 1, size)), nil, start)
+	for range 2 {
+		forwarded, oldest := pool.ForwardToLeader(chain.State, 1, start, isNeverThrottled)
+		require.Len(t, forwarded, 1)
+		require.InDelta(t, size*time.Second/inlineBytesPerSecond, oldest.Sub(start), float64(100*time.Microsecond))
+	}
+}
+
+func TestCommandThatIsHeldBackIsTimedOnceTheOtherFollowersHoldIt(t *testing.T) {
+	const leader, size = 1, 4 * maxInlineSignerBytes
+	pool, chain := newPool(t)
+	start, command := time.Now(), signLargeCommand(chain, 1, size)
+	pool.Add([]*state.Command{command}, nil, start)
+	countForwarded := func(elapsed time.Duration) int {
+		forwarded, _ := pool.ForwardToLeader(chain.State, leader, start.Add(elapsed), isNeverThrottled)
+		return len(forwarded)
+	}
+	for _, peer := range []int{leader, 2} {
+		pool.RecordAnnouncements(peer, []certificate.Hash{command.ID}, nil)
+	}
+	require.Zero(t, countForwarded(time.Second), "while a follower lacks the command")
+	pool.RecordAnnouncements(3, []certificate.Hash{command.ID}, nil)
+	require.Zero(t, countForwarded(0), "during the upload")
+	require.Equal(t, 1, countForwarded(time.Second))
+}
+
+func TestPeerReleasesOnlyAFewBytesOfASigner(t *testing.T) {
+	const peer, size, count = 2, maxInlineSignerBytes * 3 / 4, 6
+	pool, chain := newPool(t)
+	var commands []*state.Command
+	for sequence := range uint64(count) {
+		commands = append(commands, signLargeCommand(chain, sequence+1, size))
+	}
+	pool.Add(commands, nil, time.Now().Add(time.Hour))
+	require.Len(t, pool.Select(chain.State, peerpb.MaxPayloadBytes), 1, "without a peer")
+	pool.MarkAwaited(peer, commands[1:])
+	require.Len(t, pool.Select(chain.State, peerpb.MaxPayloadBytes), 3, "after the peer has forwarded all")
+	for _, holder := range []int{peer, 3} {
+		pool.RecordAnnouncements(holder, []certificate.Hash{commands[3].ID}, nil)
+	}
+	require.Len(t, pool.Select(chain.State, peerpb.MaxPayloadBytes), 4, "after two peers have announced the next")
 }

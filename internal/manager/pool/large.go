@@ -1,10 +1,13 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 // A block that carried a large command would delay every block behind it by its transfer time. But the client sends
@@ -16,7 +19,11 @@ type largeCommand struct {
 	// expectedAt is when the client's upload should have reached every manager.
 	expectedAt time.Time
 	// isHeldBack is set if the signer's backlog is too large to travel in blocks.
-	isHeldBack    bool
+	isHeldBack bool
+	// isAwaited is set once a peer has forwarded the command, and so may be timing this manager as the leader.
+	isAwaited bool
+	// releasers are the peers whose allowance the command counts against.
+	releasers     [certificate.ManagerCount]bool
 	forwardAt     time.Time
 	restoreCounts [certificate.ManagerCount]int
 }
@@ -33,7 +40,7 @@ func (a *announcements) add(id certificate.Hash) {
 	a.current[id] = true
 }
 
-// IsLarge reports whether command is announced to the peers, and forwarded only by ListLargeToForward.
+// IsLarge reports whether command is announced to the peers, and omitted from blocks in transit.
 func IsLarge(command *api.SignedCommand) bool { return len(command.Command) >= MinLargeCommandBytes }
 
 // markIfLarge completes an entry that has just joined the backlog of signer.
@@ -54,17 +61,72 @@ func (p *Pool) unmarkIfLarge(removed *entry, signer *backlog) {
 	if removed.large != nil {
 		signer.largeBytes -= len(removed.command.Signed.Command)
 		delete(p.largeEntries, removed.command.ID)
+		for peer, isReleaser := range removed.large.releasers {
+			if isReleaser {
+				signer.releasedBytes[peer] -= len(removed.command.Signed.Command)
+			}
+		}
 	}
 }
 
 // isHeldBack reports whether a leader waits for announcements of pending: for all three until the upload should have
-// ended, then for the two that a commit needs, and after forwardingTimeout for none.
+// ended or a peer awaits it, then for the two that a commit needs, and after forwardingTimeout for none.
 func (p *Pool) isHeldBack(pending *entry) bool {
-	if pending.large == nil || !pending.large.isHeldBack {
+	if pending.large == nil || !pending.large.isHeldBack || slices.Contains(pending.large.releasers[:], true) {
 		return false
 	}
 	holderCount, overdue := p.countHolders(pending.command.ID), time.Since(pending.large.expectedAt)
-	return overdue < 0 && holderCount < certificate.ManagerCount || overdue < forwardingTimeout && holderCount < certificate.ManagerCount-1
+	if overdue < 0 && !pending.large.isAwaited {
+		return holderCount < certificate.ManagerCount
+	}
+	return overdue < forwardingTimeout && holderCount < certificate.Quorum
+}
+
+// isDueAtLeader reports whether a follower may now send the leader of view the large command pending, and time it.
+// A command that could travel in a block is due at once. Another one is due when its upload should have ended and the
+// other followers hold it, of which an honest one has told the leader so.
+func (p *Pool) isDueAtLeader(pending *entry, view uint64, now time.Time) bool {
+	if !pending.large.isHeldBack {
+		return true
+	}
+	followerCount := p.countHolders(pending.command.ID)
+	if p.announced[peerpb.GetLeader(view)].contains(pending.command.ID) {
+		followerCount--
+	}
+	return followerCount >= certificate.Quorum && now.Sub(pending.large.expectedAt) >= forwardDelay
+}
+
+// estimateTransferTime returns how much longer than a small command e may need to reach the leader and return.
+func (e *entry) estimateTransferTime() time.Duration {
+	size := time.Duration(len(e.command.Signed.Command))
+	switch {
+	case e.large == nil:
+		return 0
+	case e.large.isHeldBack:
+		return size * time.Second / uploadBytesPerSecond
+	}
+	return size * time.Second / inlineBytesPerSecond
+}
+
+// MarkAwaited notes that peer has forwarded commands. A client must not be able to make this manager, as the leader, hold
+// them back for longer than peer waits. So each peer can release a few bytes of each signer without announcements.
+func (p *Pool) MarkAwaited(peer int, commands []*state.Command) (isAnyLarge bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, command := range commands {
+		pending := p.largeEntries[command.ID]
+		if pending == nil || pending.large.releasers[peer] {
+			continue
+		}
+		isAnyLarge, pending.large.isAwaited = true, true
+		size, releasedBytes := len(command.Signed.Command), &p.backlogs[command.Signer].releasedBytes[peer]
+		// The peer may have seen its earlier commands commit before this manager has.
+		if size <= maxInlineSignerBytes && *releasedBytes+size <= 2*maxInlineSignerBytes {
+			pending.large.releasers[peer] = true
+			*releasedBytes += size
+		}
+	}
+	return isAnyLarge
 }
 
 // countHolders includes this manager.

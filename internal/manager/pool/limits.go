@@ -53,6 +53,8 @@ const (
 	// maxInlineSignerBytes is how much of one signer's large commands a leader proposes without waiting for
 	// announcements.
 	maxInlineSignerBytes = 96 << 10
+	// inlineBytesPerSecond is the slowest link on which those meet the leader's deadline.
+	inlineBytesPerSecond = 5 << 20
 	// The rest is expected at all managers after the time that it takes at uploadBytesPerSecond, at most maxUploadDelay.
 	uploadBytesPerSecond = 512 << 10
 	maxUploadDelay       = 2 * time.Second

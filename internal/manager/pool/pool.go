@@ -51,6 +51,8 @@ type backlog struct {
 	commandCount int
 	byteCount    int
 	largeBytes   int
+	// releasedBytes is the part of largeBytes that each peer has released with MarkAwaited.
+	releasedBytes [certificate.ManagerCount]int
 }
 
 // Pool is safe for concurrent use.
@@ -143,7 +145,7 @@ func (p *Pool) addCommands(commands []*state.Command, subscriber Subscriber, now
 		case state.Executed:
 			executed = append(executed, command)
 		case state.Executable, state.Future:
-			isInserted := p.insert(command, subscriber, now, isForwarded && !IsLarge(command.Signed))
+			isInserted := p.insert(command, subscriber, now, isForwarded)
 			if isInserted {
 				added = append(added, command)
 			}

@@ -215,7 +215,7 @@ func TestSearchRunsStrategiesWithAColludingClientOnRealProcesses(t *testing.T) {
 	directory := t.TempDir()
 	findings := make([]search.Finding, 4)
 	for index := range findings {
-		findings[index].Faulty = index
+		findings[index].Name, findings[index].Faulty = fmt.Sprintf("manager-%d.json", index), index
 		findings[index].Strategy.Client = adversary.Client{CommandsPerSecond: 10, CommandBytes: 1 << 20, Recipients: [4]bool{true, true, true, true}}
 	}
 	require.NoError(t, search.SaveFindings(directory, findings))

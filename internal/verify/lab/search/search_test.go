@@ -1,7 +1,6 @@
 package search
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -23,7 +22,7 @@ func TestWorstKnownStrategiesStayWithinTheDocumentedLatency(t *testing.T) {
 	findings, err := LoadFindings("../../../../examples/strategies")
 	require.NoError(t, err)
 	for _, found := range findings {
-		t.Run(fmt.Sprint("manager ", found.Faulty), func(t *testing.T) {
+		t.Run(found.Name, func(t *testing.T) {
 			t.Parallel()
 			scenario := newScenario(t, 400, time.Minute)
 			scenario.Seed, scenario.Faulty, scenario.Strategy = 3, found.Faulty, &found.Strategy

@@ -91,7 +91,7 @@ var errInvalidPayload = errors.New("the payload has a command that no operator h
 func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ uint64, payload []byte) (blockExecution, error) {
 	executed := *parent
 	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
-	execution := blockExecution{State: &executed, ValidationCost: time.Duration(len(payload)) * validationCostPerByte}
+	execution := blockExecution{State: &executed}
 	if len(payload) > 0 && payload[0] == paddingMarker {
 		statusUpdateCount := int(binary.BigEndian.Uint16(payload[1:]))
 		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(statusUpdateCount*adversary.PaddingStatusUpdateBytes, statusUpdateCount)
@@ -105,16 +105,16 @@ func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ 
 		included := a.sessions[operator][executed[operator]]
 		if payload = payload[1+included.size:]; !included.holders.Contains(a.index) {
 			a.addCommand(operator, included)
-			execution.ValidationCost += time.Duration(included.size) * verificationCostPerByte
+			a.executionTime += time.Duration(included.size) * verificationCostPerByte
 		}
 		executed[operator]++
 		a.executionTime += a.Noise.CommandCost
 	}
-	a.executionTime += execution.ValidationCost
 	return execution, nil
 }
 
-// ForwardWork forwards one command of each session, and no large one, as the real pool does.
+// ForwardWork forwards one command of each session, as the real pool does. Only the colluding client sends large ones,
+// which are not timed here, to the faulty leader's advantage.
 func (a *application) ForwardWork(parent *commandCounts, view uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
 	for operator := range a.iteratePendingSessions {
 		session, next := a.sessions[operator][:a.received[operator]], parent[operator]

@@ -8,10 +8,10 @@ const (
 	hopCost = 300 * time.Microsecond
 	// deliveryCost covers building and verifying a receipt or an assignment update.
 	deliveryCost                        = 700 * time.Microsecond
-	executionCost, executionCostPerByte = 300 * time.Microsecond, time.Nanosecond
-	// Each byte of a payload is decoded and hashed. A command that the manager has not seen is also verified.
-	validationCostPerByte, verificationCostPerByte = 2 * time.Nanosecond, 3 * time.Nanosecond
-	executionCostPerStatusUpdate                   = 700 * time.Nanosecond
+	executionCost, executionCostPerByte = 300 * time.Microsecond, 3 * time.Nanosecond
+	// verificationCostPerByte is added for a command that the manager has not seen.
+	verificationCostPerByte      = 3 * time.Nanosecond
+	executionCostPerStatusUpdate = 700 * time.Nanosecond
 	// A sync takes from minSyncCost to twice that.
 	minSyncCost, syncCostPerByte = 400 * time.Microsecond, 2 * time.Nanosecond
 	transferCostPerByte          = time.Nanosecond

@@ -115,6 +115,7 @@ func (c *ClusterStatus) describe(readErr error) output.Object {
 	if document["quorum"] = readErr == nil; errors.Is(readErr, client.ErrUnknownKey) {
 		document["quorum"] = nil
 	}
+	document["leadership"], document["round_trip_warning"] = c.listLeaderRoles(), c.describeDrift()
 	if readErr != nil {
 		document["error"] = readErr.Error()
 	} else {
@@ -172,6 +173,10 @@ func (c *ClusterStatus) printText(a *app.App, readErr error) error {
 		}
 	}
 	if err := managers.Write(a.Stdout); err != nil {
+		return err
+	}
+
+	if err := c.printLeadership(a.Stdout); err != nil {
 		return err
 	}
 
