@@ -55,6 +55,11 @@ var attacks = []attack{
 // prepareAttack restarts the managers until the faulty manager is unsuspected, and leads if current needs that. Each
 // restart ends the current view.
 func (d *demonstration) prepareAttack(ctx context.Context, current attack) error {
+	if byzantine.NeedsLeadership(current.behavior) {
+		if err := d.client.Execute(ctx, byzantine.BuildPreference(faultyIndex)).Err; err != nil {
+			return err
+		}
+	}
 	for restartCount := 0; ; restartCount++ {
 		if err := d.waitUntilConnected(ctx); err != nil {
 			return err
