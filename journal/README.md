@@ -83,6 +83,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [process-driver](process-driver.md): running 15,000 child processes, each at most once.
 - [task-supervisor](task-supervisor.md): a supervisor process that outlives the agent.
 - [docker-driver](docker-driver.md): running real containers.
+- [container-outcomes](container-outcomes.md): jobs, unhealthy tasks, cached private images, queued pulls and the default driver.
 - [pull-before-stop](pull-before-stop.md): pulling the new image before an update stops the old task.
 - [stop-delay](stop-delay.md): the delay before the stop signal.
 - [service-data-path](service-data-path.md): an overlay network, or translation to host ports.

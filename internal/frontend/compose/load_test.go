@@ -168,7 +168,9 @@ func TestErrorNamesFileKeyAndCause(t *testing.T) {
 	inService := func(keys string) string { return "services:\n  web: {image: nginx, " + keys + "}" }
 	for _, test := range []struct{ content, key, cause string }{
 		{"", "", "empty"},
-		{"services:\n\tweb: {}", "", "cannot start any token"},
+		{"services:\n\tweb: {}", "", "line 2 is indented with a tab"},
+		{"```yaml\nservices: {}\n```", "", "line 1 is a Markdown fence"},
+		{"services:\n  web:\n    image:\u00a0a\n    user: b", "", "line 3 has a no-break space"},
 		{"version: 3.8\n" + inService(""), "version", "must be a string"},
 		{"services: {}", "services", "0 services"},
 		{"services: {web: {build: .}}", "services.web.image", "builds no images"},

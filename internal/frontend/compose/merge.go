@@ -89,7 +89,7 @@ func removeEmptyOverrides(earlier, later mapping) {
 func findResetPaths(content []byte) (paths [][]string, err error) {
 	var document yaml.Node
 	if err := yaml.Unmarshal(content, &document); err != nil {
-		return nil, err
+		return nil, explainSyntaxError(content, err)
 	}
 	if len(document.Content) == 0 {
 		return nil, errors.New("the file is empty")

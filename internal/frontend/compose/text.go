@@ -1,9 +1,11 @@
 package compose
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -68,4 +70,25 @@ func readFile(path string, maxBytes int) ([]byte, error) {
 		return nil, fmt.Errorf("file %s is larger than the limit of %d bytes", path, maxBytes)
 	}
 	return content, err
+}
+
+// syntaxPitfalls are the marks of copied text for which the YAML parser's own errors name no cause.
+var syntaxPitfalls = []struct {
+	pattern *regexp.Regexp
+	cause   string
+}{
+	{regexp.MustCompile("(?m)^```"), "is a Markdown fence"},
+	{regexp.MustCompile(`(?m)^ *\t`), "is indented with a tab, and YAML needs spaces"},
+	{regexp.MustCompile(`(?m)(^ *-?|:)\x{a0}`), "has a no-break space in place of a space"},
+}
+
+// explainSyntaxError adds the likely cause to the parser's error about content.
+func explainSyntaxError(content []byte, err error) error {
+	for _, pitfall := range syntaxPitfalls {
+		if match := pitfall.pattern.FindIndex(content); match != nil {
+			lineNumber := 1 + bytes.Count(content[:match[0]], []byte{'\n'})
+			return fmt.Errorf("%w (line %d %s)", err, lineNumber, pitfall.cause)
+		}
+	}
+	return err
 }

@@ -48,7 +48,7 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	if !runsContainers && cluster.GetFleet().GetContainerWorkers() == 0 {
 		document["warning"] = compose.StandInNotice
 	}
-	if !isJob || isDetached {
+	if !isJob || isDetached || (!runsContainers && !service.Task.RunsCode()) {
 		return document, nil
 	}
 	return g.waitForJob(request, service.Name, outcome, document)

@@ -80,9 +80,12 @@ func (g *gateway) followJob(ctx context.Context, name string, height uint64) (jo
 		switch {
 		case err != nil || state == jobs.StateComplete:
 			return state, err
-		case state != jobs.StatePending:
+		case state != jobs.StatePending && job.Spec.GetTask().IsContainer():
 			activeAt = time.Now()
-		case time.Since(activeAt) >= g.Timeout:
+		case time.Since(activeAt) < g.Timeout:
+		case state != jobs.StatePending:
+			return state, fmt.Errorf("job %s has not ended in %v: %s", name, g.Timeout, jobs.StandInCause)
+		default:
 			return state, fmt.Errorf("job %s has had no task for %v: %s", name, g.Timeout, cmp.Or(job.PendingReason, "no worker is available"))
 		}
 	}

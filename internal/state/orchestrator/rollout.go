@@ -45,7 +45,9 @@ func (c *rolloutController) advanceRollout(s *store.Service) {
 
 // awaitsReadiness reports whether a rollout that has taken all the slots that it may needs a task to become ready.
 func awaitsReadiness(s *store.Service) bool {
-	return s.IsBatchUnfinished() || s.Rollout.BatchRemaining > 0
+	// The exit of an unhealthy task counts against the rollout, and may come after the monitor period.
+	awaitsExit := s.Rollout.Stage == store.StageMonitoring && s.Tasks.Failing > 0
+	return s.IsBatchUnfinished() || s.Rollout.BatchRemaining > 0 || awaitsExit
 }
 
 // getRolloutWakeTime returns the time of an active rollout's progress deadline, next batch or completion, or 0.

@@ -136,6 +136,20 @@ func TestExitFailsARolloutUntilItsMonitorPeriodHasEnded(t *testing.T) {
 	}
 }
 
+func TestTaskThatTurnsUnhealthyInTheMonitorPeriodFailsTheRolloutAtItsExit(t *testing.T) {
+	s, service := newRolloutSimulation(t, 1, &api.UpdatePolicy{MonitorMs: new(uint32(500))})
+	started := s.deployImage(service, "v2")[1]
+	s.runStep(0)
+	s.advanceClock(499)
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: started.TaskID, Failing: true})
+	s.advanceClock(10_000)
+	info := s.getService("web")
+	s.require(info.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_UPDATING && info.GetRunningTasks() == 0, "before the exit: %v", info)
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: started.TaskID, Exited: true, ExitCode: 137, Message: "unhealthy: no database"})
+	s.requireContains(s.getService("web").GetRolloutMessage(), "update paused")
+	s.requireContains(s.getService("web").GetRolloutMessage(), "no database")
+}
+
 func TestStalledRolloutFailsAtItsDeadlineAndSaysWhy(t *testing.T) {
 	s, service := newRolloutSimulation(t, 2, &api.UpdatePolicy{StartFirst: true, ProgressDeadlineMs: 3000})
 	s.deployImage(service, "hang")

@@ -3,6 +3,8 @@ package store
 // TaskTally counts tasks by state.
 type TaskTally struct {
 	assigned, Running, Starting int32
+	// Failing is the part of Starting that has failed its health check.
+	Failing int32
 	// Stopping includes LostStopping, and so does lost.
 	Stopping, Lost, LostStopping int32
 }
@@ -18,6 +20,8 @@ func tallyTask(t *Task) TaskTally {
 		return TaskTally{Stopping: 1}
 	case t.Lost:
 		return TaskTally{assigned: 1, Lost: 1}
+	case t.Failing:
+		return TaskTally{assigned: 1, Starting: 1, Failing: 1}
 	case t.IsReady():
 		return TaskTally{assigned: 1, Running: 1}
 	default:
@@ -30,6 +34,7 @@ func (sum *TaskTally) replace(previous, next TaskTally) {
 	sum.assigned += next.assigned - previous.assigned
 	sum.Running += next.Running - previous.Running
 	sum.Starting += next.Starting - previous.Starting
+	sum.Failing += next.Failing - previous.Failing
 	sum.Stopping += next.Stopping - previous.Stopping
 	sum.Lost += next.Lost - previous.Lost
 	sum.LostStopping += next.LostStopping - previous.LostStopping

@@ -191,6 +191,12 @@ var verificationBugs = []plantedBug{
 		test:        "internal/state TestStatusUpdateNeedsTwoWitnesses",
 	},
 	{
+		name: "one witness confirms a failed health check", file: "internal/state/status_updates.go",
+		original:    "failingCount >= certificate.Witnesses",
+		replacement: "failingCount >= 1",
+		test:        "internal/state TestFailingTaskIsNoEndpointOnceTwoWitnessesAgree",
+	},
+	{
 		name: "one witness confirms an exit", file: "internal/state/status_updates.go",
 		original:    "range claims[index+1:]",
 		replacement: "range claims[index:]",

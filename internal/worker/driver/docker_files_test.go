@@ -36,7 +36,8 @@ func TestDockerReadOnlyBindMountHasReadOnlySubmounts(t *testing.T) {
 	f.launchContainer(3, &api.ContainerSpec{Mounts: []*api.Mount{
 		{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/sys", Target: "/sys", ReadOnly: true},
 		{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/proc", Target: "/host/proc", ReadOnly: true},
-	}}, "read=/proc/self/mounts")
+		{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/", Target: "/rootfs", ReadOnly: true},
+	}}, "read=/rootfs"+source+"/data disk/file", "read=/proc/self/mounts")
 	f.expectExit(3, 0, "")
 	require.Regexp(t, `/sys/fs/cgroup\S* cgroup2? ro`, f.readOutput(3))
 }

@@ -24,7 +24,7 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 		total:       job.DesiredTasks,
 		remaining:   uint64(job.DesiredTasks - min(job.CompletedTasks, job.DesiredTasks)),
 		done:        state == jobs.StateComplete,
-		isJobActive: state == jobs.StateRunning,
+		isJobActive: state == jobs.StateRunning && job.Spec.GetTask().IsContainer(),
 		hasDeadline: job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING,
 	}
 	if job.RunningTasks > 0 {
@@ -33,6 +33,8 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 	switch {
 	case job.RestartingTasks > 0:
 		current.cause = "restarting after " + job.LastFailure
+	case state == jobs.StateRunning && !current.isJobActive:
+		current.cause = jobs.StandInCause
 	case state != jobs.StatePending:
 	case job.PendingTasks > 0:
 		current.cause, current.isBlocked = output.DescribePending(job), true

@@ -91,7 +91,8 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 		if goal.isSupersededBy(service, first) {
 			return observation{}, fmt.Errorf("another command has replaced revision %d of service %s by revision %d", first.Revision, name, service.Revision)
 		}
-		if (isJob || service.Spec.GetJob()) && goal != goalRebalance {
+		// A stand-in without a command has nothing to complete.
+		if (isJob || service.Spec.GetJob()) && service.Spec.GetTask().RunsCode() && goal != goalRebalance {
 			return describeJob(&job, service)
 		}
 		completedCount, err := countCompletedSlots(ctx, conn, service)
