@@ -1,7 +1,9 @@
 package state
 
 import (
+	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -141,4 +143,17 @@ func TestOneManagerCannotEndAHold(t *testing.T) {
 		require.Equal(t, expectedCount, len(c.listTaskIDs(0)), "assigned tasks")
 		require.False(t, c.state.NeedsStatusUpdate(signer, 0, prepared.StatusUpdates[0]), "whether the status update is needed again")
 	}
+}
+
+func TestEndpointOfAContainerHasItsOwnAddress(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddContainerWorker("engine"), buildUpdateGrant("agent", "host-network", ""))
+	c.applyOperations(buildContainerDeploy("agent", 1, &api.ContainerSpec{HostNetwork: true}), buildContainerDeploy("web", 1, nil))
+	c.settleTasks()
+	endpoints := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS}).Endpoints
+	require.Len(t, endpoints, 2)
+	require.False(t, endpoints[0].HasOwnNetwork || endpoints[0].TaskAddress != "", "endpoint on the host's network: %v", endpoints[0])
+	require.True(t, endpoints[1].HasOwnNetwork)
+	address := netip.MustParseAddr(endpoints[1].TaskAddress).As4()
+	require.Equal(t, c.state.getStore().FindTask(endpoints[1].TaskId).Address, binary.BigEndian.Uint32(address[:]))
 }

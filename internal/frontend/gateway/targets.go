@@ -17,7 +17,7 @@ type targetGroup struct {
 
 // taskTarget is an address that leads to one task, and to no other replica.
 type taskTarget struct {
-	// addressKind is "worker", or "task" for an address that only the task's service networks reach.
+	// addressKind is "worker", or "task" for an address that only container workers and the task's networks reach.
 	addressKind, address string
 	// targetPort is empty if the task declares no TCP port.
 	targetPort string

@@ -245,6 +245,20 @@ var verificationBugs = []plantedBug{
 		test:        "internal/state TestSubstitutedNextKeysAreRefused",
 	},
 
+	// Authority.
+	{
+		name: "a produced spec may have any name", file: "internal/state/admission.go",
+		original:    "a.signer.checkSpecNames(produced), ",
+		replacement: "",
+		test:        "internal/state TestNoOperationProducesASpecBeyondThePrefix",
+	},
+	{
+		name: "an automatic rollback restores any name", file: "internal/state/admission.go",
+		original:    "a.state.orchestrator.DiscardFallback(current.Name)",
+		replacement: "",
+		test:        "internal/state TestAutomaticRollbackRestoresNothingBeyondADeployersPrefix",
+	},
+
 	// Feature levels and sessions.
 	{
 		name: "level 1 knows later fields", file: "internal/state/level_schema.go",

@@ -197,7 +197,7 @@ func newOperatorAddCommand(a *app.App) *cobra.Command {
 	roleValue.Bind(flags, "role",
 		"viewer reads, scaler also scales, deployer also changes services and secrets, admin does everything, backup only takes backups",
 		func(role api.Role) { operator.Role, operator.BackupOnly = role, role == api.Role_ROLE_UNSPECIFIED })
-	flags.StringVar(&operator.ServicePrefix, "prefix", "", "limit the operator to services and secrets whose names start with this")
+	flags.StringVar(&operator.ServicePrefix, "prefix", "", "limit the operator to names that start with these whole parts: team covers team-web, not team2")
 	expiryValue.Bind(flags, "expires", expiryUsage, func(expiresAtMs int64) { operator.ExpiresAtMs = expiresAtMs })
 	editBounds := addBoundFlags(flags, "constraint")
 	app.RequireFlags(command, "key", "role")
