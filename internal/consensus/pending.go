@@ -31,8 +31,8 @@ type pendingBlocks struct {
 	// blocks is in the order of arrival. It may still list blocks that have become valid or obsolete.
 	blocks []*block
 	usage  [voucherCount]struct{ blockCount, byteCount uint64 }
-	// exhausted holds the vouchers whose budget is spent.
-	exhausted voucherSet
+	// exhausted holds the vouchers whose budget is spent, and pastOneWindow those that have spent a window of it.
+	exhausted, pastOneWindow voucherSet
 	// extraBlockCount raises each budget by the first blocks of the views since the last commit, which no window limits.
 	extraBlockCount uint64
 }
@@ -71,19 +71,26 @@ func (p *pendingBlocks) chargeBlock(target *block, vouchers voucherSet) {
 		if usage.blockCount >= blockLimit+p.extraBlockCount || usage.byteCount >= maxBytesPerVoucher {
 			p.exhausted |= voucher
 		}
+		if usage.blockCount >= WindowBlocks || usage.byteCount >= WindowBytes {
+			p.pastOneWindow |= voucher
+		}
 	}
 	target.pinnedBy |= vouchers
 }
 
-// dropUnpinned ends a search. It pins the proposals from currentView on, which may be needed next, and deletes the
-// blocks without a pin from held.
+// dropUnpinned ends a search. It pins the proposals that may be needed next, and deletes the blocks without a pin from
+// held. Those before currentView get only one window: they are needed only if its leader has selected another base.
 func (p *pendingBlocks) dropUnpinned(held map[certificate.Hash]*block, currentView uint64) {
 	p.blocks = slices.DeleteFunc(p.blocks, func(pending *block) bool {
 		if pending.isValid() || pending.isLocal || held[pending.hash] != pending {
 			return true
 		}
-		if pending.pinnedBy&commitVoucher == 0 && pending.View >= currentView {
-			p.pinBlock(pending, pending.proposalVouchers)
+		vouchers := pending.proposalVouchers
+		if pending.View < currentView {
+			vouchers &^= p.pastOneWindow
+		}
+		if pending.pinnedBy&commitVoucher == 0 {
+			p.pinBlock(pending, vouchers)
 		}
 		if pending.pinnedBy == 0 {
 			delete(held, pending.hash)

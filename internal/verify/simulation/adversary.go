@@ -27,6 +27,8 @@ type adversary struct {
 	plans            map[viewKey]*viewPlan
 	// schedule is nil if the adversary controls only its own manager.
 	schedule *schedule
+	// unservedPeers get no response to their requests.
+	unservedPeers consensus.PeerSet
 	// onVote is optional, and is called for each new honest vote.
 	onVote func(sender *machine, vote *peerpb.Vote)
 

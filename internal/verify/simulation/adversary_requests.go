@@ -75,7 +75,7 @@ func (a *adversary) buildFalseEvidence(target *archivedBlock) *api.Evidence {
 	for _, block := range a.listChain(target, 2) {
 		for _, vote := range block.votes {
 			if len(target.votes) > 0 && vote.Signer == target.votes[0].Signer {
-				statements = append(statements, &api.SignedStatement{Domain: string(certificate.DomainBlockVote), Message: vote.Checkpoint, Signature: vote.Signature})
+				statements = append(statements, describeBlockVote(vote))
 			}
 		}
 	}
@@ -90,7 +90,7 @@ func (a *adversary) buildFalseEvidence(target *archivedBlock) *api.Evidence {
 // respondToRequest responds to a request in message, from the peer in slot, before any honest manager can.
 func (a *adversary) respondToRequest(slot int, message *peerpb.PeerMessage) {
 	isRequest := message.BlockRequest != nil || message.SyncRequest != nil || message.Ping.GetStarting()
-	if !isRequest || !a.simulator.drawChance(a.strategy.serve) {
+	if !isRequest || a.unservedPeers.Contains(slot) || !a.simulator.drawChance(a.strategy.serve) {
 		return
 	}
 	a.simulator.counts["adversary: response"]++

@@ -14,6 +14,8 @@ type archive struct {
 	views  map[viewKey]*archivedView
 	// ordered holds the blocks in the order of their first appearance.
 	ordered []*archivedBlock
+	// lastVoted is the block of the newest honest block vote, or nil.
+	lastVoted *archivedBlock
 }
 
 type viewKey struct{ epoch, view uint64 }
@@ -65,7 +67,11 @@ func (a *archive) recordVote(epoch uint64, vote *peerpb.Vote) (isNew bool) {
 	}
 	if vote.Header != nil {
 		if named := a.recordBlock(&peerpb.Block{Header: vote.Header}); len(vote.Checkpoint) != 0 {
-			if addVote(&named.votes); named.IsOpen {
+			addVote(&named.votes)
+			if len(named.votes) == 1 && isNew {
+				a.lastVoted = named
+			}
+			if named.IsOpen {
 				return isNew
 			}
 		}

@@ -177,7 +177,15 @@ func (sim *simulator) deliverMessage(sender, receiver *process, message *peerpb.
 		sim.byzantine.observeReceived(receiver, sender.getPeerIndex(), message)
 	}
 	invalidCount, before := receiver.machine.statistics.InvalidMessages, sim.getUsage()
-	receiver.node.Receive(sim.GetTime(), sender.getPeerIndex(), message)
+	receive := func() { receiver.node.Receive(sim.GetTime(), sender.getPeerIndex(), message) }
+	if sim.transfers != nil && sender.machine.isHonest() {
+		sim.transfers.recordDelivery(sender.machine, receiver.machine, message)
+	}
+	if sim.transfers != nil && sim.measuresWork {
+		sim.transfers.measureWork(sender.machine, receiver.machine, message, receive)
+	} else {
+		receive()
+	}
 	sim.checkCall(receiver.machine, before, message.SizeVT())
 	if sender.machine.isHonest() && receiver.machine.statistics.InvalidMessages != invalidCount {
 		sim.reportViolation("%s finds a message of honest %s invalid: %s", receiver.machine, sender.machine, describeMessage(message))

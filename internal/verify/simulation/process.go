@@ -86,6 +86,9 @@ func (p *process) Send(peer int, message *peerpb.PeerMessage) {
 	if message != p.lastSent {
 		p.lastSent, p.lastSentBytes = message, message.SizeVT()
 		hasNewVote = sim.checker.checkSent(p, message)
+		if sim.transfers != nil {
+			sim.transfers.checkSent(p.machine, message)
+		}
 	}
 	if sim.checksResources {
 		p.countSentBytes(peer, p.lastSentBytes)

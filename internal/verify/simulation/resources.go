@@ -67,7 +67,11 @@ func (p *process) countSentBytes(peer, size int) {
 
 // Execute implements consensus.Application.
 func (p *process) Execute(parent consensus.OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (consensus.OpaqueExecution, error) {
-	p.machine.simulator.executionCount++
+	sim := p.machine.simulator
+	sim.executionCount++
+	if sim.transfers != nil && p.machine.isHonest() {
+		sim.transfers.recordExecution(height, payload)
+	}
 	return p.Application.Execute(parent, managers, height, payload)
 }
 

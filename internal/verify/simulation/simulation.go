@@ -30,6 +30,11 @@ type Options struct {
 	NewWorkload func(genesis *certificate.Trust, random *rand.Rand) Workload
 	// Trace is optional, and receives a line for each event.
 	Trace io.Writer
+	// IsComposed selects the schedule in which the faulty manager composes arbitrary messages, whatever the seed. It
+	// reaches the limits on blocks only with the build tag smalllimits.
+	IsComposed bool
+	// MeasuresWork bounds the work for each peer's messages in that schedule. Nothing else may run in the process.
+	MeasuresWork bool
 	// isNonAdaptive selects the schedule without the adversary, whatever the seed.
 	isNonAdaptive bool
 }
@@ -53,9 +58,13 @@ func Run(seed uint64, options Options) (report Report, err error) {
 		}
 	}()
 	sim := newSimulator(seed, options)
-	if sim.checksResources = true; options.isNonAdaptive {
+	sim.checksResources = true
+	switch {
+	case options.IsComposed:
+		sim.runComposedSchedule()
+	case options.isNonAdaptive:
 		sim.runRandomSchedule(false)
-	} else {
+	default:
 		sim.runSchedule(seed)
 	}
 	report = Report{Events: sim.eventCount, Height: int(sim.checker.highest.Height), Epochs: len(sim.sets), Counts: sim.counts, Peaks: sim.peaks, FinalBlock: sim.checker.highest.BlockHash}

@@ -35,6 +35,9 @@ type simulator struct {
 	// adversary is nil unless it controls the faulty manager.
 	adversary *adversary
 	archive   archive
+	// transfers is nil unless the faulty manager is the only fault.
+	transfers    *transferChecker
+	measuresWork bool
 
 	// checksResources is false in the scenarios whose commands or snapshots are large.
 	checksResources           bool
@@ -49,7 +52,7 @@ func newSimulator(seed uint64, options Options) *simulator {
 	var chachaSeed [32]byte
 	binary.LittleEndian.PutUint64(chachaSeed[:], seed)
 	sim := &simulator{
-		random: rand.New(rand.NewPCG(seed, 0x51)), entropy: rand.NewChaCha8(chachaSeed), trace: options.Trace,
+		random: rand.New(rand.NewPCG(seed, 0x51)), entropy: rand.NewChaCha8(chachaSeed), trace: options.Trace, measuresWork: options.MeasuresWork,
 		scheme: &consensustest.HashScheme{}, tuning: node.DefaultTuning, counts: map[string]int{}, peaks: map[string]int{},
 		archive: archive{blocks: map[certificate.Hash]*archivedBlock{}, views: map[viewKey]*archivedView{}},
 		sets:    [][certificate.ManagerCount]int{consensustest.GenesisOwners},

@@ -6,7 +6,9 @@ import (
 
 	"github.com/samber/lo"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -77,8 +79,9 @@ func (c *checker) checkVote(sender *machine, key statementKey, vote *peerpb.Vote
 		}) {
 			c.simulator.reportViolation("%s voted for two chains in view %d", sender, key.view)
 		}
+		c.checkNoEvidence(sender, sent.blockVotes, vote)
 		sent.blockVotes = append(sent.blockVotes, added)
-		c.countBlockVote(key.signer, lo.Must(certificate.DecodeCheckpoint(vote.Checkpoint)))
+		c.countBlockVote(key.signer, decodeVotedCheckpoint(vote))
 	}
 	if len(vote.Checkpoint) == 0 || !added.header.IsOpen {
 		if sent.closingVote.vote != nil {
@@ -92,6 +95,26 @@ func (c *checker) checkVote(sender *machine, key statementKey, vote *peerpb.Vote
 		c.simulator.reportViolation("%s voted in view %d for a block beyond its closing vote", sender, key.view)
 	}
 	c.checkLeaderSkip(sender, key.view, sent)
+}
+
+func decodeVotedCheckpoint(vote *peerpb.Vote) certificate.Checkpoint {
+	return lo.Must(certificate.DecodeCheckpoint(vote.Checkpoint))
+}
+
+func describeBlockVote(vote *peerpb.Vote) *api.SignedStatement {
+	return &api.SignedStatement{Domain: string(certificate.DomainBlockVote), Message: vote.Checkpoint, Signature: vote.Signature}
+}
+
+// checkNoEvidence applies the clients' test for evidence to the block vote added and the earlier ones of its view. Votes
+// that are more than two windows apart cannot be on different forks.
+func (c *checker) checkNoEvidence(sender *machine, earlier []sentVote, added *peerpb.Vote) {
+	for _, known := range earlier[max(len(earlier)-2*consensus.WindowBlocks, 0):] {
+		evidence := &api.Evidence{FormatVersion: certificate.EvidenceVersion, First: describeBlockVote(known.vote), Second: describeBlockVote(added)}
+		misbehavior, err := certificate.CheckEvidence(evidence, func(uint32, certificate.Domain, []byte, []byte) bool { return true })
+		if err == nil {
+			c.simulator.reportViolation("the signatures of %s are evidence that it has %s", sender, misbehavior.Description)
+		}
+	}
 }
 
 func (c *checker) checkProposal(sender *machine, header certificate.Header) {

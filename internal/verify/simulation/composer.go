@@ -1,0 +1,280 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+)
+
+// composer is an adversary without named attacks. It runs a few random programs at once. A program signs a chain of
+// some shape, and then sends a random list of messages about it, each kind to a fixed set of peers. The shape and the
+// list stay the same while the program repeats, so a run that fills a limit slowly goes on until it is full.
+type composer struct {
+	*adversary
+	// tips are the newest blocks of its chains, which other programs may extend.
+	tips     []*archivedBlock
+	isSilent bool
+}
+
+// program holds the choices that stay the same in each repetition.
+type program struct {
+	selectView   func() uint64
+	selectParent func() *archivedBlock
+	// heightOffset is added to the height that follows the parent. With ancestorViewOffset, all blocks but the newest
+	// lie that many views later.
+	heightOffset, ancestorViewOffset uint64
+	blockCount, payloadBytes         int
+	isClosed                         bool
+	steps                            []programStep
+	// The program signs remainingCount more chains, one in each period.
+	remainingCount int
+	period         time.Duration
+}
+
+// programStep sends, after delay, copyCount copies of the messages that build returns for a chain, newest block first.
+type programStep struct {
+	build      func(chain []*archivedBlock) []*peerpb.PeerMessage
+	recipients consensus.PeerSet
+	delay      time.Duration
+	copyCount  int
+}
+
+// addComposer makes owner the faulty manager. Its node is honest until a program withdraws it.
+func (sim *simulator) addComposer(owner int) *composer {
+	c := &composer{adversary: sim.addAdversary(owner)}
+	c.isStrategyFixed = true
+	c.strategy = strategy{relay: 1, serve: drawElement(sim, 0.0, 1, 1)}
+	c.unservedPeers = c.drawPeers(0.5)
+	if sim.drawChance(0.4) {
+		c.withdrawNode()
+	}
+	return c
+}
+
+// withdrawNode keeps back all messages of the faulty manager's node but pings and requests.
+func (c *composer) withdrawNode() {
+	c.strategy.relay, c.strategy.hidesCommits, c.strategy.claimsNotVoting = 0, true, c.simulator.drawChance(0.5)
+}
+
+// fallSilent ends all output, and keeps the streams open.
+func (c *composer) fallSilent() {
+	c.isSilent, c.strategy = true, strategy{}
+	c.script = func(*process, int, *peerpb.PeerMessage) {}
+}
+
+func (c *composer) drawProgram() *program {
+	const window = consensus.WindowBlocks
+	sim := c.simulator
+	drawn := &program{
+		selectView:   drawElement(sim, c.findClosedView, c.findClosedView, c.findLedView, c.findLedView, c.findNextView, c.findDistantView),
+		selectParent: drawElement(sim, c.findVotedBlock, c.findVotedBlock, c.drawRecentBlock, c.drawTip, c.inventParent),
+		heightOffset: drawElement[uint64](sim, 0, 0, 0, 0, window/2, window, 1<<20), ancestorViewOffset: drawElement[uint64](sim, 0, 0, 0, 4, 12),
+		blockCount: drawElement(sim, 1, 2, 4, window-2, window, 2*window, 4*window), isClosed: sim.drawChance(0.6),
+		// The ledger reads zeros as commands without an effect.
+		payloadBytes:   emptyCommandBytes * drawElement(sim, 0, 0, 1, consensus.WindowBytes/window/emptyCommandBytes, consensus.WindowBytes/3/emptyCommandBytes),
+		remainingCount: drawElement(sim, 1, 1, 4, 30), period: drawElement(sim, 10*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond),
+	}
+	if drawn.blockCount*drawn.payloadBytes > 4*consensus.WindowBytes {
+		drawn.blockCount = 4 * consensus.WindowBytes / drawn.payloadBytes
+	}
+	for range 1 + sim.random.IntN(6) {
+		step := programStep{
+			build: drawElement(sim, c.buildProposals, c.buildProposals, c.buildResponse, c.buildResponse, c.buildLocks, c.buildLocks,
+				c.buildBlockVotes, c.buildClosingVote, c.buildViewComplaint, c.buildCertificate, c.buildRequest, c.buildOldestBlock),
+			recipients: drawElement(sim, consensus.AllManagers, c.drawPeers(0.5), c.drawPeers(0.5)),
+			delay:      drawElement(sim, 0, 5*time.Millisecond, 60*time.Millisecond, sim.drawDuration(300*time.Millisecond)),
+			copyCount:  1,
+		}
+		if drawn.blockCount*drawn.payloadBytes < consensus.WindowBytes/8 {
+			step.copyCount = drawElement(sim, 1, 1, 1, 1, 1, 40)
+		}
+		drawn.steps = append(drawn.steps, step)
+	}
+	return drawn
+}
+
+// runProgram runs one repetition of running, as soon as its view and parent exist, and schedules the next.
+func (c *composer) runProgram(running *program) {
+	if c.isSilent || running.remainingCount == 0 {
+		return
+	}
+	sim := c.simulator
+	chain := c.signChain(running)
+	if chain == nil {
+		sim.ScheduleAfter(10*time.Millisecond, func() { c.runProgram(running) })
+		return
+	}
+	sim.counts["composer: chain"]++
+	// The node's next proposals would conflict with the chain, and the peers would stop listening.
+	if chain[0].View == c.findLedView() && sim.drawChance(0.7) {
+		c.withdrawNode()
+	}
+	for _, step := range running.steps {
+		sim.ScheduleAfter(step.delay, func() { c.runStep(step, chain) })
+	}
+	running.remainingCount--
+	sim.ScheduleAfter(running.period, func() { c.runProgram(running) })
+}
+
+func (c *composer) runStep(step programStep, chain []*archivedBlock) {
+	if c.isSilent || !c.selectSender() {
+		return
+	}
+	messages := step.build(chain)
+	for range step.copyCount {
+		for _, message := range messages {
+			c.sendEach(step.recipients, 0, func() *peerpb.PeerMessage { return message })
+		}
+	}
+}
+
+// signChain returns the next chain of running, newest first, or nil.
+func (c *composer) signChain(running *program) (chain []*archivedBlock) {
+	if !c.selectSender() {
+		return nil
+	}
+	view, parent := running.selectView(), running.selectParent()
+	if view == 0 || parent == nil {
+		return nil
+	}
+	first := certificate.Header{View: view, Height: parent.Height + 1 + running.heightOffset, ParentHash: parent.hash}
+	// The nonce makes the chain differ from its siblings.
+	binary.LittleEndian.PutUint64(first.RejoinNonce[:], c.simulator.random.Uint64())
+	shape := forge.Chain{First: first, BlockCount: running.blockCount, Payload: make([]byte, running.payloadBytes), IsClosed: running.isClosed}
+	if parent.View < view && parent.message != nil && running.heightOffset == 0 {
+		shape.First.ParentView, shape.Justification = parent.View, c.buildJustification(parent, view)
+	} else {
+		shape.First.View += running.ancestorViewOffset
+	}
+	blocks := forge.SignChain(c.signer, shape)
+	if shape.First.View != view {
+		shape.First, shape.BlockCount = certificate.Header{View: view, Height: first.Height, ParentHash: forge.HashBlock(blocks[0])}, 1
+		blocks = append(forge.SignChain(c.signer, shape), blocks...)
+	}
+	for _, block := range slices.Backward(blocks) {
+		chain = append(chain, c.recordBlock(block))
+	}
+	slices.Reverse(chain)
+	c.tips = append(c.tips, chain[0])
+	return chain
+}
+
+// findVotedBlock returns the newest block with an honest vote, or nil.
+func (c *composer) findVotedBlock() *archivedBlock { return c.lastVoted }
+
+func (c *composer) drawTip() *archivedBlock {
+	if len(c.tips) == 0 {
+		return nil
+	}
+	return drawElement(c.simulator, c.tips[0], c.tips[len(c.tips)-1])
+}
+
+// inventParent returns a block that does not exist, at the height of the newest with an honest vote, or nil.
+func (c *composer) inventParent() *archivedBlock {
+	if c.lastVoted == nil {
+		return nil
+	}
+	invented := &archivedBlock{Header: c.lastVoted.Header}
+	binary.LittleEndian.PutUint64(invented.hash[:], c.simulator.random.Uint64())
+	return invented
+}
+
+// findNextView returns the first own view that is not over. Like the other choices of a view, it returns 0 for none.
+func (c *composer) findNextView() uint64 {
+	if c.lastVoted == nil {
+		return 0
+	}
+	return forge.FindOwnView(c.signer, c.lastVoted.View)
+}
+
+func (c *composer) findDistantView() uint64 {
+	return c.findNextView() + 2*certificate.ManagerCount*min(c.findNextView(), 1)
+}
+
+// findLedView returns the current view if the faulty manager leads it.
+func (c *composer) findLedView() uint64 {
+	if c.lastVoted == nil || peerpb.GetLeader(c.lastVoted.View) != c.signer.Index {
+		return 0
+	}
+	return c.lastVoted.View
+}
+
+// findClosedView returns the first own view from the current one on that two honest managers have closed.
+func (c *composer) findClosedView() uint64 {
+	first := c.findNextView()
+	for _, view := range [...]uint64{first + certificate.ManagerCount, first} {
+		if first != 0 && len(c.getView(c.getEpoch(), view).closingVotes) >= certificate.Witnesses {
+			return view
+		}
+	}
+	return 0
+}
+
+func (*composer) buildProposals(chain []*archivedBlock) (messages []*peerpb.PeerMessage) {
+	for _, block := range slices.Backward(chain) {
+		messages = append(messages, &peerpb.PeerMessage{Block: block.message})
+	}
+	return messages
+}
+
+func (*composer) buildOldestBlock(chain []*archivedBlock) []*peerpb.PeerMessage {
+	return []*peerpb.PeerMessage{{Block: chain[len(chain)-1].message}}
+}
+
+func (*composer) buildResponse(chain []*archivedBlock) []*peerpb.PeerMessage {
+	response := &peerpb.PeerMessage{}
+	for _, block := range chain {
+		response.FetchedBlocks = append(response.FetchedBlocks, block.message)
+	}
+	return []*peerpb.PeerMessage{response}
+}
+
+// buildLocks combines the newest block with two honest closing votes of its view, if they exist.
+func (c *composer) buildLocks(chain []*archivedBlock) []*peerpb.PeerMessage {
+	votes := c.getView(c.getEpoch(), chain[0].View).closingVotes
+	if len(votes) < certificate.Witnesses {
+		return nil
+	}
+	votes = votes[:certificate.Witnesses:certificate.Witnesses]
+	if !chain[0].IsOpen {
+		return []*peerpb.PeerMessage{forge.BuildLock(chain[0].message.Header, votes)}
+	}
+	votes = append(votes, c.signClosingVote(chain[0].View, chain[0]))
+	return []*peerpb.PeerMessage{{Justification: &peerpb.Justification{View: chain[0].View + 1, ClosingVotes: votes}}}
+}
+
+func (c *composer) buildBlockVotes(chain []*archivedBlock) (messages []*peerpb.PeerMessage) {
+	for _, block := range slices.Backward(chain) {
+		messages = append(messages, &peerpb.PeerMessage{Vote: c.signBlockVote(block)})
+	}
+	return messages
+}
+
+func (c *composer) buildClosingVote(chain []*archivedBlock) []*peerpb.PeerMessage {
+	return []*peerpb.PeerMessage{{Vote: c.signClosingVote(chain[0].View, chain[0])}}
+}
+
+func (c *composer) buildViewComplaint(chain []*archivedBlock) []*peerpb.PeerMessage {
+	return []*peerpb.PeerMessage{c.buildComplaint(chain[0].View)}
+}
+
+// buildCertificate completes the commit certificate of the newest block of chain that two honest managers have voted for.
+func (c *composer) buildCertificate(chain []*archivedBlock) []*peerpb.PeerMessage {
+	for _, block := range chain {
+		if len(block.votes) >= certificate.Witnesses {
+			own := c.signer.SignBlockVote(decodeVotedCheckpoint(block.votes[0]), block.message.Header)
+			return []*peerpb.PeerMessage{{Commit: forge.BuildCommit(block.votes[0], block.votes[1], own)}}
+		}
+	}
+	return nil
+}
+
+func (c *composer) buildRequest([]*archivedBlock) []*peerpb.PeerMessage {
+	return []*peerpb.PeerMessage{{BlockRequest: c.lastVoted.hash[:], RequestedBlockCount: math.MaxUint32}}
+}
