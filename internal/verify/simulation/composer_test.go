@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"runtime"
 	"testing"
 )
 
@@ -19,6 +20,7 @@ func TestComposedSchedules(t *testing.T) {
 
 // The measure covers the whole process, so the seeds run one after the other.
 func TestWorkForEachPeerInComposedSchedules(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	totals := Totals{}
 	for seed := *firstSeed; seed-*firstSeed < *seedCount/5; seed++ {
 		report, err := Run(seed, Options{IsComposed: true, MeasuresWork: true})

@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"runtime/metrics"
+	"runtime"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -14,9 +14,9 @@ const (
 	maxShortResponses = 3
 	// Each message pays for allocatedBytesPerMessage, and allocatedBytesPerByte for each of its bytes. A peer may cause
 	// allocatedBurstBytes more than it has paid for.
-	allocatedBytesPerMessage = 4 << 10
+	allocatedBytesPerMessage = 1 << 10
 	allocatedBytesPerByte    = 8
-	allocatedBurstBytes      = 512 << 10
+	allocatedBurstBytes      = 64 << 10
 )
 
 // transferChecker checks the resource rules on the messages between honest managers. It knows nothing of their budgets.
@@ -29,8 +29,8 @@ type transferChecker struct {
 	proposedTo map[certificate.Hash]consensus.PeerSet
 	// shortResponseCounts holds, for a manager and a block, the short responses of honest peers that have led to it.
 	shortResponseCounts [certificate.ManagerCount]map[certificate.Hash]int
-	// unpaidBytes is indexed by the receiver and the sender.
-	unpaidBytes [certificate.ManagerCount][certificate.ManagerCount]int
+	// unpaidBytes is indexed by the receiver.
+	unpaidBytes [certificate.ManagerCount]int
 }
 
 type executionKey struct {
@@ -87,19 +87,19 @@ func (c *transferChecker) recordDelivery(sender, receiver *machine, message *pee
 	counts[oldest.ParentHash] = counts[forge.HashBlock(fetched[0])] + 1
 }
 
-// measureWork calls receive, which handles message, and bounds the work that sender causes. The measure is the memory
-// that the process allocates meanwhile, which unlike time does not depend on the machine's load.
-func (c *transferChecker) measureWork(sender, receiver *machine, message *peerpb.PeerMessage, receive func()) {
+// measureWork calls receive, which handles a message of the faulty manager, and bounds its work. The measure is the
+// memory that the process allocates meanwhile, which unlike time does not depend on the machine's load.
+func (c *transferChecker) measureWork(receiver *machine, message *peerpb.PeerMessage, receive func()) {
 	before := countAllocatedBytes()
 	receive()
-	unpaid := &c.unpaidBytes[receiver.id][sender.id]
+	unpaid := &c.unpaidBytes[receiver.id]
 	*unpaid += countAllocatedBytes() - before - allocatedBytesPerMessage - allocatedBytesPerByte*message.SizeVT()
 	*unpaid = max(*unpaid, 0)
 	c.simulator.checkBound(receiver, "bytes allocated for one peer above its share", *unpaid, allocatedBurstBytes)
 }
 
 func countAllocatedBytes() int {
-	samples := [...]metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	metrics.Read(samples[:])
-	return int(samples[0].Value.Uint64())
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.TotalAlloc)
 }
