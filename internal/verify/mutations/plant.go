@@ -30,6 +30,8 @@ type plantedBug struct {
 	file, original, replacement string
 	// test is a package directory and a top-level test function, separated by a space.
 	test string
+	// tags are the build tags that the test needs.
+	tags string
 }
 
 func findModuleRoot(ctx context.Context) (string, error) {
@@ -84,6 +86,7 @@ func (b plantedBug) checkCaught(ctx context.Context, root string) (testOutput st
 // come from a careless replacement and not from the bug.
 func (b plantedBug) runTest(ctx context.Context, root string, flags ...string) (hasPassed bool, output string, err error) {
 	directory, name, _ := strings.Cut(b.test, " ")
+	flags = append(flags, "-tags="+b.tags)
 	command := exec.CommandContext(ctx, "go", append([]string{"test", "./" + directory, "-json", "-vet=off", "-timeout=" + testTimeout, "-run=^" + name + "$"}, flags...)...)
 	var text bytes.Buffer
 	command.Dir, command.Stderr = root, &text

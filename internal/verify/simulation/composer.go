@@ -86,7 +86,7 @@ func (c *composer) drawProgram() *program {
 	for range 1 + sim.random.IntN(6) {
 		step := programStep{
 			build: drawElement(sim, c.buildProposals, c.buildProposals, c.buildResponse, c.buildResponse, c.buildLocks, c.buildLocks,
-				c.buildBlockVotes, c.buildClosingVote, c.buildViewComplaint, c.buildCertificate, c.buildRequest, c.buildOldestBlock),
+				c.buildBlockVotes, c.buildClosingVote, c.buildViewComplaint, c.buildCertificate, c.buildRequests, c.buildOldestBlock),
 			recipients: drawElement(sim, consensus.AllManagers, c.drawPeers(0.5), c.drawPeers(0.5)),
 			delay:      drawElement(sim, 0, 5*time.Millisecond, 60*time.Millisecond, sim.drawDuration(300*time.Millisecond)),
 			copyCount:  1,
@@ -275,6 +275,9 @@ func (c *composer) buildCertificate(chain []*archivedBlock) []*peerpb.PeerMessag
 	return nil
 }
 
-func (c *composer) buildRequest([]*archivedBlock) []*peerpb.PeerMessage {
-	return []*peerpb.PeerMessage{{BlockRequest: c.lastVoted.hash[:], RequestedBlockCount: math.MaxUint32}}
+func (c *composer) buildRequests(chain []*archivedBlock) (messages []*peerpb.PeerMessage) {
+	for _, block := range [...]*archivedBlock{chain[0], c.lastVoted} {
+		messages = append(messages, &peerpb.PeerMessage{BlockRequest: block.hash[:], RequestedBlockCount: math.MaxUint32})
+	}
+	return messages
 }
