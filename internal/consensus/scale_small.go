@@ -2,14 +2,6 @@
 
 package consensus
 
-import "testing"
-
 // The build tag smalllimits gives a window of 8 blocks and 128 KiB, so that the simulator's adversary reaches every limit
-// on blocks with a few messages. Such a manager follows other rules than the rest of a real cluster.
+// on blocks with a few messages. It is only for tests: such a manager cannot follow a real cluster.
 const blockLimitDivisor, byteLimitDivisor = 16, 128
-
-func init() {
-	if !testing.Testing() {
-		panic("the build tag smalllimits is only for tests")
-	}
-}
