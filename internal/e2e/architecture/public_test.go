@@ -121,8 +121,11 @@ func readUserDocuments(t *testing.T, directory string) (text string) {
 	return text
 }
 
-func TestDocumentedNamesOfThePreviousReleaseKeepTheirTypes(t *testing.T) {
-	releaseDirectory := release.ExtractSource(t)
+func TestDocumentedNamesOfEveryReleaseKeepTheirTypes(t *testing.T) {
+	release.RunForEachRelease(t, compareDocumentedNames)
+}
+
+func compareDocumentedNames(t *testing.T, releaseDirectory string) {
 	isDocumented := map[string]bool{}
 	for _, code := range regexp.MustCompile("(?s)```.*?```|`[^`]+`").FindAllString(readUserDocuments(t, releaseDirectory), -1) {
 		for _, word := range regexp.MustCompile(`\w+`).FindAllString(code, -1) {
@@ -143,9 +146,19 @@ func TestDocumentedNamesOfThePreviousReleaseKeepTheirTypes(t *testing.T) {
 	require.Greater(t, comparedCount, 50)
 }
 
-func TestDocumentedCodeOfThePreviousReleaseCompilesInAnotherModule(t *testing.T) {
-	blocks := regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(readUserDocuments(t, release.ExtractSource(t)), -1)
-	require.Len(t, blocks, 1)
+func TestDocumentedCodeOfEveryReleaseCompilesInAnotherModule(t *testing.T) {
+	release.RunForEachRelease(t, compileDocumentedCode)
+}
+
+func compileDocumentedCode(t *testing.T, releaseDirectory string) {
+	examples := ""
+	for _, block := range regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(readUserDocuments(t, releaseDirectory), -1) {
+		// The other blocks are fragments of the contributor's guide.
+		if strings.Contains(block[1], "(ctx") {
+			examples += block[1]
+		}
+	}
+	require.NotEmpty(t, examples)
 	root, err := filepath.Abs("../../..")
 	require.NoError(t, err)
 	requirements, err := fs.ReadFile(moduleFiles, "go.mod")
@@ -157,13 +170,15 @@ func TestDocumentedCodeOfThePreviousReleaseCompilesInAnotherModule(t *testing.T)
 		"go.mod": strings.Replace(string(requirements), module, "example.org/user", 1) + fmt.Sprintf("require %s v0.0.0\nreplace %[1]s => %q\n", module, root),
 		"go.sum": string(checksums),
 		"main.go": fmt.Sprintf(`package main
-			import ("context"; %q)
+			import ("context"; %q; %q)
+			var _ api.Query
+			func setBackends(any) {}
 			func main() { _ = runExample(context.Background()) }
 			func runExample(ctx context.Context) error {
 				%s
 				_ = service
 				return err
-			}`, module+"/client", blocks[0][1]),
+			}`, module+"/api", module+"/client", examples),
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o644))
 	}

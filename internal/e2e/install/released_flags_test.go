@@ -25,8 +25,12 @@ func listFlags(help string) (names []string) {
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
-func TestEveryFlagOfThePreviousReleaseStillExists(t *testing.T) {
-	oldBinary := release.BuildProgram(t, release.ExtractSource(t), "./cmd/quorate")
+func TestEveryFlagOfEveryReleaseStillExists(t *testing.T) {
+	release.RunForEachRelease(t, compareFlags)
+}
+
+func compareFlags(t *testing.T, releaseDirectory string) {
+	oldBinary := release.BuildProgram(t, releaseDirectory, "./cmd/quorate")
 	runOldBinary := func(arguments ...[]string) string {
 		return shell{t: t}.runProgram(oldBinary, slices.Concat(arguments...)...)
 	}
@@ -34,7 +38,7 @@ func TestEveryFlagOfThePreviousReleaseStillExists(t *testing.T) {
 	for index := 0; index < len(commands); index++ {
 		command := commands[index]
 		oldFlags := listFlags(runOldBinary(command, []string{"--help"}))
-		require.NotEmpty(t, oldFlags, "flags of %q in the previous release", command)
+		require.NotEmpty(t, oldFlags, "flags of %q in the release", command)
 		newFlags := listFlags(string(runQuorate(t, slices.Concat(command, []string{"--help"})...)))
 		missingFlags := slices.DeleteFunc(oldFlags, func(name string) bool { return slices.Contains(newFlags, name) })
 		assert.Empty(t, missingFlags, "flags that the command %q has lost", command)

@@ -167,32 +167,36 @@ func (c *processCluster) checkTasks() error {
 	return err
 }
 
-// mixedLoad creates services without tasks, through cliBinary and, if clientCount is 2, this release's client.
-type mixedLoad struct {
-	cluster     *processCluster
-	clientCount int
-	stop        func()
-	mutex       sync.Mutex
-	// acknowledged holds the names of the created services, for each of the two clients.
-	acknowledged [2][]string
+// serviceCreator creates a service without tasks.
+type serviceCreator func(ctx context.Context, name string) error
+
+func (c *processCluster) createThroughCLI(_ context.Context, name string) error {
+	return c.newCommand(*c.cliBinary.Load(), "service", "create", "--detach", "--timeout", "2s", "--name", name, "--replicas", "0", "nginx").Run()
 }
 
-func (c *processCluster) startLoad(clientCount int) *mixedLoad {
+func (c *processCluster) createThroughClient(ctx context.Context, name string) error {
+	return c.admin.Execute(ctx, newDeployOperation(&api.ServiceSpec{Name: name, Replicas: new(uint32(0)), Task: &api.TaskSpec{Image: "nginx"}})).Err
+}
+
+// mixedLoad runs several serviceCreators in closed loops.
+type mixedLoad struct {
+	cluster *processCluster
+	stop    func()
+	mutex   sync.Mutex
+	// acknowledged holds the names of the created services, for each creator.
+	acknowledged [][]string
+}
+
+func (c *processCluster) startLoad(creators ...serviceCreator) *mixedLoad {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup
-	load := &mixedLoad{cluster: c, clientCount: clientCount, stop: func() { cancel(); group.Wait() }}
+	load := &mixedLoad{cluster: c, stop: func() { cancel(); group.Wait() }, acknowledged: make([][]string, len(creators))}
 	c.t.Cleanup(load.stop)
-	for clientIndex, createService := range []func(name string) error{
-		func(name string) error {
-			return c.newCommand(*c.cliBinary.Load(), "service", "create", "--detach", "--timeout", "2s", "--name", name, "--replicas", "0", "nginx").Run()
-		},
-		func(name string) error {
-			return c.admin.Execute(ctx, newDeployOperation(&api.ServiceSpec{Name: name, Replicas: new(uint32(0)), Task: &api.TaskSpec{Image: "nginx"}})).Err
-		},
-	}[:clientCount] {
+	for clientIndex, createService := range creators {
 		group.Go(func() {
 			for index := 0; wait.Sleep(ctx, 10*time.Millisecond) == nil; index++ {
-				if name := fmt.Sprintf("load%d-%d", clientIndex, index); createService(name) == nil {
+				name := fmt.Sprintf("load%d-%d", clientIndex, index)
+				if createService(ctx, name) == nil {
 					load.mutex.Lock()
 					load.acknowledged[clientIndex] = append(load.acknowledged[clientIndex], name)
 					load.mutex.Unlock()
@@ -204,10 +208,10 @@ func (c *processCluster) startLoad(clientCount int) *mixedLoad {
 	return load
 }
 
-func (l *mixedLoad) listAcknowledged() [2][]string {
+func (l *mixedLoad) listAcknowledged() [][]string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.acknowledged
+	return slices.Clone(l.acknowledged)
 }
 
 func (l *mixedLoad) waitForProgress() {
@@ -215,7 +219,7 @@ func (l *mixedLoad) waitForProgress() {
 	before := l.listAcknowledged()
 	testcluster.WaitUntil(l.cluster.t, func() error {
 		for clientIndex, names := range l.listAcknowledged() {
-			if count := len(names) - len(before[clientIndex]); count < 5 && clientIndex < l.clientCount {
+			if count := len(names) - len(before[clientIndex]); count < 5 {
 				return fmt.Errorf("%d more commands of client %d have applied, expected 5", count, clientIndex)
 			}
 		}
@@ -223,13 +227,13 @@ func (l *mixedLoad) waitForProgress() {
 	})
 }
 
-func requireServices(t *testing.T, reader *client.Client, expectedNames [2][]string) {
+func requireServices(t *testing.T, reader *client.Client, expectedNames [][]string) {
 	t.Helper()
 	actualNames := map[string]bool{}
 	for _, service := range readDesiredState(t, reader).Services {
 		actualNames[service.Spec.Name] = true
 	}
-	for _, name := range slices.Concat(expectedNames[:]...) {
+	for _, name := range slices.Concat(expectedNames...) {
 		if !actualNames[name] {
 			t.Fatalf("the acknowledged service %s is lost", name)
 		}

@@ -2,11 +2,13 @@ package install
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,7 +21,7 @@ import (
 func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 	t.Parallel()
 	c := startRelease(t, release.Level2Commit)
-	load, signals := c.startLoad(2), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
+	load, signals := c.startLoad(c.createThroughCLI, c.createThroughClient), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 	for index, name := range slices.Concat(managerNames, workerNames[:1]) {
 		c.upgradeProcess(name, signals[index%2])
 		c.waitUntilAllVote()
@@ -47,6 +49,41 @@ func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 	require.NoError(t, c.checkTasks())
 }
 
+// One manager of each release loses its data while its three peers run the other release.
+func TestManagersOfBothReleasesCatchUpFromEachOther(t *testing.T) {
+	t.Parallel()
+	c := startRelease(t, release.Level2Commit)
+	load := c.startLoad(c.createThroughClient)
+	// The logs no longer reach back to the genesis after four snapshots.
+	for revision := range 60 {
+		require.NoError(t, c.admin.Execute(t.Context(), newPaddedDeployOperation(revision)).Err)
+	}
+	wipeManager := func(name, binary string) {
+		c.stopProcess(name, syscall.SIGKILL)
+		replicaDirectory := filepath.Join(c.directory, name, "data", "replica")
+		require.DirExists(t, replicaDirectory)
+		require.NoError(t, os.RemoveAll(replicaDirectory))
+		load.waitForProgress()
+		require.NoError(t, c.nodes.RestartNode(name, binary))
+		c.waitUntilAllVote()
+	}
+	wipeManager(managerNames[0], c.newBinary)
+	for _, name := range managerNames[1:3] {
+		c.upgradeProcess(name, syscall.SIGTERM)
+		c.waitUntilAllVote()
+	}
+	wipeManager(managerNames[3], c.oldBinary)
+	// Until the level is raised, a manager can return to the previous release with its files.
+	c.stopProcess(managerNames[1], syscall.SIGKILL)
+	require.NoError(t, c.nodes.RestartNode(managerNames[1], c.oldBinary))
+	c.waitUntilAllVote()
+	// Every quorum now has the two managers that were wiped.
+	c.stopProcess(managerNames[2], syscall.SIGKILL)
+	load.waitForProgress()
+	load.stop()
+	requireServices(t, c.admin, load.listAcknowledged())
+}
+
 func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	c := startRelease(t, release.Level2Commit)
@@ -72,33 +109,66 @@ func (c *processCluster) raiseFeatureLevel() {
 	}
 }
 
-// No manager of the previous release is left to catch up from, so each data directory must open by itself.
-func TestDataAndBackupOfAKilledPreviousReleaseOpen(t *testing.T) {
+// No manager of the old release is left to catch up from, so each data directory must open by itself.
+func TestDataBackupAndReceiptsOfEveryKilledReleaseOpen(t *testing.T) {
 	t.Parallel()
-	c := startRelease(t, release.Level1Commit)
-	load := c.startLoad(1)
-	// Over 1 MiB of blocks causes a snapshot.
-	for revision := range 12 {
-		c.runProgram(c.oldBinary, "service", "create", "--detach", "--name", fmt.Sprint("padded", revision), "--replicas", "0",
-			"--env", "PADDING="+strings.Repeat("x", 100_000), "nginx")
+	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startRelease(t, commit)
+			load := c.startLoad(slices.Repeat([]serviceCreator{c.createThroughCLI}, 4)...)
+			// Over 1 MiB of blocks causes a snapshot.
+			for revision := range 12 {
+				c.runProgram(c.oldBinary, "service", "create", "--detach", "--name", fmt.Sprint("padded", revision),
+					"--replicas", "0", "--env", "PADDING="+strings.Repeat("x", 100_000), "nginx")
+			}
+			namesInBackup := load.listAcknowledged()
+			c.runProgram(c.oldBinary, "backup", "create", backupFile)
+			c.killManagersInTurn(load)
+			c.upgradeTogether(load)
+			c.runProgram(c.newBinary, append([]string{"receipt", "verify"}, findPaths(t, c.directory, "receipts", "*")...)...)
+			c.restoreBackup(namesInBackup)
+		})
 	}
-	namesInBackup := load.listAcknowledged()
-	c.runProgram(c.oldBinary, "backup", "create", backupFile)
-	load.waitForProgress()
-	for _, name := range managerNames {
-		require.True(t, c.nodes.GetProcess(name).IsRunning(), "%s has exited", name)
-		c.nodes.GetProcess(name).Signal(syscall.SIGKILL)
+}
+
+// killManagersInTurn leaves one manager behind the others, and two with votes and blocks that have not committed.
+func (c *processCluster) killManagersInTurn(load *mixedLoad) {
+	for index, name := range managerNames {
+		require.True(c.t, c.nodes.GetProcess(name).IsRunning(), "%s has exited", name)
+		c.stopProcess(name, syscall.SIGKILL)
+		switch index {
+		case 0:
+			load.waitForProgress()
+		case 1:
+			time.Sleep(200 * time.Millisecond)
+		}
 	}
+}
+
+// upgradeTogether restarts all nodes with this release, and raises the feature level.
+func (c *processCluster) upgradeTogether(load *mixedLoad) {
 	for _, name := range slices.Concat(managerNames, workerNames) {
 		c.upgradeProcess(name, syscall.SIGKILL)
 	}
 	c.cliBinary.Store(&c.newBinary)
 	c.waitUntilAllVote()
 	load.waitForProgress()
-	load.stop()
-	requireServices(t, c.admin, load.listAcknowledged())
 	c.deployProbe(c.newBinary)
+	c.raiseFeatureLevel()
+	load.waitForProgress()
+	load.stop()
+	requireServices(c.t, c.admin, load.listAcknowledged())
+	c.deployProbe(c.newBinary)
+	for _, name := range managerNames {
+		discarded, _ := filepath.Glob(filepath.Join(c.directory, name, "data", "replica.discarded.*"))
+		require.Empty(c.t, discarded, "data that %s has set aside", name)
+	}
+}
 
+// restoreBackup replaces the managers with a cluster that starts from backupFile.
+func (c *processCluster) restoreBackup(namesInBackup [][]string) {
+	t := c.t
 	restoredNames := []string{"r0", "r1", "r2", "r3"}
 	restore := []string{"backup", "restore", backupFile, "--manager", c.generateIdentities(c.newBinary, restoredNames),
 		"--recovery-key", bootstrap.RecoveryKeyFile, "--output-dir", "restored"}

@@ -4,11 +4,12 @@ package node
 // blocks, and a high-water mark in the key directory exposes a stale log.
 //
 // The migration copies both to a new journal, and then retires the mark. Until then nothing has been signed or written
-// to the log, so either release can start, and this one migrates again. A release of format version 1 refuses a
-// retired mark before it signs or discards anything.
+// to the log, so a crash only repeats the migration. A release of format version 1 refuses a retired mark before it
+// signs or discards anything.
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,8 +28,6 @@ import (
 const (
 	version1MarkSize   = 25
 	retiredMarkVersion = 2
-	// level1SnapshotAmplification replaces snapshotAmplification at feature level 1, where peers may know no other.
-	level1SnapshotAmplification = 4
 )
 
 // highWaterMark is the zero value if the mark is missing or damaged.
@@ -77,6 +76,22 @@ func retireMark(fs vfs.FS, keyDirectory string) error {
 type version1Content struct {
 	records []*peerpb.SigningRecord
 	commit  *api.CommitCertificate
+}
+
+// convertVersion1Commit moves a commit of format version 1 to the current field.
+func convertVersion1Commit(record *peerpb.LogRecord) {
+	record.Commit = cmp.Or(record.Commit, record.Version1Commit)
+}
+
+// readRecord takes what the migration needs from record, and reports whether that holds nothing else.
+func (c *version1Content) readRecord(clusterID certificate.Hash, record *peerpb.LogRecord) (isConsumed bool, err error) {
+	if record.Commit != nil {
+		c.commit = record.Commit.Certificate
+	}
+	if record.Version1Signing == nil {
+		return false, nil
+	}
+	return record.Block == nil, c.readSigningRecord(clusterID, record.Version1Signing)
 }
 
 func (c *version1Content) readSigningRecord(clusterID certificate.Hash, record *peerpb.SigningRecord) error {

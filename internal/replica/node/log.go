@@ -253,6 +253,6 @@ func decodeLogRecord(encoded []byte) (*peerpb.LogRecord, error) {
 	if record.Commit != nil && record.Commit.FormatVersion != logFormatVersion {
 		return nil, fmt.Errorf("the log has format version %d, expected at most %d", record.Commit.FormatVersion, logFormatVersion)
 	}
-	record.Commit = cmp.Or(record.Commit, record.Version1Commit)
+	convertVersion1Commit(record)
 	return record, nil
 }

@@ -69,10 +69,9 @@ func (n *Node) readRecord(content *logContent, position storage.Position, encode
 		return err
 	}
 	n.log.segmentBytes += len(encoded)
-	if record.Version1Signing != nil {
-		if err := content.version1.readSigningRecord(n.trust.ClusterID(), record.Version1Signing); err != nil || record.Block == nil {
-			return err
-		}
+	isConsumed, err := content.version1.readRecord(n.trust.ClusterID(), record)
+	if err != nil || isConsumed {
+		return err
 	}
 	switch {
 	case record.Block != nil:
@@ -82,7 +81,6 @@ func (n *Node) readRecord(content *logContent, position storage.Position, encode
 		}
 		return err
 	case record.Commit != nil:
-		content.version1.commit = record.Commit.Certificate
 		return n.readCommit(content, position, record.Commit)
 	case record.Evidence != nil:
 		n.addEvidence(record.Evidence)

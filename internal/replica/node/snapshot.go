@@ -30,11 +30,8 @@ func (n *Node) scheduleSnapshot(committed *consensus.OpaqueCommitted) {
 		// Managers differ in which descendants of the reconfiguration they commit.
 		return
 	}
-	store, interval, amplification := &n.snapshots, n.config.Tuning.SnapshotWeight, uint64(snapshotAmplification)
-	if committed.Execution.ReplayWeight == 0 {
-		amplification = level1SnapshotAmplification
-	}
-	for interval < store.getNewestSize()/amplification {
+	store, interval := &n.snapshots, n.config.Tuning.SnapshotWeight
+	for interval < store.getNewestSize()/snapshotAmplification {
 		interval *= 2
 	}
 	previousWeight := store.chainWeight

@@ -1,4 +1,4 @@
-// Package release gives tests the source and the programs of the previous release, built from the repository's history.
+// Package release gives tests the source and the programs of earlier releases, built from the repository's history.
 package release
 
 import (
@@ -16,13 +16,11 @@ const (
 	Level2Commit = "4e8f58e699001a87c0fdb26f7c0a8b05078d2b44"
 )
 
-// Commit is the previous release.
-const Commit = Level1Commit
-
-// ExtractSource is ExtractCommit for Commit.
-func ExtractSource(t testing.TB) string {
-	t.Helper()
-	return ExtractCommit(t, Commit)
+// RunForEachRelease runs test as a subtest for the source of each release.
+func RunForEachRelease(t *testing.T, test func(t *testing.T, sourceDirectory string)) {
+	for name, commit := range map[string]string{"0.1.0": Level1Commit, "0.2.0": Level2Commit} {
+		t.Run(name, func(t *testing.T) { test(t, ExtractCommit(t, commit)) })
+	}
 }
 
 // ExtractCommit returns a temporary directory that holds the source of commit, which is a prerequisite.

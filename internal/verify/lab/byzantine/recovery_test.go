@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -137,10 +138,9 @@ func TestRecoveriesCompleteWhileAManagerAttacks(t *testing.T) {
 	}
 	names := []string{byzantine.SlowServing, byzantine.ForgeServing}
 	if *usesAllBehaviors {
-		// A manager that rejoins counts as failed, so the cluster then needs the votes of the faulty one.
-		names = slices.DeleteFunc(byzantine.ListBehaviors(), func(name string) bool {
-			return name == byzantine.Silent || name == byzantine.ExtendChain
-		})
+		// A manager that rejoins counts as failed, so the cluster then needs the votes that these never cast.
+		nonVoters := []string{byzantine.Silent, byzantine.ExtendChain, byzantine.FillPeerBudgets, byzantine.DisplacementFlood}
+		names = lo.Without(byzantine.ListBehaviors(), nonVoters...)
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
