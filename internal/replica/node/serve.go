@@ -141,6 +141,10 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 		}
 	}
 	response := &peerpb.SyncResponse{Offers: n.listOffers(request.Height, maxOfferAncestors)}
+	if len(response.Offers) > 0 {
+		// On a slow link, newer snapshots would replace it before the first request for a chunk arrives.
+		client.pinnedHeight, client.pinnedAt = n.snapshots.getNewestHeight(), n.now
+	}
 	if request.Height < n.getCommittedHeight() {
 		n.scheduleSnapshotForStalledPeer(client)
 	}
