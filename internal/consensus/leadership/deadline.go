@@ -80,6 +80,6 @@ func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.T
 func (p *Policy) complain(reason string) {
 	if p.view.complaint == "" {
 		p.view.complaint = reason
-		p.logger.Info("complained about the leader", "manager", p.names[p.view.leader], "reason", reason)
+		p.logger.Warn("complained about the leader", "manager", p.names[p.view.leader], "reason", reason)
 	}
 }

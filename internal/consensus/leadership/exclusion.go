@@ -41,7 +41,7 @@ func (p *Policy) explainDeposition(complainers [certificate.ManagerCount]bool) s
 
 func (p *Policy) excludeManager(now time.Time, manager int, reason string) {
 	p.peers[manager].excludedAt, p.peers[manager].exclusionReason = now, reason
-	p.logger.Info("excluded a manager from leading", "manager", p.names[manager], "reason", reason, "duration", memory)
+	p.logger.Warn("excluded a manager from leading", "manager", p.names[manager], "reason", reason, "duration", memory)
 }
 
 // Accuse records that peer has sent something that no honest manager sends, and reports whether it was not yet accused.

@@ -58,24 +58,41 @@ func (m mutator) mutateDelay(delay *milliseconds) {
 	*delay = []milliseconds{adversary.Never, 0, m.drawValue(1, 300), max(0, *delay+m.drawStep()), max(0, *delay+m.drawStep())}[m.IntN(5)]
 }
 
-// alignDelays makes the commands of c.region reach each peer that is not starved as late as they would if that peer had
-// forwarded them over its falsified round trip, plus c.margin. Single mutations rarely find such a combination, because
-// a slightly longer delay ends the attack.
+// getSlack returns for how long the faulty leader can hold a command of region, so that it reaches peer as late as it
+// would if that peer had forwarded it over its falsified round trip.
+func (m mutator) getSlack(c *candidate, region, peer int) milliseconds {
+	detour := (m.getRoundTrip(region, peer) + m.getRoundTrip(peer, m.faulty) - m.getRoundTrip(region, m.faulty)) / 2
+	if m.canInflate {
+		return detour + c.Strategy.Peers[peer].RoundTripError
+	}
+	return detour
+}
+
+// alignDelays uses up the slack of each peer that is not starved, plus c.margin: first for the commands of c.region, and
+// then for the others. Single mutations rarely find such a combination, because a slightly longer delay ends the attack.
 func (m mutator) alignDelays(c *candidate) {
-	var delays [certificate.ManagerCount]milliseconds
+	var served []int
 	shortest := milliseconds(math.Inf(1))
-	for index, peer := range c.Strategy.Peers {
-		detour := (m.getRoundTrip(c.region, index) + m.getRoundTrip(index, m.faulty) - m.getRoundTrip(c.region, m.faulty)) / 2
-		if delays[index] = max(0, detour+peer.RoundTripError+c.margin); index != m.faulty && index != c.starvedPeer {
-			shortest = min(shortest, delays[index])
+	for index := range c.Strategy.Peers {
+		if index != m.faulty && index != c.starvedPeer {
+			served = append(served, index)
+			shortest = min(shortest, m.getSlack(c, c.region, index))
 		}
 	}
-	c.Strategy.Commands.Delays = [certificate.ManagerCount]milliseconds{}
-	c.Strategy.Commands.Delays[c.region] = shortest
-	for index, delay := range delays {
-		if delay -= shortest; index == c.starvedPeer {
-			delay = adversary.Never
+	var blockDelays [certificate.ManagerCount]milliseconds
+	blockDelays[c.starvedPeer] = adversary.Never
+	for _, index := range served {
+		// A delay of the blocks also applies to the commands of the peer's own region, which have the least slack.
+		blockDelays[index] = max(0, min(m.getSlack(c, c.region, index)-shortest, m.getSlack(c, index, index)))
+	}
+	for region := range c.Strategy.Commands.Delays {
+		delay := milliseconds(math.Inf(1))
+		for _, index := range served {
+			delay = min(delay, m.getSlack(c, region, index)-blockDelays[index])
 		}
+		c.Strategy.Commands.Delays[region] = max(0, delay+c.margin)
+	}
+	for index, delay := range blockDelays {
 		if peer := &c.Strategy.Peers[index]; index != m.faulty {
 			peer.Delays.Block, peer.Delays.LeaderVote = delay, delay
 		}
