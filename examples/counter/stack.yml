@@ -33,7 +33,7 @@ services:
     networks:
       backend: {aliases: [database]}
     deploy:
-      # A volume is local to its worker.
+      # The first start chooses among these workers, and the task then stays with its volume.
       placement: {constraints: [node.labels.database==true]}
 
 networks:

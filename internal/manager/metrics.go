@@ -78,6 +78,7 @@ func newMetrics(manager *Manager) *metrics {
 	addFleetGauge("restarting_tasks", "Replicas whose task has exited, and that wait for the restart delay.", (*api.FleetSummary).GetRestartingTasks)
 	addFleetGauge("degraded_services", "Services with fewer running and completed tasks than desired ones.", (*api.FleetSummary).GetDegradedServices)
 	addFleetGauge("paused_rollouts", "Services whose update or rollback is paused.", (*api.FleetSummary).GetPausedRollouts)
+	addFleetGauge("tasks_awaiting_data", "Tasks that wait for the worker that has their volumes.", (*api.FleetSummary).GetTasksAwaitingData)
 	return m
 }
 

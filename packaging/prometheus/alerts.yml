@@ -143,6 +143,15 @@ groups:
           summary: An update or a rollback has failed, and left a service with two revisions.
           description: Run `quorate service ls`, then deploy a fix or run `quorate service rollback SERVICE`.
 
+      - alert: QuorateTasksAwaitData
+        expr: count by (job) (group by (job, instance) (quorate_manager_tasks_awaiting_data{job=~"quorate-manager.*"} > 0)) >= 2
+        for: 2m
+        labels:
+          severity: critical
+        annotations:
+          summary: Tasks cannot be replaced or moved, because their volumes are on a worker that is down, draining or full.
+          description: Run `quorate service ps`, whose messages name the worker and the command that releases each task.
+
       - alert: QuorateWorkerHasNoLease
         expr: group by (job, instance) (quorate_worker_ready{job=~"quorate-worker.*"} == 0)
         for: 5m

@@ -71,6 +71,8 @@ tests:
       - {series: 'quorate_manager_restarting_tasks{job="quorate-manager", instance="b"}', values: 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0 3x2 0}
       - {series: 'quorate_manager_paused_rollouts{job="quorate-manager", instance="a"}', values: 1x30}
       - {series: 'quorate_manager_paused_rollouts{job="quorate-manager", instance="b"}', values: 1x30}
+      - {series: 'quorate_manager_tasks_awaiting_data{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_tasks_awaiting_data{job="quorate-manager", instance="b"}', values: 1x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 15m
@@ -78,6 +80,7 @@ tests:
           - {labels: '{alertname="QuorateServicesDegraded"}', value: 1}
           - {labels: '{alertname="QuorateTasksCrashLooping"}', value: 1}
           - {labels: '{alertname="QuorateRolloutPaused"}', value: 1}
+          - {labels: '{alertname="QuorateTasksAwaitData"}', value: 1}
 
   - name: one restart does not
     interval: 1m

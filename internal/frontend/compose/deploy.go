@@ -92,11 +92,13 @@ func (c *serviceConverter) convertUpdatePolicy(key string, config *types.UpdateC
 		c.failKey(key+".max_failure_ratio", "%v is not between 0 and 1", config.MaxFailureRatio)
 		ratio = 0
 	}
+	startsFirst := convertChoice(c, key+".order", config.Order, map[string]bool{"stop-first": false, "start-first": true})
 	return &api.UpdatePolicy{
 		Parallelism:   convertOptional(key+".parallelism", config.Parallelism, c.convertCount),
 		DelayMs:       c.convertDuration(key+".delay", config.Delay),
 		MonitorMs:     new(c.convertDuration(key+".monitor", config.Monitor)),
-		StartFirst:    convertChoice(c, key+".order", config.Order, map[string]bool{"stop-first": false, "start-first": true}),
+		StartFirst:    startsFirst,
+		StopFirst:     config.Order != "" && !startsFirst,
 		MaxFailurePpm: uint32(math.Round(ratio * 1e6)),
 		FailureAction: convertChoice(c, key+".failure_action", config.FailureAction, map[string]api.FailureAction{
 			"pause":    api.FailureAction_FAILURE_ACTION_PAUSE,

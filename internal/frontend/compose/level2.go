@@ -9,3 +9,21 @@ func AdaptJob(service *api.ServiceSpec, cluster *api.ClusterInfo) bool {
 	service.Job = isJob && cluster.GetFeatureLevel() >= 3
 	return isJob && cluster.GetFeatureLevel() >= 2
 }
+
+// ReduceToLevel2 removes the stated order and the scopes of mounts from service, for a cluster that is not at feature
+// level 3 yet. It returns a notice if service had any.
+func ReduceToLevel2(service *api.ServiceSpec) (notices []string) {
+	size := service.SizeVT()
+	for _, policy := range [...]*api.UpdatePolicy{service.Update, service.Rollback} {
+		if policy != nil {
+			policy.StopFirst = false
+		}
+	}
+	for _, mount := range service.GetTask().GetContainer().GetMounts() {
+		mount.Scope = api.MountScope_MOUNT_SCOPE_AUTO
+	}
+	if service.SizeVT() == size {
+		return nil
+	}
+	return []string{"stop-first moves and the scopes of mounts need `quorate feature-level 3`, and a deploy after it"}
+}

@@ -69,7 +69,11 @@ func (s *Stack) AdaptToCluster(current []*api.ServiceInfo, cluster *api.ClusterI
 	for _, service := range s.Services {
 		// The cluster adds them too. Without them, the plan would show a change at every deploy.
 		spec.AddConstraints(service, cluster.GetReader().GetBounds().GetConstraints())
-		for _, notice := range AdaptToCluster(service, currentTasks[service.Name], cluster) {
+		losses := AdaptToCluster(service, currentTasks[service.Name], cluster)
+		if cluster.GetFeatureLevel() < 3 {
+			losses = append(losses, ReduceToLevel2(service)...)
+		}
+		for _, notice := range losses {
 			notices.add(notice, strings.TrimPrefix(service.Name, s.Name+"_"))
 		}
 	}

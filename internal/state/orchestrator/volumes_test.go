@@ -349,3 +349,24 @@ func TestEveryWaitForASilentWorkerEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredClusterDelaysTheRestartOfAWriterOfASharedVolume(t *testing.T) {
+	s := newDatabaseSimulation(t, sharedMount)
+	s.fleet = s.fleet.Fork()
+	s.fleet.PrepareRestore()
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.requireAssigned(0, "v1"), Exited: true, ExitCode: -1})
+	s.runFor(restoreGraceMs/1000 - 1)
+	s.requirePlacement("")
+	s.runFor(1)
+	s.requirePlacement("1@0")
+}
+
+func TestTaskPinsItsSlotBeforeItsStartIsConfirmed(t *testing.T) {
+	s, other := newContainerSimulation(t, 2), makeDatabaseSpec("v1", 1)
+	s.deployService(makeDatabaseSpec("v1", 1, readOnlyMount))
+	s.scaleService("db", 0)
+	other.Name = "other"
+	s.deployService(other)
+	s.scaleService("db", 1)
+	s.requirePlacement("1@0")
+}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
@@ -86,7 +87,7 @@ func (sc *Scheduler) findWorkerOf(location *statepb.VolumeLocationRecord) *store
 func findCommonVolume(first, second *store.Template) (common store.LocalVolume, found bool) {
 	for _, volume := range first.Data.LocalVolumes {
 		for _, other := range second.Data.LocalVolumes {
-			if volume == other {
+			if volume.Name == other.Name {
 				return volume, true
 			}
 		}
@@ -122,7 +123,7 @@ func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affini
 func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 	r := s.GetSlotRevision(s.GetSlot(number))
 	a := sc.FindAffinity(r, number)
-	hint := formatMoveHint(s.GetName(), number)
+	hint := formatMoveHint(r.Template, number)
 	switch {
 	case a.Blocker != nil && (a.volume == "" || a.Blocker.DataDiscarded || a.Blocker.Template.Data.WritesShared):
 		return sc.explainBlocker(a.Blocker)
@@ -136,8 +137,12 @@ func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 	return "waiting for the scheduler"
 }
 
-func formatMoveHint(serviceName string, number uint32) string {
-	return fmt.Sprintf("'service move %s.%d --without-data' starts it on another worker", serviceName, number)
+func formatMoveHint(template *store.Template, number uint32) string {
+	hint := fmt.Sprintf("'service move %s.%d --without-data' starts it on another worker", template.ServiceName, number)
+	if slices.ContainsFunc(template.Data.LocalVolumes, func(volume store.LocalVolume) bool { return volume.MayBeShared }) {
+		hint += "; if all workers see the same data there, give the mount the scope shared instead"
+	}
+	return hint
 }
 
 func (sc *Scheduler) explainBlocker(t *store.Task) string {
@@ -183,7 +188,7 @@ func (sc *Scheduler) ExplainPinnedTask(t *store.Task) string {
 		return sc.explainBlocker(t)
 	}
 	return fmt.Sprintf("stays on worker %s, which has its volume %s; %s",
-		w.Spec.GetName(), data.LocalVolumes[0].Name, formatMoveHint(t.Template.ServiceName, t.Slot))
+		w.Spec.GetName(), data.LocalVolumes[0].Name, formatMoveHint(t.Template, t.Slot))
 }
 
 // IsPinnedTask reports whether t is assigned to a worker that is draining or down, and stays there because of its data.

@@ -30,7 +30,9 @@ type DataUse struct {
 type LocalVolume struct {
 	// Name is the volume's name, or a path on the worker.
 	Name string
-	hash string
+	// MayBeShared is set if the mount counts as local only because the spec does not say what is behind its path.
+	MayBeShared bool
+	hash        string
 }
 
 // IsPinned reports whether the task has a local mount.
@@ -57,7 +59,10 @@ func classifyMounts(taskSpec *api.TaskSpec) (use DataUse) {
 			name = "at " + path.Clean(mount.GetTarget())
 		}
 		hash := sha256.Sum256([]byte(name))
-		use.LocalVolumes = append(use.LocalVolumes, LocalVolume{Name: name, hash: string(hash[:volumeHashBytes])})
+		isOpaque := mount.GetType() == api.MountType_MOUNT_TYPE_BIND || mount.GetExternal() || len(mount.GetVolumeOptions()) > 0
+		use.LocalVolumes = append(use.LocalVolumes, LocalVolume{
+			Name: name, MayBeShared: isOpaque && mount.GetScope() == api.MountScope_MOUNT_SCOPE_AUTO, hash: string(hash[:volumeHashBytes]),
+		})
 	}
 	return use
 }

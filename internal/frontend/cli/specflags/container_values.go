@@ -44,7 +44,22 @@ func parseUlimit(text string) (*api.Ulimit, error) {
 	return &api.Ulimit{Name: limit.Name, Soft: limit.Soft, Hard: limit.Hard}, nil
 }
 
+// cutMountScope returns text without the option scope, which Docker's parser does not know.
+func cutMountScope(text string) (rest string, scope api.MountScope, err error) {
+	options := strings.Split(text, ",")
+	index := slices.IndexFunc(options, func(option string) bool { return strings.HasPrefix(strings.ToLower(option), "scope=") })
+	if index < 0 {
+		return text, api.MountScope_MOUNT_SCOPE_AUTO, nil
+	}
+	scope, err = flagvalue.NewChoice(compose.MountScopes).Parse(options[index][len("scope="):])
+	return strings.Join(slices.Delete(options, index, index+1), ","), scope, err
+}
+
 func parseMount(text string) (*api.Mount, error) {
+	text, scope, err := cutMountScope(text)
+	if err != nil {
+		return nil, fmt.Errorf("scope: %w", err)
+	}
 	var option opts.MountOpt
 	if err := option.Set(text); err != nil {
 		return nil, err
@@ -63,7 +78,7 @@ func parseMount(text string) (*api.Mount, error) {
 	driverOptions, err := compose.ConvertLabels(driver.Options)
 	return &api.Mount{
 		Type: mountType, Source: parsed.Source, Target: parsed.Target, ReadOnly: parsed.ReadOnly, Propagation: string(bind.Propagation),
-		NoCopy: volume.NoCopy, VolumeDriver: driver.Name, VolumeOptions: driverOptions,
+		NoCopy: volume.NoCopy, VolumeDriver: driver.Name, VolumeOptions: driverOptions, Scope: scope,
 		TmpfsSizeBytes: uint64(tmpfs.SizeBytes), TmpfsMode: uint32(tmpfs.Mode),
 	}, err
 }

@@ -156,7 +156,7 @@ func (e *Editor) defineRolloutFlags(prefix string, getPolicy func(*api.ServiceSp
 	defineEdit(e, flagvalue.Duration, prefix+"-delay", "delay between batches",
 		func(s *api.ServiceSpec, v uint32) { getPolicy(s).DelayMs = v })
 	defineEdit(e, orderValue, prefix+"-order", "whether the old task stops before the new one starts (default stop-first)",
-		func(s *api.ServiceSpec, v bool) { getPolicy(s).StartFirst = v })
+		func(s *api.ServiceSpec, v bool) { getPolicy(s).StartFirst, getPolicy(s).StopFirst = v, !v })
 	defineEdit(e, flagvalue.Duration, prefix+"-monitor", "period in which a new task's failure counts (default 5s)",
 		func(s *api.ServiceSpec, v uint32) { getPolicy(s).MonitorMs = &v })
 	defineEdit(e, flagvalue.Ratio, prefix+"-max-failure-ratio", "share of the replicas that may fail",

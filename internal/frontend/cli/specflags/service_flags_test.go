@@ -100,12 +100,12 @@ func TestFlagsEditSpec(t *testing.T) {
 			name: "container settings",
 			flags: "-tu 1:2 --init --read-only --hostname {{.Task.ID}} --limit-cpu .5 --limit-memory 8M --limit-pids 9 --ulimit nofile=1:2 --group g " +
 				"--cap-drop all --cap-add kill --sysctl a=1 --container-label b --host h=10.0.0.1 --dns 10.0.0.2 --network name=n,alias=m -p 80-81:90-91 " +
-				"--mount src=v,dst=/v,ro,volume-nocopy --secret src=s,target=/etc/s.pem,uid=3,mode=0400 --constraint node.platform.os==linux --mode replicated-job",
+				"--mount src=v,scope=disposable,dst=/v,ro,volume-nocopy --secret src=s,target=/etc/s.pem,uid=3,mode=0400 --constraint node.platform.os==linux --mode replicated-job",
 			expected: `job:true placement{} restart{condition:RESTART_CONDITION_ON_FAILURE} task{networks{name:"n" aliases:"m"}
 				ports[{target:90 ingress:80}, {target:91 ingress:81}] secrets{name:"s" target:"s.pem" directory:"/etc" uid:3 mode:0400}
 				container{tty:true user:"1:2" init:true read_only:true hostname:"{{.Task.ID}}" cpu_limit_millis:500 memory_limit_bytes:8388608 pids_limit:9
 				ulimits{name:"nofile" soft:1 hard:2} groups:"g" cap_drop:"ALL" cap_add:"CAP_KILL" sysctls{key:"a" value:"1"} labels{key:"b"}
-				extra_hosts:"h:10.0.0.1" dns_servers:"10.0.0.2" mounts{source:"v" target:"/v" read_only:true no_copy:true}}}`,
+				extra_hosts:"h:10.0.0.1" dns_servers:"10.0.0.2" mounts{source:"v" target:"/v" read_only:true no_copy:true scope:MOUNT_SCOPE_DISPOSABLE}}}`,
 		},
 		{
 			name:     "container settings are undone",
@@ -142,6 +142,7 @@ func TestBadFlagValuesNameTheCause(t *testing.T) {
 		"--secret-rm a":                             "matches nothing",
 		"--constraint-rm a==b":                      "matches nothing",
 		"--mount-add dst=/a,src=v,volume-subpath=b": "not supported",
+		"--mount-add dst=/a,src=v,scope=nearby":     "scope",
 		"--isolation hyperv":                        "cannot be enforced",
 		"--config-add name":                         "file=PATH",
 		"--no-healthcheck --health-retries 1":       "conflicts",

@@ -137,7 +137,8 @@ func addFleetRows(summary *output.Table, fleet *api.FleetSummary) {
 	tasks := []string{fmt.Sprintf("%d running, %d starting, %d stopping, %d pending",
 		fleet.GetRunningTasks(), fleet.GetStartingTasks(), fleet.GetStoppingTasks(), fleet.GetPendingTasks())}
 	summary.AddRow("Tasks:", strings.Join(append(tasks, output.DescribeCounts(output.NamedCount{Count: fleet.GetRestartingTasks(), State: "restarting"},
-		output.NamedCount{Count: fleet.GetFailedTasks(), State: "failed"}, output.NamedCount{Count: fleet.GetLostTasks(), State: "on down workers"})...), ", "))
+		output.NamedCount{Count: fleet.GetFailedTasks(), State: "failed"}, output.NamedCount{Count: fleet.GetLostTasks(), State: "on down workers"},
+		output.NamedCount{Count: fleet.GetTasksAwaitingData(), State: "waiting for the worker that has their data"})...), ", "))
 }
 
 func (c *ClusterStatus) printText(a *app.App, readErr error) error {

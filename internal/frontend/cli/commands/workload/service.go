@@ -24,6 +24,7 @@ func NewServiceCommand(a *app.App) *cobra.Command {
 		newServiceScaleCommand(a),
 		newServiceRollbackCommand(a),
 		newServiceRebalanceCommand(a),
+		newServiceMoveCommand(a),
 		newServiceRemoveCommand(a),
 		listing.NewListCommand(a, "List services", api.QueryKind_QUERY_KIND_SERVICES, (*api.QueryResult).GetServices, serviceListing),
 		newTaskListCommand(a, "ps [SERVICE...]", "List the tasks of services, by default of all", cobra.ArbitraryArgs, func(name string) *api.Query {

@@ -75,9 +75,13 @@ func adaptSpec(
 	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
 ) (secretWrites []*api.Operation, err error) {
 	var cluster *api.ClusterInfo
-	if !current.IsContainer() {
+	needsLevel3 := compose.ReduceToLevel2(spec.CloneVT()) != nil
+	if !current.IsContainer() || needsLevel3 {
 		if cluster, err = conn.GetCluster(ctx); err != nil {
 			return nil, err
+		}
+		if cluster.GetFeatureLevel() < 3 {
+			editor.AddNotice(compose.ReduceToLevel2(spec)...)
 		}
 		if !spec.Task.EqualVT(current) {
 			editor.AddNotice(compose.AdaptToCluster(spec, current, cluster)...)

@@ -1,0 +1,52 @@
+# Volume affinity and a single writer
+
+## The problem
+
+The orchestrator knew nothing of mounts. With real containers, a drain started a second PostgreSQL on a shared directory and lost 12 of 344
+acknowledged commits, and an agent that was down for 18 s cost a database its volume. The new random histories show how common that was: at feature
+level 2, 213 of 300 run two writers, and 171 start on an empty volume. At level 3 none does.
+
+## Where the location is stored
+
+| Option | Why not, or why |
+| --- | --- |
+| A worker index in the slot | A scale-down deletes the slot, and `stack rm` with `stack deploy` is the most common way to restart a stack. An index is also reused after a removal. |
+| A table by volume name alone | It would put two unrelated services that bind `/var/log` on one worker, or leave one pending for good. |
+| Workers report their volumes | A faulty worker could attract any slot, and a down worker reports nothing. |
+| A table by service name, slot and volume, with the worker's key (chosen) | It outlasts the service. A new volume name frees the slot, and a rollback finds the old volume. |
+
+A location is recorded when a start is confirmed. Recording it at the assignment would pin a first deploy whose pull fails to a worker that has no
+data. Until the confirmation, the live task itself restricts the slot.
+
+## One check instead of one for each path
+
+Nine paths start tasks, and a slot does not remember a task that has left it, for example by a scale-down. A flag in each path would have missed
+those. A derived index of the tasks that may have a process, by service name and slot, answers "may another one be running" for all of them. A slot that
+has to wait is unplaced, as a global one is, and is indexed by the worker that it waits for. As a vacant slot it would have blocked the service's other
+slots.
+
+A stop-first move used to discard the prepared task and place another after the exit. That second placement can choose a worker without the image, or
+find its room taken. The prepared task now stays held until the exit.
+
+## Defaults
+
+A bind mount, an external volume and a `local` volume with a `device` may be local or shared, and the spec does not say which. Guessing shared loses
+data without a sign. Guessing local blocks a drain with a message that names the setting, so that is the default. A marker file could tell them apart,
+but `initdb` and others refuse a directory that is not empty.
+
+A drain leaves a pinned task running. Stopping it would turn the drain of any worker into an outage that the operator did not ask for. Anonymous
+volumes stay disposable: keeping `/app/node_modules` across an update would run old code.
+
+No timeout or lease releases a shared volume. Tasks keep running without managers by design, so nothing bounds how long a cut-off writer writes.
+
+## Timeouts for silent workers
+
+A worker that sent only heartbeats held another's drain for good. A timer for each task would add work to every scale command, so a sweep derived from
+the clock visits each worker once in 66 s and needs no state. Marking the whole worker as inoperable was rejected: one container stuck on NFS would
+keep the databases of that worker from restarting.
+
+## Wrong guesses
+
+- That the scale-down order could stay. Scaling 1, 2, 1 could remove the slot with the data, so pinned services lose their highest slots first.
+- That a stated order needed only the hold. The histories found a task that failed before its predecessor had stopped, and restarted elsewhere.
+- That a released hold needed no new timestamp. The sweep replaced it in the block that released it.
