@@ -44,8 +44,11 @@ func (c *rolloutController) gainsNothingByStop(s *store.Service, t *store.Task) 
 	if c.store.IsBelowLevel3() || s.IsGlobal() {
 		return false
 	}
-	isAdmitted := s.Config.Placement.Admits(c.store.GetWorkerOf(t.ID).Terms)
-	return !isAdmitted || c.scheduler.FindVolumeAffinity(s.Config.ParsedRevision, t.Slot).IsRestricted
+	w, r := c.store.GetWorkerOf(t.ID), s.Config.ParsedRevision
+	// Several tasks of the service may have to stop before one successor fits.
+	mayMakeRoom := w.IsSchedulable() && w.CouldRun(r) &&
+		w.CountTasks(func(other *store.Task) bool { return other.Template.ServiceID == s.ID && other.Slot != t.Slot }) > 0
+	return !mayMakeRoom || c.scheduler.FindVolumeAffinity(r, t.Slot).IsRestricted
 }
 
 // hasUnplacedReplicas reports whether a task that is held on another worker than its predecessor's may take the room of a

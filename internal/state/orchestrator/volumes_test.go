@@ -370,3 +370,18 @@ func TestTaskPinsItsSlotBeforeItsStartIsConfirmed(t *testing.T) {
 	s.scaleService("db", 1)
 	s.requirePlacement("1@0")
 }
+
+func TestUpdateThatFitsOnNoWorkerKeepsTheTaskUntilItFits(t *testing.T) {
+	s, service, other := newContainerSimulation(t, 1), makeDatabaseSpec("v1", 1), makeDatabaseSpec("other", 1)
+	other.Name, service.Task.CpuMillis = "other", 20_000
+	s.deployService(other)
+	s.deployService(service)
+	s.runUntilSettled()
+	service.Task.Image, service.Task.CpuMillis = "v2", makeWorkerSpec(0).CpuMillis
+	s.deployService(service)
+	s.runFor(30)
+	s.requireAssigned(0, "other v1")
+	s.scaleService("other", 0)
+	s.runFor(30)
+	s.requireAssigned(0, "v2")
+}

@@ -22,9 +22,26 @@ func (c *workerController) wakeWaiters() {
 		c.replicas.wakeGlobalSlots(w)
 		if w.IsSchedulable() && c.store.Contended.Has(index) {
 			c.store.Contended = c.store.Contended.With(index, c.wakeGroups(w))
+			c.wakeHolds(w)
 		}
 	}
 	c.store.Block.FreedWorkers = c.store.Block.FreedWorkers[:0]
+}
+
+// wakeHolds queues the blocked services whose next task fits on w in place of its predecessor, which wakeGroups ignores.
+func (c *workerController) wakeHolds(w *store.Worker) {
+	if c.store.IsBelowLevel3() || c.store.WaitGroups.Len() == 0 {
+		return
+	}
+	for _, t := range w.Tasks {
+		s := c.store.FindService(t.Template.ServiceID)
+		if !s.Blocked || t.IsStopping() {
+			continue
+		}
+		if sl := s.GetSlot(t.Slot); sl.Phase == store.PhaseVacant && c.replicas.rollouts.findWorkerToHoldOn(s, t.ID, s.GetSlotRevision(sl)) != nil {
+			c.store.Queues.Enqueue(c.store.EditServiceOf(t))
+		}
+	}
 }
 
 // wakeGroups wakes the groups whose task fits on w, and reports whether the task of any would fit if w were empty.

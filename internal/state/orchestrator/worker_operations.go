@@ -33,6 +33,8 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 	index = o.store.Workers.FindFreeIndex()
 	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
+	// The key of a removed worker can return once the cluster has forgotten its removal.
+	o.replicas.wakeRestrictedSlots(store.NoWorker)
 	return index, nil
 }
 
