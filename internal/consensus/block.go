@@ -57,7 +57,7 @@ func (b *block) isValid() bool { return b != nil && b.status == blockValid }
 // isVouchedFor reports whether the manager may send b to a peer: it has executed, journaled or proposed it, or a commit
 // certificate covers it.
 func (b *block) isVouchedFor() bool {
-	return b.isValid() || (b.status == blockPending && (b.isLocal || b.pinnedBy&commitVoucher != 0))
+	return b.isValid() || (b.status == blockPending && (b.isLocal || b.pinnedBy.isFinal()))
 }
 
 func (b *block) endsEpoch() bool { return b.execution.NextManagers != nil }

@@ -32,12 +32,12 @@ func (c *cluster) deliverProposals(to int, chain []*peerpb.Block) {
 	}
 }
 
-// signBranch returns the first block of view 1 with blockCount descendants, newest first. Different variants fork.
-func (c *cluster) signBranch(variant byte, blockCount int) []*peerpb.Block {
+// signBranch returns the first block of view 1 with withheldBaseCount descendants, newest first. Different variants fork.
+func (c *cluster) signBranch(variant byte) []*peerpb.Block {
 	first := c.proposeFirst(0).Block
 	oldest := certificate.Header{View: 1, Height: 2, ParentHash: forge.HashBlock(first), RejoinNonce: certificate.Hash{variant}}
 	emptyCommand := make([]byte, 13)
-	return append(c.signFaultyChain(forge.Chain{First: oldest, BlockCount: blockCount, Payload: emptyCommand}), first)
+	return append(c.signFaultyChain(forge.Chain{First: oldest, BlockCount: withheldBaseCount, Payload: emptyCommand}), first)
 }
 
 // spendFaultyBudget sends manager to large proposals of a later view, until it keeps no more.
@@ -86,7 +86,7 @@ func TestWithheldBaseIsFetchedInTwoRoundTrips(t *testing.T) {
 			}
 		},
 		"the follower has executed another fork": func(c *cluster, _ []*peerpb.Block) {
-			c.deliverProposals(starved, c.signBranch(2, withheldBaseCount))
+			c.deliverProposals(starved, c.signBranch(2))
 		},
 		"the follower has every other block": func(c *cluster, base []*peerpb.Block) {
 			for pair := range slices.Chunk(base[1:], 2) {
@@ -96,7 +96,7 @@ func TestWithheldBaseIsFetchedInTwoRoundTrips(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
-			base := c.signBranch(1, withheldBaseCount)
+			base := c.signBranch(1)
 			prepare(c, base)
 			c.withholdBase(base)
 			c.requireBaseWithin(2)
@@ -107,7 +107,7 @@ func TestWithheldBaseIsFetchedInTwoRoundTrips(t *testing.T) {
 // The filler descends from the base, and the starved manager holds a lock on it while each honest peer holds its blocks.
 func TestFillerAtHonestPeersDoesNotBlockTheBase(t *testing.T) {
 	c := newCluster(t)
-	base := c.signBranch(1, withheldBaseCount)
+	base := c.signBranch(1)
 	c.deliverProposals(starved, base[len(base)-1:])
 	for index, source := range slices.Repeat([]int{0, 2}, 6) {
 		oldest := certificate.Header{Height: uint64(index+1) << 20, ParentHash: forge.HashBlock(base[0])}
@@ -139,4 +139,33 @@ func TestFillerCostsOnlyTheBudgetOfItsVoucher(t *testing.T) {
 		_, _, followerBytes := c.members[starved].CountHeld()
 		require.Less(t, followerBytes, largeFillerBytes)
 	}
+}
+
+// The faulty manager is the first to send the certificate, and serves nothing.
+func TestFinalBlockIsFetchedFromItsSigners(t *testing.T) {
+	c := newCluster(t)
+	final := c.buildBlock("a")
+	c.intercept = func(from, _ int, message *peerpb.PeerMessage) bool { return from != faulty && message.Vote == nil }
+	c.deliverProposals(2, []*peerpb.Block{final.Block})
+	c.deliverProposals(3, []*peerpb.Block{final.Block})
+	c.deliverNow(faulty, 0, &peerpb.PeerMessage{Commit: c.buildCommit("a")})
+	c.runUntil("the block has committed", 2*latency+5*tick, func() bool { return len(c.members[0].commits) == 1 })
+}
+
+// Two skip votes lock a chain that nobody has voted for. The third arrives while the manager executes that chain.
+func TestExecutionForALockEndsWithItsView(t *testing.T) {
+	c := newCluster(t)
+	chain, observer := c.signBranch(1), c.members[0]
+	last := certificate.Header{View: 1, Height: uint64(len(chain) + 1), ParentHash: forge.HashBlock(chain[0])}
+	chain = append(c.signFaultyChain(forge.Chain{First: last, BlockCount: 1, IsClosed: true}), chain...)
+	observer.SetVoting(false)
+	c.deliverNow(faulty, 0, forge.BuildLock(chain[0].Header, []*peerpb.Vote{c.signSkip(2, 1), c.signSkip(3, 1)}))
+	observer.Receive(c.GetTime(), faulty, &peerpb.PeerMessage{Epoch: 1, FetchedBlocks: chain})
+	observer.Step(c.GetTime())
+	_, _, bytesBefore := observer.CountHeld()
+	require.NotZero(t, bytesBefore)
+	c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.signSkip(0, 1)})
+	_, _, bytesAfter := observer.CountHeld()
+	require.EqualValues(t, 2, observer.View())
+	require.Equal(t, bytesBefore, bytesAfter)
 }

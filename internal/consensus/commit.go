@@ -14,13 +14,16 @@ import (
 type certified struct {
 	reference
 	commit *api.CommitCertificate
-	// vouchers has commitVoucher, and the managers that are known to have signed or sent the certificate.
+	// vouchers has commitVoucher and the signers. Two of them are honest, whoever has sent the certificate.
 	vouchers voucherSet
 }
 
 // acceptCommit records a verified commit certificate of this epoch.
-func (c *Core) acceptCommit(holders PeerSet, commit *api.CommitCertificate, checkpoint *certificate.Checkpoint) {
-	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, voucherSet(holders) | commitVoucher}
+func (c *Core) acceptCommit(commit *api.CommitCertificate, checkpoint *certificate.Checkpoint) {
+	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, commitVoucher}
+	for _, signature := range commit.Signatures {
+		accepted.vouchers |= selectVoucher(int(signature.Signer))
+	}
 	if !c.highestCommit.Reaches(accepted.Position) {
 		c.highestCommit, c.horizon = accepted, max(c.horizon, accepted.View+1)
 	}

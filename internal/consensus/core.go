@@ -107,7 +107,7 @@ func New(config Config) *Core {
 func (c *Core) JumpTo(root Root) {
 	next := newRootBlock(c.managers, root)
 	if next.commit != nil {
-		c.acceptCommit(0, next.commit, &next.checkpoint)
+		c.acceptCommit(next.commit, &next.checkpoint)
 	}
 	c.blocks[next.hash] = next
 	c.replaceRoot([]*block{next})

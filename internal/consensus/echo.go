@@ -27,14 +27,13 @@ func (c *Core) echoBlock(current *round, target *block) {
 	voted := current.findSlot(target.Height)
 	for peer, vote := range voted.votes {
 		if recipients.Contains(peer) && vote == nil && peer != target.source {
-			c.serveBlocks(peer, target.hash, 0)
+			c.pushBlock(peer, target)
 		}
 	}
 	c.echoLeaderVote(current, voted)
 }
 
-// echoLeaderVote passes on the leader's vote for target once the block is valid, because the recipients take the sender
-// of a vote for a holder of its block.
+// echoLeaderVote passes on the leader's vote for target once the block is valid.
 func (c *Core) echoLeaderVote(current *round, target *slot) {
 	recipients, vote := c.listStarvedPeers(current, true), target.votes[c.getLeader()]
 	if recipients != 0 && vote != nil && c.blocks[target.hash].isValid() {

@@ -24,7 +24,9 @@ func (c *Core) selectBlock() *block {
 	for len(c.plan.blocks) > 0 && c.plan.blocks[0].isValid() {
 		c.plan.blocks = c.plan.blocks[1:]
 	}
-	if planned := c.plan.blocks; len(planned) > 0 && c.blocks[planned[0].hash] == planned[0] && c.blocks[planned[0].header.ParentHash].isValid() {
+	// A lock is of no use once the manager has left its view in another way.
+	isObsolete := c.plan.lock != nil && c.plan.lock.View < c.view
+	if planned := c.plan.blocks; !isObsolete && len(planned) > 0 && c.blocks[planned[0].hash] == planned[0] && c.blocks[planned[0].header.ParentHash].isValid() {
 		return planned[0]
 	}
 	if c.plan = c.planExecution(); len(c.plan.blocks) > 0 {
@@ -39,7 +41,7 @@ func (c *Core) planExecution() (plan executionPlan) {
 	c.pending.unpinAll(max(c.horizon, c.root.View) - c.root.View)
 	c.fetcher.unmarkAll()
 	visitChain := func(target reference, vouchers voucherSet, reason *lock) {
-		isFinal := vouchers&commitVoucher != 0
+		isFinal := vouchers.isFinal()
 		length := c.pinChain(target, vouchers)
 		if length == 0 || len(plan.blocks) > 0 {
 			return
@@ -84,7 +86,7 @@ func (c *Core) pinChain(target reference, vouchers voucherSet) (length int) {
 			vouchers = c.pending.pinBlock(next, vouchers)
 		}
 		if next == nil || next.status == blockInvalid {
-			if vouchers&commitVoucher != 0 {
+			if vouchers.isFinal() {
 				c.output.Failure = fmt.Errorf("%w: the final block at height %d is invalid here, or does not extend the committed one",
 					ErrDiverged, target.Height)
 			}

@@ -49,11 +49,19 @@ func (f *fetcher) needBlock(now time.Time, target reference, vouchers voucherSet
 		f.fetches[target.hash] = missing
 	}
 	// A faulty child can misstate the position of its parent.
-	if vouchers&commitVoucher != 0 || (missing.vouchers&commitVoucher == 0 && target.Reaches(missing.Position)) {
+	if vouchers.isFinal() || (!missing.vouchers.isFinal() && target.Reaches(missing.Position)) {
 		missing.reference = target
 	}
 	missing.vouchers |= vouchers
 	missing.hasFetchedDescendant = missing.hasFetchedDescendant || hasFetchedDescendant
+}
+
+// needProposal is needBlock for a target whose own header has given its position.
+func (f *fetcher) needProposal(now time.Time, target reference, vouchers voucherSet) {
+	f.needBlock(now, target, vouchers, false)
+	if missing := f.fetches[target.hash]; missing != nil {
+		missing.reference = target
+	}
 }
 
 // listSorted returns the fetches by position.
@@ -97,7 +105,7 @@ func (c *Core) needProposedBlocks() {
 	}
 	for _, proposed := range current.slots {
 		if proposed.Height <= c.root.Height+WindowBlocks && c.blocks[proposed.hash] == nil {
-			c.fetcher.needBlock(c.now, proposed.reference, c.pending.filterSolvent(proposed.vouchers), false)
+			c.fetcher.needProposal(c.now, proposed.reference, c.pending.filterSolvent(proposed.vouchers))
 		}
 	}
 }

@@ -153,7 +153,7 @@ func (c *Core) restoreRecord(record *peerpb.SigningRecord) {
 	c.journal.history = record.History.CloneVT()
 	if checkpoint, err := certificate.DecodeCheckpoint(record.Commit.GetCheckpoint()); err == nil {
 		c.journal.requiredCommit = locateCheckpoint(&checkpoint)
-		c.acceptCommit(AllManagers, record.Commit, &checkpoint)
+		c.acceptCommit(record.Commit, &checkpoint)
 	}
 	if record.Justification.GetView() > c.journal.restoredEntry.GetView() {
 		c.journal.restoredEntry = record.Justification

@@ -28,14 +28,14 @@ const (
 	// maxRecentBlocks and maxRecentBytes limit the final blocks that stay available by hash.
 	maxRecentBlocks = 2 * WindowBlocks
 	maxRecentBytes  = WindowBytes
-	// These end the response to a block request, which one block may take past them. Two responses hold a window. The
+	// These end the response to a block request. Two responses hold a window, and one fits api.MaxMessageBytes. The
 	// proofs are the headers and justifications.
 	maxFetchedBlocks       = 4 * WindowBlocks
-	maxFetchedPayloadBytes = WindowBytes / 2
+	maxFetchedPayloadBytes = WindowBytes * 3 / 4
 	maxFetchedProofBytes   = 1 << 20
 	// maxSkipsPerMessage is the size of the pages in which a long run of skip certificates travels.
 	maxSkipsPerMessage = 32 / blockLimitDivisor
-	// minServeInterval is how long after serving a block to a peer twice a Core may serve it again. It doubles each
+	// minServeInterval is how long after serving a block to a peer a Core may serve it again. It doubles each
 	// time, up to maxServeInterval.
 	minServeInterval = 200 * time.Millisecond
 	maxServeInterval = 4 * time.Second

@@ -21,6 +21,8 @@ const (
 // selectVoucher returns the set of one manager, or journalVoucher for FromLog.
 func selectVoucher(index int) voucherSet { return voucherSet(SelectPeer(index)) }
 
+func (s voucherSet) isFinal() bool { return s&commitVoucher != 0 }
+
 // pendingBlocks decides which of the blocks that wait for execution stay in memory. Each voucher has a budget, and a
 // block stays while the budget of any of its vouchers pins it. Whoever has delivered it plays no other role, so no
 // manager can spend another's budget. docs/resources.md has the argument.
@@ -45,20 +47,37 @@ func (p *pendingBlocks) unpinAll(extraBlockCount uint64) {
 	}
 }
 
-// filterSolvent returns those of vouchers whose budget is not spent.
-func (p *pendingBlocks) filterSolvent(vouchers voucherSet) voucherSet { return vouchers &^ p.exhausted }
-
-// pinBlock charges target to each of vouchers that can afford it, and returns those that now pin it.
-func (p *pendingBlocks) pinBlock(target *block, vouchers voucherSet) voucherSet {
-	if target.isLocal {
-		return vouchers
+// filterSolvent returns those of vouchers whose budget is not spent. The commit certificates alone pay for a final
+// block, so that a long final chain leaves the managers their budgets.
+func (p *pendingBlocks) filterSolvent(vouchers voucherSet) voucherSet {
+	switch {
+	case !vouchers.isFinal():
+		return vouchers &^ p.exhausted
+	case p.exhausted.isFinal():
+		return 0
 	}
-	p.chargeBlock(target, p.filterSolvent(vouchers))
+	return vouchers
+}
+
+// pinBlock charges target to each of vouchers that can afford it, and returns those that may go on to its parent.
+func (p *pendingBlocks) pinBlock(target *block, vouchers voucherSet) voucherSet {
+	if !target.isLocal {
+		p.chargeBlock(target, p.filterSolvent(vouchers))
+	}
+	switch {
+	case target.isLocal || target.pinnedBy.isFinal():
+		return vouchers
+	case vouchers.isFinal():
+		return 0
+	}
 	return vouchers & target.pinnedBy
 }
 
 // chargeBlock charges target to vouchers, also beyond their budgets.
 func (p *pendingBlocks) chargeBlock(target *block, vouchers voucherSet) {
+	if (vouchers | target.pinnedBy).isFinal() {
+		vouchers = commitVoucher
+	}
 	for remaining := vouchers &^ target.pinnedBy; remaining != 0; remaining &= remaining - 1 {
 		index := bits.TrailingZeros8(uint8(remaining))
 		voucher, usage := voucherSet(1)<<index, &p.usage[index]
@@ -89,9 +108,7 @@ func (p *pendingBlocks) dropUnpinned(held map[certificate.Hash]*block, currentVi
 		if pending.View < currentView {
 			vouchers &^= p.pastOneWindow
 		}
-		if pending.pinnedBy&commitVoucher == 0 {
-			p.pinBlock(pending, vouchers)
-		}
+		p.pinBlock(pending, vouchers)
 		if pending.pinnedBy == 0 {
 			delete(held, pending.hash)
 		}

@@ -85,7 +85,7 @@ func (c *Core) receiveCommit(from int, commit *api.CommitCertificate) error {
 		return nil
 	}
 	if commit, _, err = c.verifyCommit(from, commit); err == nil {
-		c.acceptCommit(SelectPeer(from), commit, &checkpoint)
+		c.acceptCommit(commit, &checkpoint)
 	}
 	return err
 }

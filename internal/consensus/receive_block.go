@@ -45,7 +45,7 @@ func (c *Core) receiveBlock(from int, verified verifiedHeader, message *peerpb.B
 		// Less urgent blocks may have spent these budgets since. The next search drops those.
 		vouchers |= missing.vouchers
 	}
-	isFinal := vouchers&commitVoucher != 0
+	isFinal := vouchers.isFinal()
 	if !isFinal && c.IsFarBehind() {
 		return nil
 	}

@@ -219,6 +219,6 @@ func (c *Core) recordBlockVote(current *round, target *slot, vote *peerpb.Vote) 
 		}
 	}
 	if checkpoint, err := certificate.DecodeCheckpoint(vote.Checkpoint); err == nil {
-		c.acceptCommit(voters, commit, &checkpoint)
+		c.acceptCommit(commit, &checkpoint)
 	}
 }

@@ -14,16 +14,12 @@ type serveRecord struct {
 	interval time.Duration
 }
 
-// admitCopy reports whether another copy may be sent at now, and counts it. A peer may repeat its first request at
-// once, because a faulty manager can make it drop a block that it needs soon after.
-func (r *serveRecord) admitCopy(now time.Time, isRequested bool) bool {
+// admitCopy reports whether another copy may be sent at now, and counts it.
+func (r *serveRecord) admitCopy(now time.Time) bool {
 	if now.Sub(r.at) < r.interval {
 		return false
 	}
-	if !r.at.IsZero() || !isRequested {
-		r.interval = min(max(2*r.interval, minServeInterval), maxServeInterval)
-	}
-	r.at = now
+	r.at, r.interval = now, min(max(2*r.interval, minServeInterval), maxServeInterval)
 	return true
 }
 
@@ -36,32 +32,53 @@ func (c *Core) findRecentBlock(hash certificate.Hash) *block {
 	return nil
 }
 
+// findServableBlock returns the block with hash if the manager holds it and vouches for it, or nil.
+func (c *Core) findServableBlock(hash certificate.Hash) *block {
+	target := c.blocks[hash]
+	if target == nil || target == c.root {
+		target = c.findRecentBlock(hash)
+	}
+	if target == nil || !target.isVouchedFor() {
+		return nil
+	}
+	return target
+}
+
 // serveBlocks sends a peer the block with hash and, up to count blocks in all, its ancestors.
 func (c *Core) serveBlocks(to int, hash certificate.Hash, count uint32) {
 	var messages []*peerpb.Block
 	var payloadBytes, proofBytes int
-	blockLimit := int(min(max(count, 1), maxFetchedBlocks))
-	for len(messages) < blockLimit && payloadBytes < maxFetchedPayloadBytes && proofBytes < maxFetchedProofBytes {
-		target := c.blocks[hash]
-		if target == nil || target == c.root {
-			target = c.findRecentBlock(hash)
-		}
-		mayServe := target != nil && target.isVouchedFor()
-		if !mayServe || !target.served[to].admitCopy(c.now, count > 0) {
+	requested := c.findServableBlock(hash)
+	for target := requested; target != nil; target = c.findServableBlock(target.header.ParentHash) {
+		isFull := len(messages) >= int(min(count, maxFetchedBlocks)) || proofBytes >= maxFetchedProofBytes ||
+			payloadBytes+len(target.payload) > maxFetchedPayloadBytes
+		if isFull || !target.served[to].admitCopy(c.now) {
 			break
 		}
-		message := c.buildBlockMessage(target)
-		message.Justification = c.sendLaterPages(SelectPeer(to), message.Justification)
+		message := c.buildPagedBlock(to, target)
 		messages = append(messages, message)
 		payloadBytes += len(message.Payload)
 		proofBytes += message.SizeVT() - len(message.Payload)
-		hash = target.header.ParentHash
 	}
-	switch {
-	case len(messages) == 0:
-	case count == 0:
-		c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{Block: messages[0]})
-	default:
-		c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{FetchedBlocks: messages})
+	if len(messages) == 0 {
+		return
 	}
+	// The peer does not know the size of the ancestors, and may repeat its request while they are in transit.
+	requested.served[to].interval += time.Duration(payloadBytes-len(requested.payload)) * fetchDelayPerByte
+	c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{FetchedBlocks: messages})
+}
+
+// pushBlock sends a peer the valid block target, unless it has requested it. This copy does not count as served, or it
+// would cut short the response to a later request.
+func (c *Core) pushBlock(to int, target *block) {
+	if target.served[to].at.IsZero() {
+		c.sendMessage(SelectPeer(to), &peerpb.PeerMessage{Block: c.buildPagedBlock(to, target)})
+	}
+}
+
+// buildPagedBlock returns target with the first page of its justification, and sends the peer the other pages.
+func (c *Core) buildPagedBlock(to int, target *block) *peerpb.Block {
+	message := c.buildBlockMessage(target)
+	message.Justification = c.sendLaterPages(SelectPeer(to), message.Justification)
+	return message
 }

@@ -156,7 +156,7 @@ func (c *Core) verifyChain(from int, verified verifiedVote, received *peerpb.Vot
 		if err != nil || checkpoint.View != received.View {
 			return nil, errors.Join(fmt.Errorf("closing vote for view %d has no valid commit certificate of that view", received.View), err)
 		}
-		c.acceptCommit(SelectPeer(from), commit, &checkpoint)
+		c.acceptCommit(commit, &checkpoint)
 		closing.vote.Commit, closing.anchor = commit, reference{locateCheckpoint(&checkpoint), checkpoint.BlockHash}
 		if closing.anchor.Reaches(verified.header.Position) {
 			return closing, nil

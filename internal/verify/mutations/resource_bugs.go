@@ -21,7 +21,7 @@ var resourceBugs = []plantedBug{
 	},
 	{
 		name: "a block is served before it is executed", file: "internal/consensus/block.go",
-		original:    "b.isLocal || b.pinnedBy&commitVoucher != 0",
+		original:    "b.isLocal || b.pinnedBy.isFinal()",
 		replacement: "true",
 		test:        composedSchedules, tags: smallLimits,
 	},

@@ -94,10 +94,12 @@ func TestRivalOfAVotedBlockIsFetchedAppliedAndServed(t *testing.T) {
 
 	isServed, hash := false, certificate.HashHeader(conflicting.Header.Header)
 	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
-		isServed = isServed || from.id == managerA && to.id == managerZ && message.Block.GetHeader().EqualVT(conflicting.Header)
+		if from.id == managerA && to.id == managerZ && len(message.FetchedBlocks) == 1 {
+			isServed = isServed || message.FetchedBlocks[0].Header.EqualVT(conflicting.Header)
+		}
 		return true
 	}
-	s.sendFromFaulty(managerA, &peerpb.PeerMessage{BlockRequest: hash[:]})
+	s.sendFromFaulty(managerA, &peerpb.PeerMessage{BlockRequest: hash[:], RequestedBlockCount: 1})
 	s.waitUntil("A has served the conflicting block", time.Second, func() bool { return isServed })
 }
 
