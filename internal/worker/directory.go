@@ -65,6 +65,8 @@ func (p *directoryPoller) run(ctx context.Context) {
 			return
 		case response := <-p.directoryResponses:
 			p.acceptUpdate(response)
+		case <-p.config.Endpoints.GetSelectionSignal():
+			p.sendRequest()
 		case <-timer.C:
 			timer.Reset(addJitter(directoryPollInterval))
 			p.sendRequest()

@@ -43,7 +43,7 @@ func describeAgent(config *Config) (*workerpb.AgentDescription, error) {
 	instanceID, err := GetInstanceID(config.DataDirectory)
 	return &workerpb.AgentDescription{
 		InstanceId: instanceID, CpuMillis: config.CPUMillis, MemoryMib: config.MemoryMiB, Address: config.Address,
-		Runtime: new(config.Driver.GetTraits().Runtime),
+		Runtime: new(config.Driver.GetTraits().Runtime), Tunnel: config.Driver.GetTraits().Tunnel,
 	}, err
 }
 

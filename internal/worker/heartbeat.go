@@ -26,6 +26,7 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 	if lacksEngine := a.launcher.traits.LacksEngine; lacksEngine != nil {
 		heartbeat.LacksEngine = lacksEngine.Load()
 	}
+	heartbeat.Problem = a.launcher.traits.GetProblem()
 	heartbeat.UnresponsiveManagers = a.guard.GetUnresponsiveManagers(now)
 	return heartbeat
 }

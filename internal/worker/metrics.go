@@ -50,6 +50,11 @@ func (a *Agent) listMetrics() []prometheus.Metric {
 		}
 	}
 	add(gauge, "ready", "1 while the worker holds a lease and has read its assignment.", ready, nil)
+	var hasProblem uint64
+	if a.launcher.traits.GetProblem() != nil {
+		hasProblem = 1
+	}
+	add(gauge, "problem", "1 while the machine has a fault that the agent cannot repair, such as a blocked tunnel or a full disk.", hasProblem, nil)
 	add(gauge, "connected_managers", "Managers to which a stream is open.", connectedCount, nil)
 	add(gauge, "epoch", "Epoch of the current manager set.", a.guard.GetManagers().Epoch(), nil)
 	add(gauge, "verified_height", "Height of the newest checkpoint verified for the assignment.", a.guard.GetMark().Height, nil)

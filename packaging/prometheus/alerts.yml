@@ -161,6 +161,15 @@ groups:
           summary: Worker {{ $labels.instance }} cannot reach three managers.
           description: It starts and stops no task. Its /readyz names the managers and the errors.
 
+      - alert: QuorateWorkerHasProblem
+        expr: group by (job, instance) (quorate_worker_problem{job=~"quorate-worker.*"} == 1)
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Worker {{ $labels.instance }} has a fault of its network or its disk that it cannot repair.
+          description: Run `quorate node ls`, or read the worker's log, for the cause.
+
   # The gateway verifies what it exports, so one target is enough. The windows keep a task that runs briefly between
   # crashes from resetting the alerts.
   - name: quorate-services

@@ -198,11 +198,14 @@ tests:
       - {series: 'process_max_fds{job="quorate-manager", instance="b"}', values: 1024x30}
       - {series: 'quorate_worker_ready{job="quorate-worker", instance="a"}', values: 0x30}
       - {series: 'quorate_worker_ready{job="quorate-worker", instance="b"}', values: 1x30}
+      - {series: 'quorate_worker_problem{job="quorate-worker", instance="a"}', values: 0x30}
+      - {series: 'quorate_worker_problem{job="quorate-worker", instance="b"}', values: 1x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="QuorateManagerFileLimit"}', value: 1}
+          - {labels: '{alertname="QuorateWorkerHasProblem"}', value: 1}
           - {labels: '{alertname="QuorateWorkerHasNoLease"}', value: 1}
 
   - name: single services

@@ -166,7 +166,7 @@ func (s *faultyStream) Send(message api.Message) {
 // redirectAddresses changes every encoded fixed32 field 1 that holds the address of a task or a subnet.
 func redirectAddresses(nodes []byte) {
 	for index := 0; index+4 < len(nodes); index++ {
-		if nodes[index] == 1<<3|5 && nodes[index+4]&^3 == 240 {
+		if nodes[index] == 1<<3|5 && nodes[index+4] == 10 {
 			nodes[index+1]++
 		}
 	}

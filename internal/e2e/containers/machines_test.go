@@ -2,6 +2,7 @@ package containers
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -65,9 +66,7 @@ func startMachines(t testing.TB, workerCount int, options testcluster.Options) (
 		m.startAgent("--join", strings.TrimSpace(string(token)))
 		t.Cleanup(func() {
 			if m.killAgent(); t.Failed() {
-				rules, _ := exec.Command("nsenter", "--net="+m.namespace, "nft", "list", "ruleset").Output()
-				_, table, _ := strings.Cut(string(rules), "table ip quorate")
-				t.Logf("%s:\n%s\n%s", m.name, m.readLog(), table)
+				t.Logf("%s:\n%s", m.name, m.readLog())
 			}
 		})
 		machines = append(machines, m)
@@ -129,9 +128,10 @@ func listContainerNetworks(engine *dockertest.Engine, service string) (networks 
 	ctx, options := context.Background(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service="+service)}
 	for _, running := range lo.Must(engine.ContainerList(ctx, options)).Items {
 		inspected := lo.Must(engine.ContainerInspect(ctx, running.ID, client.ContainerInspectOptions{})).Container
-		for _, attachment := range inspected.NetworkSettings.Networks {
-			networks = append(networks, containerNetwork{fmt.Sprintf("/proc/%d/ns/net", inspected.State.Pid), attachment.IPAddress.String()})
-		}
+		// The label of either release has the address.
+		var record struct{ Attachment struct{ Address string } }
+		lo.Must(0, json.Unmarshal([]byte(running.Labels["quorate.record"]), &record))
+		networks = append(networks, containerNetwork{fmt.Sprintf("/proc/%d/ns/net", inspected.State.Pid), record.Attachment.Address})
 	}
 	return networks
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -39,9 +41,11 @@ func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
 	}
 
 	require.NoError(t, f.Stop())
-	name := overlay.GetSubnet(netip.MustParseAddr(server.address)).GetName()
-	if state := string(lo.Must(exec.Command("sh", "-c", "nft list tables && iptables-save && ip link").Output())); strings.Contains(state, name) {
-		t.Errorf("%s remains in:\n%s", name, state)
+	for _, worker := range []string{"worker1", "worker2"} {
+		owner := string(lo.Must(os.ReadFile(filepath.Join(f.directory, worker, "containers", "owner"))))
+		if state := string(lo.Must(exec.Command("ls", "-l", overlay.RuntimeDirectory, "/run/wireguard").Output())); strings.Contains(state, owner[:8]) {
+			t.Errorf("%s of %s remains in:\n%s", owner, worker, state)
+		}
 	}
 }
 

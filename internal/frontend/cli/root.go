@@ -69,6 +69,7 @@ func newRootCommand(a *app.App) *cobra.Command {
 		access.NewApprovalThresholdCommand(a),
 		access.NewGrantCommand(a),
 		access.NewTrustCommand(a),
+		cluster.NewNetworkCommand(a),
 		cluster.NewBackupCommand(a),
 		cluster.NewFeatureLevelCommand(a),
 		audit.NewRoundTripsCommand(a),

@@ -23,6 +23,10 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 		if err := spec.ValidateAddressRange(update.AddressRange); err != nil {
 			return err
 		}
+		if next.Tunnel == api.TunnelKind_TUNNEL_KIND_UNSPECIFIED {
+			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+				"a container worker has no WireGuard key, so it may be of a release that knows no other address range; upgrade it first")
+		}
 		isInUse := o.store.WorkerSets.CountContainerWorkers() > 0
 		if isInUse {
 			if err := o.checkRangeChange(update.AddressRange); err != nil {

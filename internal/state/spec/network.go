@@ -17,10 +17,12 @@ const (
 	maxRangePrefixLength = 14
 )
 
-// GetDefaultNetworkSettings returns the settings of a cluster that has never had a container worker.
+// GetDefaultNetworkSettings returns the settings of a cluster that has never had a container worker. The range has room
+// for 3,968 workers, and avoids the start of 10.0.0.0/8, where most other defaults are.
 func GetDefaultNetworkSettings() *api.NetworkSettings {
 	return &api.NetworkSettings{
-		Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD,
+		AddressRange: &api.AddressRange{Address: 10<<24 | 64<<16, PrefixLength: 10},
+		Tunnel:       api.TunnelKind_TUNNEL_KIND_WIREGUARD,
 	}
 }
 

@@ -45,6 +45,18 @@ type Traits struct {
 	IsImmediate bool
 	// LacksEngine, unless nil, is true while the driver can start and stop no task because its engine does not respond.
 	LacksEngine *atomic.Bool
+	// Problem, unless nil, holds the fault of the machine that the driver cannot repair, or nil.
+	Problem *atomic.Pointer[api.WorkerProblem]
+	// Tunnel is nil unless the driver's tasks have service networks.
+	Tunnel *api.WorkerTunnel
+}
+
+// GetProblem returns the current value of Problem.
+func (t Traits) GetProblem() *api.WorkerProblem {
+	if t.Problem == nil {
+		return nil
+	}
+	return t.Problem.Load()
 }
 
 // Identity is a task's entry in an assignment.

@@ -69,19 +69,29 @@ func runProbe(ctx context.Context, probe func(context.Context) error, timeout ti
 	return err
 }
 
+// DialFunc opens a connection, as net.Dialer.DialContext does.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
 // ProbeNetwork runs the HTTP or TCP probe of check against host.
 func ProbeNetwork(ctx context.Context, check *api.HealthCheck, host string) error {
-	address := net.JoinHostPort(host, fmt.Sprint(cmp.Or(check.HttpPort, check.TcpPort)))
-	if check.HttpPort != 0 {
-		return probeHTTP(ctx, address, check.HttpPath)
-	}
-	return probeTCP(ctx, address)
+	return ProbeNetworkThrough(ctx, (&net.Dialer{}).DialContext, check, host)
 }
 
-// probeTransport uses no proxy and follows no redirect, so a probe reaches only its task.
-var probeTransport = &http.Transport{DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10}
+// ProbeNetworkThrough is ProbeNetwork for a host that only dial reaches.
+func ProbeNetworkThrough(ctx context.Context, dial DialFunc, check *api.HealthCheck, host string) error {
+	address := net.JoinHostPort(host, fmt.Sprint(cmp.Or(check.HttpPort, check.TcpPort)))
+	if check.HttpPort != 0 {
+		return probeHTTP(ctx, dial, address, check.HttpPath)
+	}
+	return probeTCP(ctx, dial, address)
+}
 
-func probeHTTP(ctx context.Context, address, path string) error {
+func probeHTTP(ctx context.Context, dial DialFunc, address, path string) error {
+	// The transport uses no proxy and follows no redirect, so a probe reaches only its task. It would let a dial outlast ctx.
+	probeTransport := &http.Transport{
+		DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10,
+		DialContext: func(_ context.Context, network, address string) (net.Conn, error) { return dial(ctx, network, address) },
+	}
 	url := fmt.Sprintf("http://%s/%s", address, strings.TrimPrefix(path, "/"))
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
@@ -98,8 +108,8 @@ func probeHTTP(ctx context.Context, address, path string) error {
 	return nil
 }
 
-func probeTCP(ctx context.Context, address string) error {
-	connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+func probeTCP(ctx context.Context, dial DialFunc, address string) error {
+	connection, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}

@@ -60,6 +60,8 @@ func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
 	return selections
 }
 
+func (c *endpointConsumer) GetSelectionSignal() <-chan struct{} { return nil }
+
 func (c *endpointConsumer) ApplyView(_ certificate.PublicKey, view discovery.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

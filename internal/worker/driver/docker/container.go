@@ -2,7 +2,6 @@ package docker
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"net/netip"
@@ -19,7 +18,7 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// convertSpec returns the engine's description of a task's container, without the mounts of its secrets and configs.
+// convertSpec returns the engine's description of a task's container, without its record, its files and its network.
 func (d *Driver) convertSpec(r *record, spec *api.TaskSpec, image *localImage) (client.ContainerCreateOptions, error) {
 	settings := cmp.Or(spec.Container, &api.ContainerSpec{})
 	if len(settings.Hostname) > maxHostnameBytes {
@@ -36,10 +35,10 @@ func (d *Driver) convertSpec(r *record, spec *api.TaskSpec, image *localImage) (
 		Healthcheck: &container.HealthConfig{Test: []string{"NONE"}},
 	}
 	config.Entrypoint, config.Cmd = splitCommand(spec)
-	encodedRecord, err := json.Marshal(r)
-	config.Labels[ownerLabel], config.Labels[recordLabel] = d.owner, string(encodedRecord)
+	config.Labels[ownerLabel] = d.owner
 	config.Labels[serviceLabel], config.Labels[taskLabel] = r.Service, strconv.FormatUint(r.ID, 10)
 	host := convertHostConfig(settings)
+	var err error
 	for _, server := range settings.DnsServers {
 		address, parseErr := netip.ParseAddr(server)
 		if host.DNS = append(host.DNS, address); parseErr != nil {

@@ -52,7 +52,8 @@ type Config struct {
 // Driver implements driver.Driver.
 type Driver struct {
 	config Config
-	engine *client.Client
+	// engine is replaced when the engine's API version changes.
+	engine atomic.Pointer[client.Client]
 	lock   *flock.Flock
 	logs   *logstore.Store
 	router *overlay.Router
@@ -60,7 +61,7 @@ type Driver struct {
 	imageAccess  *imageAccessStore
 	pullWatchdog pullWatchdog
 
-	// routerError, if set, is why router does not run.
+	// routerError, if set, is why router is nil.
 	routerError error
 	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
 	owner string
@@ -71,6 +72,7 @@ type Driver struct {
 	creations, removals *semaphore.Weighted
 	// monitorEngine sets lacksEngine after a third of Config.EngineTimeout, and hasEngineTimedOut after all of it.
 	lacksEngine, hasEngineTimedOut atomic.Bool
+	problem                        atomic.Pointer[api.WorkerProblem]
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex
@@ -106,7 +108,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		tasks: map[uint64]*task{}, removedTasks: map[uint64]*task{}, pulls: map[string]chan struct{}{},
 	}
 	d.pullWatchdog.timeout = cmp.Or(config.PullTimeout, defaultPullTimeout)
-	if d.engine, err = client.New(client.WithHost(config.Host)); err != nil {
+	if err := d.connectEngine(); err != nil {
 		return nil, err
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
@@ -117,7 +119,9 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	d.problem.Store(d.findProblem(""))
 	d.background.Go(d.monitorEngine)
+	d.background.Go(func() { d.removeLevel2Bridge(d.ctx) })
 	return d, nil
 }
 
@@ -149,7 +153,7 @@ func (d *Driver) openDirectory() error {
 func (d *Driver) adoptContainers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	listed, err := d.engine.ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)})
+	listed, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrEngineUnavailable, err)
 	}
@@ -164,6 +168,7 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 		if !slices.Contains(summary.Names, "/"+d.getContainerName(&adopted)) {
 			continue
 		}
+		completeLevel2Record(&adopted, summary)
 		t := d.newTask(adopted)
 		t.containerID = summary.ID
 		t.failure = d.loadFailure(t)
@@ -183,16 +188,14 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 		case isRunning(state):
 			t.hasBeenStarted = true
 			d.lockFiles(t)
-			if t.Attachment != nil {
-				d.router.AddTask(t.ID, t.Attachment)
-			}
+			d.adoptNetwork(t, state)
 			d.superviseTask(t)
 		case state == nil || state.Status != container.StateCreated || state.Error != "":
 			t.hasBeenStarted = true
 			d.finishTask(t, state)
 		}
 	}
-	return d.removeOrphanedFiles()
+	return errors.Join(d.removeOrphanedFiles(), d.removeOrphanedNetworkFiles())
 }
 
 // Close releases the directory. The containers keep running, and the next Open adopts them.
@@ -210,7 +213,10 @@ func (d *Driver) Close() error {
 	for _, t := range d.tasks {
 		t.lockedFiles.Unlock()
 	}
-	return errors.Join(d.engine.Close(), d.lock.Close())
+	if d.router != nil {
+		d.router.Close()
+	}
+	return errors.Join(d.getEngine().Close(), d.lock.Close())
 }
 
 // runInBackground does nothing after Close. The caller holds the mutex.
@@ -222,7 +228,11 @@ func (d *Driver) runInBackground(work func()) {
 
 // GetTraits implements driver.Driver.
 func (d *Driver) GetTraits() driver.Traits {
-	return driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.lacksEngine}
+	traits := driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.lacksEngine, Problem: &d.problem}
+	if d.router != nil {
+		traits.Tunnel = d.router.GetTunnel()
+	}
+	return traits
 }
 
 // Attach implements driver.Driver.
@@ -272,7 +282,7 @@ func (d *Driver) RemoveAll(ctx context.Context) error {
 		d.removeTask(t)
 	}
 	d.mutex.Unlock()
-	if err := d.waitForRemovals(ctx); err != nil {
+	if err := d.waitForRemovals(ctx); err != nil || d.router == nil {
 		return err
 	}
 	return d.router.RemoveAll(ctx)

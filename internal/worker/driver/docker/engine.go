@@ -14,12 +14,37 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 )
 
+func (d *Driver) getEngine() *client.Client { return d.engine.Load() }
+
+// connectEngine creates a client, which negotiates the API version with its first request and then keeps it.
+func (d *Driver) connectEngine() error {
+	connected, err := client.New(client.WithHost(d.config.Host))
+	if err != nil {
+		return err
+	}
+	if previous := d.engine.Swap(connected); previous != nil {
+		return previous.Close()
+	}
+	return nil
+}
+
 // monitorEngine measures an outage from its first failed ping, so that a pause of the agent is none.
 func (d *Driver) monitorEngine() {
 	var firstFailureAt time.Time
+	var apiVersion, engineDirectory string
 	for wait.Sleep(d.ctx, pingInterval) == nil {
 		ctx, cancel := context.WithTimeout(d.ctx, d.config.EngineTimeout/3)
-		_, err := d.engine.Ping(ctx, client.PingOptions{})
+		response, err := d.getEngine().Ping(ctx, client.PingOptions{})
+		// An upgraded engine may refuse the version that its predecessor has agreed to.
+		if err == nil && response.APIVersion != apiVersion {
+			apiVersion, engineDirectory, err = response.APIVersion, "", d.connectEngine()
+		}
+		if err == nil && engineDirectory == "" {
+			// The next ping repeats a failed request.
+			info, _ := d.getEngine().Info(ctx, client.InfoOptions{})
+			engineDirectory = info.Info.DockerRootDir
+		}
+		d.problem.Store(d.findProblem(engineDirectory))
 		if cancel(); err == nil {
 			firstFailureAt = time.Time{}
 		} else if firstFailureAt.IsZero() {

@@ -62,7 +62,7 @@ type fileOwner struct{ uid, gid int }
 
 // getContainerRoot returns the host's IDs for a container's root, which differ from 0 with dockerd --userns-remap.
 func (d *Driver) getContainerRoot(ctx context.Context) (root fileOwner, _ error) {
-	engine, err := d.engine.Info(ctx, client.InfoOptions{})
+	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
 	if err != nil || !slices.Contains(engine.Info.SecurityOptions, "name=userns") {
 		return root, err
 	}

@@ -50,7 +50,7 @@ func mergeHealthCheck(check *api.HealthCheck, image *imagespec.DockerOCIImageCon
 }
 
 func (d *Driver) runHealthCheck(t *task) {
-	p := &prober{engine: d.engine, task: t, logger: d.config.Logger}
+	p := &prober{driver: d, task: t, logger: d.config.Logger}
 	probe := p.probeNetwork
 	if len(t.HealthCheck.Command) > 0 {
 		probe = p.probeCommand
@@ -90,7 +90,7 @@ func (d *Driver) shortenStartPeriod(t *task) *api.HealthCheck {
 
 // prober probes one container. A failure of the engine says nothing about the container, so it does not count.
 type prober struct {
-	engine *client.Client
+	driver *Driver
 	task   *task
 	logger *slog.Logger
 	// address is the container's IP address, once it is known.
@@ -98,8 +98,14 @@ type prober struct {
 }
 
 func (p *prober) probeNetwork(ctx context.Context) error {
+	if attachment, router := p.task.Attachment, p.driver.router; attachment != nil {
+		if router == nil || !router.IsWritten() {
+			return driver.ErrProbeUnavailable
+		}
+		return driver.ProbeNetworkThrough(ctx, router.DialTask, p.task.HealthCheck, attachment.Address.String())
+	}
 	if p.address == "" {
-		inspected, err := p.engine.ContainerInspect(ctx, p.task.containerID, client.ContainerInspectOptions{})
+		inspected, err := p.driver.getEngine().ContainerInspect(ctx, p.task.containerID, client.ContainerInspectOptions{})
 		if err != nil || !isRunning(inspected.Container.State) {
 			return driver.ErrProbeUnavailable
 		}
@@ -121,14 +127,14 @@ func (p *prober) probeNetwork(ctx context.Context) error {
 
 func (p *prober) probeCommand(ctx context.Context) error {
 	options := client.ExecCreateOptions{Cmd: p.task.HealthCheck.Command, AttachStdout: true, AttachStderr: true}
-	created, err := p.engine.ExecCreate(ctx, p.task.containerID, options)
+	created, err := p.driver.getEngine().ExecCreate(ctx, p.task.containerID, options)
 	if errdefs.IsConflict(err) && p.isPaused(ctx) {
 		return errors.New("the container is paused")
 	}
 	if err != nil {
 		return driver.ErrProbeUnavailable
 	}
-	attached, err := p.engine.ExecAttach(ctx, created.ID, client.ExecAttachOptions{})
+	attached, err := p.driver.getEngine().ExecAttach(ctx, created.ID, client.ExecAttachOptions{})
 	if err != nil {
 		return driver.ErrProbeUnavailable
 	}
@@ -153,7 +159,7 @@ func (p *prober) probeCommand(ctx context.Context) error {
 }
 
 func (p *prober) isPaused(ctx context.Context) bool {
-	inspected, err := p.engine.ContainerInspect(ctx, p.task.containerID, client.ContainerInspectOptions{})
+	inspected, err := p.driver.getEngine().ContainerInspect(ctx, p.task.containerID, client.ContainerInspectOptions{})
 	return err == nil && inspected.Container.State != nil && inspected.Container.State.Paused
 }
 
@@ -161,7 +167,7 @@ func (p *prober) isPaused(ctx context.Context) bool {
 func (p *prober) killExec(execID string) {
 	ctx, cancel := context.WithTimeout(p.task.ctx, requestTimeout)
 	defer cancel()
-	inspected, err := p.engine.ExecInspect(ctx, execID, client.ExecInspectOptions{})
+	inspected, err := p.driver.getEngine().ExecInspect(ctx, execID, client.ExecInspectOptions{})
 	// The PID is one of the engine's namespace, which need not be the agent's.
 	if err != nil || !inspected.Running || !p.task.hasProcess(inspected.PID) {
 		return
@@ -182,7 +188,7 @@ func (t *task) hasProcess(pid int) bool {
 // waitForExec polls, because the engine can close a command's output before it records the exit code.
 func (p *prober) waitForExec(ctx context.Context, execID string) (exitCode int, _ error) {
 	for delay := time.Millisecond; ; delay = min(2*delay, retryInterval) {
-		inspected, err := p.engine.ExecInspect(ctx, execID, client.ExecInspectOptions{})
+		inspected, err := p.driver.getEngine().ExecInspect(ctx, execID, client.ExecInspectOptions{})
 		if err != nil {
 			return 0, driver.ErrProbeUnavailable
 		}

@@ -86,14 +86,14 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 func (d *Driver) checkRegistryAccess(ctx context.Context, name reference.Named, credentials string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := d.engine.DistributionInspect(ctx, name.String(), client.DistributionInspectOptions{EncodedRegistryAuth: credentials})
+	_, err := d.getEngine().DistributionInspect(ctx, name.String(), client.DistributionInspectOptions{EncodedRegistryAuth: credentials})
 	return err
 }
 
 func (d *Driver) listImageIDs(ctx context.Context) (imageIDs []string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	listed, err := d.engine.ImageList(ctx, client.ImageListOptions{All: true})
+	listed, err := d.getEngine().ImageList(ctx, client.ImageListOptions{All: true})
 	for _, image := range listed.Items {
 		imageIDs = append(imageIDs, image.ID)
 	}
@@ -114,7 +114,7 @@ func (d *Driver) inspectImage(ctx context.Context, name reference.Named) (*local
 	defer cancel()
 	deadline, familiarName := time.Now().Add(d.config.EngineTimeout), reference.FamiliarString(name)
 	for {
-		inspected, err := d.engine.ImageInspect(ctx, familiarName)
+		inspected, err := d.getEngine().ImageInspect(ctx, familiarName)
 		if err == nil {
 			return &localImage{
 				id: inspected.ID, reference: familiarName, isFromRegistry: len(inspected.RepoDigests) > 0,
@@ -157,7 +157,7 @@ func (d *Driver) pullImage(ctx context.Context, name reference.Named, credential
 	defer cancel(nil)
 	pull := d.pullWatchdog.watchPull(cancel)
 	defer pull.stopWatching()
-	response, err := d.engine.ImagePull(ctx, name.String(), client.ImagePullOptions{RegistryAuth: credentials})
+	response, err := d.getEngine().ImagePull(ctx, name.String(), client.ImagePullOptions{RegistryAuth: credentials})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

@@ -17,7 +17,7 @@ func (d *Driver) removeUnusedImages(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	engine, err := d.engine.Info(ctx, client.InfoOptions{})
+	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
 	if err != nil {
 		return
 	}
@@ -26,7 +26,7 @@ func (d *Driver) removeUnusedImages(ctx context.Context) {
 			return
 		}
 		// Without Force, the engine keeps an image that a container uses or that someone has given another name.
-		_, err := d.engine.ImageRemove(ctx, imageID, client.ImageRemoveOptions{PruneChildren: true})
+		_, err := d.getEngine().ImageRemove(ctx, imageID, client.ImageRemoveOptions{PruneChildren: true})
 		if err == nil {
 			d.config.Logger.Info("removed an unused image to free disk space", "image", imageID)
 		}

@@ -11,6 +11,11 @@ const (
 	defaultEngineTimeout = 30 * time.Second
 	// pingInterval is the time between checks of the engine.
 	pingInterval = time.Second
+	// gateTimeout is how long after a container's start its gate must have been released.
+	gateTimeout = 30 * time.Second
+	// A disk with less than these counts as full.
+	minFreeDiskBytes = 16 << 20
+	minFreeInodes    = 256
 	// closeTimeout is how long Close waits for the removals in progress.
 	closeTimeout = 5 * time.Second
 	// defaultPullTimeout is that of Config.PullTimeout.

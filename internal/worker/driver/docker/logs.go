@@ -83,7 +83,7 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 	if newest := slices.MaxFunc(cursor.positions[:], compareTimestamps).timestamp; !newest.IsZero() {
 		options.Since = newest.Add(-streamSkew).Format(time.RFC3339Nano)
 	}
-	messages, err := d.engine.ContainerLogs(ctx, t.containerID, options)
+	messages, err := d.getEngine().ContainerLogs(ctx, t.containerID, options)
 	if errdefs.IsConflict(err) {
 		return nil // The container is being removed.
 	}

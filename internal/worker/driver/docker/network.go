@@ -1,43 +1,64 @@
 package docker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
-	"github.com/containerd/errdefs"
 	"github.com/moby/moby/api/types/container"
+	"github.com/moby/moby/api/types/mount"
 	"github.com/moby/moby/api/types/network"
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/gate"
 	"github.com/quorate/quorate/internal/worker/network/overlay"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
+// The engine gives a task's container a network namespace with only loopback, and runs the gate in it. The driver then
+// has the router connect that namespace, and lets the gate execute the task's command.
+
+// defaultSearchPath is the engine's $PATH for an image without one.
+const defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
+// gatedCommand is what the start of a prepared task with an attachment needs.
+type gatedCommand struct {
+	name, searchPath string
+	routerVersion    uint64
+}
+
 func (d *Driver) openRouter() {
-	d.router = overlay.NewRouter(filepath.Join(d.config.Directory, "network"), bridgeEngine{d}, d.config.Logger)
-	if d.routerError = overlay.CheckRequirements(); d.routerError == nil {
+	d.routerError = overlay.CheckRequirements()
+	if d.routerError == nil {
+		d.router, d.routerError = overlay.Open(overlay.Config{Owner: d.owner, Directory: d.config.Directory, Logger: d.config.Logger})
+	}
+	if d.routerError == nil {
 		d.background.Go(func() { d.router.Run(d.ctx) })
 	}
 }
 
 // GetEndpointConsumer returns the router of the containers, or nil if this worker cannot have one.
 func (d *Driver) GetEndpointConsumer() discovery.Consumer {
-	if d.routerError != nil {
-		d.config.Logger.Warn("service networks are unavailable; containers without networks share the engine's default bridge", "error", d.routerError)
+	if d.router == nil {
+		d.config.Logger.Warn("service networks are unavailable; containers without networks share the engine's default bridge",
+			"error", d.routerError)
 		return nil
 	}
 	return d.router
 }
 
-// planAttachment returns nil for a task that stays outside the overlay.
+// planAttachment returns nil for a task that is on the host's network or, for lack of a router, on the engine's bridge.
 func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error) {
 	spec, err := request.Spec, d.routerError
 	if err == nil && request.Address == 0 {
@@ -49,72 +70,166 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 		}
 		return nil, err
 	}
-	attachment := &overlay.Attachment{
-		Address: overlay.ConvertAddress(request.Address), IsInternal: len(spec.Networks) > 0, HasOwnDNSServers: len(spec.GetContainer().GetDnsServers()) > 0,
-	}
+	attachment := &overlay.Attachment{Address: overlay.ConvertAddress(request.Address), IsInternal: len(spec.Networks) > 0}
 	for _, attached := range spec.Networks {
-		attachment.Networks, attachment.IsInternal = append(attachment.Networks, attached.Name), attachment.IsInternal && attached.Internal
+		attachment.Networks = append(attachment.Networks, attached.Name)
+		attachment.IsInternal = attachment.IsInternal && attached.Internal
+	}
+	for _, port := range spec.Ports {
+		if port.Published != 0 {
+			hostPort := overlay.HostPort{Port: overlay.NewPort(port.Protocol, port.Published), Target: uint16(port.Target)}
+			attachment.HostPorts = append(attachment.HostPorts, hostPort)
+		}
 	}
 	return attachment, nil
 }
 
-// attachTask connects the container in options to the worker's bridge. The router adds t to the packet filter and the
+// interfaceSysctlPattern matches the settings that cannot be applied before the interface exists.
+var interfaceSysctlPattern = regexp.MustCompile(`^net\.ipv[46]\.(conf|neigh)\.` + overlay.InterfaceName + `\.\w+$`)
+
+// attachTask takes the network of the container in options away from the engine. The router adds t to its table and its
 // resolver while the engine creates the container.
-func (d *Driver) attachTask(ctx context.Context, t *task, options *client.ContainerCreateOptions) error {
-	if t.Attachment == nil {
-		return nil
+func (d *Driver) attachTask(ctx context.Context, t *task, image *localImage, options *client.ContainerCreateOptions) error {
+	config, host := options.Config, options.HostConfig
+	command := resolveCommand(config, image)
+	if len(command) == 0 {
+		return errors.New("no command specified")
 	}
-	subnet, host := overlay.GetSubnet(t.Attachment.Address), options.HostConfig
-	host.NetworkMode, host.DNS = container.NetworkMode(subnet.GetName()), append([]netip.Addr{subnet.GetGateway()}, host.DNS...)
-	options.NetworkingConfig = &network.NetworkingConfig{EndpointsConfig: map[string]*network.EndpointSettings{
-		subnet.GetName(): {IPAMConfig: &network.EndpointIPAMConfig{IPv4Address: t.Attachment.Address}},
-	}}
-	// The packet filter identifies a task by its source address, which a raw socket can choose.
-	if !slices.ContainsFunc(host.CapAdd, func(name string) bool {
-		return slices.Contains([]string{"ALL", "NET_RAW", "CAP_NET_RAW"}, strings.ToUpper(name))
-	}) {
-		host.CapDrop = append(slices.Clip(host.CapDrop), "NET_RAW")
-	}
-	d.router.AddTask(t.ID, t.Attachment)
-	return d.router.WaitForBridge(ctx, subnet)
-}
-
-// bridgeEngine implements overlay.Engine.
-type bridgeEngine struct{ *Driver }
-
-// findBridge fails if the subnet's network is another worker's.
-func (e bridgeEngine) findBridge(ctx context.Context, subnet overlay.Subnet) (exists bool, _ error) {
-	inspected, err := e.engine.NetworkInspect(ctx, subnet.GetName(), client.NetworkInspectOptions{})
-	if err == nil && inspected.Network.Labels[ownerLabel] != e.owner {
-		return false, fmt.Errorf("network %s belongs to another worker: %w", subnet.GetName(), errdefs.ErrAlreadyExists)
-	}
-	return err == nil, ignoreNotFound(err)
-}
-
-func (e bridgeEngine) EnsureBridge(ctx context.Context, subnet overlay.Subnet) error {
-	if exists, err := e.findBridge(ctx, subnet); exists || err != nil {
+	config.Hostname = cmp.Or(config.Hostname, resolver.FormatTaskName(t.ID))
+	if err := d.mountNameFiles(ctx, t, config.Hostname, host); err != nil {
 		return err
 	}
-	_, err := e.engine.NetworkCreate(ctx, subnet.GetName(), client.NetworkCreateOptions{
-		Driver: "bridge", EnableIPv6: new(false), Labels: map[string]string{ownerLabel: e.owner},
-		IPAM: &network.IPAM{Config: []network.IPAMConfig{{Subnet: subnet.Prefix, Gateway: subnet.GetGateway()}}},
-		Options: map[string]string{
-			"com.docker.network.bridge.name":                    subnet.GetName(),
-			"com.docker.network.bridge.enable_icc":              "false",
-			"com.docker.network.bridge.enable_ip_masquerade":    "false",
-			"com.docker.network.bridge.trusted_host_interfaces": subnet.GetTunnelName(),
-			"com.docker.network.driver.mtu":                     strconv.Itoa(overlay.MTU),
-		},
+	if err := os.MkdirAll(d.getGateDirectory(t), 0o700); err != nil {
+		return err
+	}
+	host.Mounts = append(host.Mounts, mount.Mount{
+		Type: mount.TypeBind, Source: d.getGateDirectory(t), Target: gate.MountPath, ReadOnly: true,
+		BindOptions: &mount.BindOptions{NonRecursive: true},
 	})
-	return err
+	t.Attachment.Sysctls = map[string]string{}
+	for name, value := range host.Sysctls {
+		if interfaceSysctlPattern.MatchString(name) {
+			t.Attachment.Sysctls[strings.ReplaceAll(strings.TrimPrefix(name, "net."), ".", "/")] = value
+			delete(host.Sysctls, name)
+		}
+	}
+	config.Entrypoint, config.Cmd, config.NetworkDisabled = []string{gate.ProgramPath}, command, true
+	config.Labels[addressLabel] = t.Attachment.Address.String()
+	host.NetworkMode, host.PortBindings = network.NetworkNone, nil
+	t.command = gatedCommand{
+		name: command[0], searchPath: findSearchPath(slices.Concat(image.config.Env, config.Env)),
+		routerVersion: d.router.AddTask(t.ID, t.Attachment),
+	}
+	return nil
 }
 
-func (e bridgeEngine) RemoveBridge(ctx context.Context, subnet overlay.Subnet) error {
-	exists, err := e.findBridge(ctx, subnet)
-	if exists {
-		_, err = e.engine.NetworkRemove(ctx, subnet.GetName(), client.NetworkRemoveOptions{})
-	} else if errdefs.IsAlreadyExists(err) {
+// resolveCommand combines the entrypoint and the arguments of config with those of the image, as the engine would.
+func resolveCommand(config *container.Config, image *localImage) []string {
+	switch {
+	case slices.Equal(config.Entrypoint, []string{""}):
+		return config.Cmd
+	case len(config.Entrypoint) > 0:
+		return slices.Concat(config.Entrypoint, config.Cmd)
+	case len(config.Cmd) > 0:
+		return slices.Concat(listImageEntrypoint(image), config.Cmd)
+	}
+	return slices.Concat(listImageEntrypoint(image), image.config.Cmd)
+}
+
+func listImageEntrypoint(image *localImage) []string {
+	if slices.Equal(image.config.Entrypoint, []string{""}) {
 		return nil
 	}
-	return err
+	return image.config.Entrypoint
+}
+
+func findSearchPath(environment []string) string {
+	for _, variable := range slices.Backward(environment) {
+		if value, isPath := strings.CutPrefix(variable, "PATH="); isPath {
+			return value
+		}
+	}
+	return defaultSearchPath
+}
+
+func (d *Driver) getGateDirectory(t *task) string {
+	return filepath.Join(d.router.GetGatesDirectory(), strconv.FormatUint(t.ID, 10))
+}
+
+// startContainer returns the engine's error, or else gateErr if the container has started and its command never will.
+func (d *Driver) startContainer(ctx context.Context, t *task) (gateErr, _ error) {
+	if t.Attachment == nil {
+		_, err := d.getEngine().ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
+		return nil, err
+	}
+	if err := gate.Install(d.getGateDirectory(t)); err != nil {
+		return err, nil
+	}
+	listener, err := gate.Listen(d.getGateDirectory(t))
+	if err != nil {
+		return err, nil
+	}
+	gateCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	released := make(chan error, 1)
+	go func() {
+		released <- listener.Release(gateCtx, t.command.name, t.command.searchPath, func(pid int) error {
+			return d.router.ConnectTask(gateCtx, t.ID, t.command.routerVersion, pid)
+		})
+	}()
+	_, err = d.getEngine().ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
+	if err != nil {
+		cancel()
+	}
+	defer time.AfterFunc(gateTimeout, cancel).Stop()
+	gateErr = <-released
+	if err != nil {
+		return nil, err
+	}
+	return gateErr, nil
+}
+
+// adoptNetwork adds a running container to the router.
+func (d *Driver) adoptNetwork(t *task, state *container.State) {
+	if t.Attachment == nil || d.router == nil {
+		return
+	}
+	pid := state.Pid
+	// The PID is one of the engine's namespace, which need not be the agent's.
+	if !t.hasProcess(pid) {
+		pid = 0
+	}
+	if err := d.router.AdoptTask(t.ID, t.Attachment, pid); err != nil {
+		d.config.Logger.Warn("cannot find the network namespace of a container", "task", t.ID, "error", err)
+	}
+}
+
+func (d *Driver) releaseNetwork(t *task) {
+	if t.Attachment == nil || d.router == nil {
+		return
+	}
+	d.router.RemoveTask(t.ID)
+	if err := errors.Join(os.RemoveAll(d.getGateDirectory(t)), os.RemoveAll(d.getNameFilesDirectory(t))); err != nil {
+		d.config.Logger.Error("cannot remove the network files of a task", "task", t.ID, "error", err)
+	}
+}
+
+// removeOrphanedNetworkFiles removes the files of containers that were never created, or were removed while no agent ran.
+func (d *Driver) removeOrphanedNetworkFiles() (err error) {
+	if d.router == nil {
+		return nil
+	}
+	for _, directory := range []string{d.router.GetGatesDirectory(), filepath.Join(d.config.Directory, nameFilesDirectory)} {
+		// The directory does not exist before the first task.
+		entries, _ := os.ReadDir(directory)
+		for _, entry := range entries {
+			if taskID, _ := strconv.ParseUint(entry.Name(), 10, 64); d.tasks[taskID] == nil {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("remove the network files of earlier tasks: %w", err)
+	}
+	return nil
 }

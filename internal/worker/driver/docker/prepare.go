@@ -3,6 +3,7 @@ package docker
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -83,9 +84,6 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
 	defer cancel()
 	options, err := d.convertSpec(&t.record, request.Spec, image)
-	if err == nil {
-		err = d.attachTask(ctx, t, &options)
-	}
 	if err != nil {
 		return err
 	}
@@ -99,7 +97,17 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {
 		return err
 	}
-	created, err := d.engine.ContainerCreate(ctx, options)
+	if t.Attachment != nil {
+		if err := d.attachTask(ctx, t, image, &options); err != nil {
+			return err
+		}
+	}
+	encodedRecord, err := json.Marshal(&t.record)
+	if err != nil {
+		return err
+	}
+	options.Config.Labels[recordLabel] = string(encodedRecord)
+	created, err := d.getEngine().ContainerCreate(ctx, options)
 	if err != nil {
 		// After a conflict, the name is that of a container that this driver has not created.
 		if !errdefs.IsConflict(err) {
@@ -114,9 +122,6 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			return fmt.Errorf("the engine cannot enforce a limit: %s", warning)
 		}
 	}
-	if t.Attachment != nil {
-		return d.router.Sync(ctx)
-	}
 	return nil
 }
 
@@ -130,15 +135,15 @@ func (d *Driver) ensureVolume(ctx context.Context, mount *api.Mount) error {
 		return errors.New("the name must start with a letter or digit, and hold only those and _.-")
 	}
 	if mount.External {
-		_, err := d.engine.VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
+		_, err := d.getEngine().VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
 		return err
 	}
 	volumeDriver, options := cmp.Or(mount.VolumeDriver, "local"), convertLabels(mount.VolumeOptions)
-	inspected, err := d.engine.VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
+	inspected, err := d.getEngine().VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
 	volume := inspected.Volume
 	if errdefs.IsNotFound(err) {
 		var created client.VolumeCreateResult
-		created, err = d.engine.VolumeCreate(ctx, client.VolumeCreateOptions{
+		created, err = d.getEngine().VolumeCreate(ctx, client.VolumeCreateOptions{
 			Name: mount.Source, Driver: volumeDriver, DriverOpts: options, Labels: map[string]string{ownerLabel: d.owner},
 		})
 		volume = created.Volume

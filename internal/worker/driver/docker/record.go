@@ -25,8 +25,10 @@ const (
 	// serviceLabel and taskLabel are for `docker ps --filter` and log collectors.
 	serviceLabel = "quorate.service"
 	taskLabel    = "quorate.task"
+	// addressLabel holds the address of a task, which the engine does not know.
+	addressLabel = "quorate.address"
 
-	recordVersion = 1
+	recordVersion = 2
 )
 
 // record is what a later driver needs to adopt a container. The engine stores it with the container, so the two cannot
@@ -54,7 +56,8 @@ func (r *record) getIdentity() driver.Identity {
 }
 
 func decodeRecord(label string) (decoded record, err error) {
-	if err = json.Unmarshal([]byte(label), &decoded); err == nil && decoded.FormatVersion != recordVersion {
+	err = json.Unmarshal([]byte(label), &decoded)
+	if err == nil && decoded.FormatVersion != recordVersion && decoded.FormatVersion != level2RecordVersion {
 		err = fmt.Errorf("format version is %d, expected %d", decoded.FormatVersion, recordVersion)
 	}
 	return decoded, err

@@ -10,6 +10,8 @@ import (
 	"github.com/moby/moby/api/types/mount"
 	"github.com/moby/moby/client"
 	"github.com/moby/sys/mountinfo"
+
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 // skippedFileSystems are those of namespace files and of automount triggers, which hold no files of their own.
@@ -21,13 +23,13 @@ func (d *Driver) listSubmounts(ctx context.Context, mounts []mount.Mount) ([]mou
 	if !slices.ContainsFunc(mounts, isReadOnlyBind) {
 		return nil, nil
 	}
-	engine, err := d.engine.Info(ctx, client.InfoOptions{})
+	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
 	if err != nil {
 		return nil, err
 	}
 	hostMounts, err := mountinfo.GetMounts(mountinfo.FilterFunc(func(info *mountinfo.Info) (skip, stop bool) {
 		// The mounts of other containers may be gone when this one starts.
-		isOfContainer := isBelow(info.Mountpoint, engine.Info.DockerRootDir)
+		isOfContainer := isBelow(info.Mountpoint, engine.Info.DockerRootDir) || isBelow(info.Mountpoint, overlay.RuntimeDirectory)
 		return isOfContainer || slices.Contains(skippedFileSystems, info.FSType), false
 	}))
 	if err != nil {

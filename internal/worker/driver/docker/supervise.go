@@ -25,6 +25,7 @@ type task struct {
 	// removed is closed when the removal of the container has ended.
 	removed chan struct{}
 	output  outputCursor
+	command gatedCommand
 
 	// hasBeenStarted is set before the engine is asked to start the container.
 	hasBeenStarted, isStopping bool
@@ -57,12 +58,15 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	defer cancel()
 	var state *container.State
 	var inspectErr error
-	_, err := d.engine.ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
+	gateErr, err := d.startContainer(ctx, t)
 	if err != nil {
 		state, inspectErr = d.inspectState(ctx, t)
 	}
 	d.mutex.Lock()
 	switch {
+	case gateErr != nil:
+		t.failure = "cannot start: " + gateErr.Error()
+		d.finishTask(t, nil)
 	case err == nil:
 		d.superviseTask(t)
 	case inspectErr == nil && !isRunning(state):
@@ -78,7 +82,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 
 // inspectState returns nil if the container does not exist.
 func (d *Driver) inspectState(ctx context.Context, t *task) (*container.State, error) {
-	inspected, err := d.engine.ContainerInspect(ctx, t.containerID, client.ContainerInspectOptions{})
+	inspected, err := d.getEngine().ContainerInspect(ctx, t.containerID, client.ContainerInspectOptions{})
 	return inspected.Container.State, ignoreNotFound(err)
 }
 
@@ -111,7 +115,7 @@ func (d *Driver) waitForExit(t *task) {
 		if pid == 0 {
 			pid = d.findProcessID(t)
 		}
-		waiter := d.engine.ContainerWait(t.ctx, t.containerID, client.ContainerWaitOptions{})
+		waiter := d.getEngine().ContainerWait(t.ctx, t.containerID, client.ContainerWaitOptions{})
 		select {
 		case <-waiter.Result:
 		case err := <-waiter.Error:
@@ -157,9 +161,7 @@ func (d *Driver) finishTask(t *task, state *container.State) {
 
 func (d *Driver) releaseTask(t *task) {
 	d.removeFiles(t)
-	if t.Attachment != nil {
-		d.router.RemoveTask(t.ID)
-	}
+	d.releaseNetwork(t)
 	t.cancel()
 }
 
@@ -194,7 +196,7 @@ func (d *Driver) stopTask(t *task, failure string) {
 
 func (d *Driver) sendSignal(t *task, signal string) {
 	d.retryRequest(t.ctx, t, "signal", func(ctx context.Context) error {
-		_, err := d.engine.ContainerKill(ctx, t.containerID, client.ContainerKillOptions{Signal: signal})
+		_, err := d.getEngine().ContainerKill(ctx, t.containerID, client.ContainerKillOptions{Signal: signal})
 		if errdefs.IsConflict(err) || errdefs.IsInvalidArgument(err) {
 			return nil // The container is not running, or SIGKILL has to stop it.
 		}
@@ -247,11 +249,14 @@ func (d *Driver) removeTask(t *task) {
 				}
 			}
 			// Force covers a start that the engine completed after the driver that requested it had crashed.
-			_, err := d.engine.ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: true, Force: true})
+			_, err := d.getEngine().ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: true, Force: true})
 			return ignoreNotFound(err)
 		})
 		if d.ctx.Err() == nil {
 			d.removeFailure(t)
+		}
+		if t.Attachment != nil && t.Attachment.IsOfEngine {
+			d.removeLevel2Bridge(d.ctx)
 		}
 		if hasOutput {
 			if err := d.logs.Retire(t.getIdentity()); err != nil {

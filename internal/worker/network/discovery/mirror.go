@@ -14,10 +14,12 @@ import (
 // View maps each selection of which the worker has a copy to its directory.Selection.FindContent. It is immutable.
 type View map[directory.Selection]*directory.Node
 
-// Consumer is whatever routes the traffic of a worker's tasks. Neither method may block.
+// Consumer is whatever routes the traffic of a worker's tasks. No method may block.
 type Consumer interface {
 	// ListSelections returns the parts of the directory that the consumer needs now.
 	ListSelections() []directory.Selection
+	// GetSelectionSignal returns a channel that receives when the consumer is waiting for a new selection. It may be nil.
+	GetSelectionSignal() <-chan struct{}
 	// ApplyView is called with the stored view before any task is prepared, and then after every change.
 	ApplyView(workerKey certificate.PublicKey, view View)
 }

@@ -3,24 +3,53 @@ package overlay
 import "time"
 
 const (
-	// TunnelPort is the UDP port of VXLAN between workers. It differs from Swarm's, so that both can share a machine.
-	TunnelPort = 7404
-	// resolverPort is the port on the gateway address to which the tasks' DNS queries are translated.
-	resolverPort = 7405
-	// MTU leaves room for the 50 bytes of VXLAN on links with an MTU of 1,450 or more.
-	MTU = 1400
+	// VXLANPort differs from Swarm's, so that both can share a machine.
+	VXLANPort = 7404
+	// FirstWireGuardPort is the UDP port of the first worker of a machine. Each further one takes the next.
+	FirstWireGuardPort = 7406
+	maxMachineWorkers  = 256
 
-	// resyncInterval is the time after which the kernel's state is written again, in case something else has changed it,
-	// and after which the host names of workers are resolved again.
-	resyncInterval = 30 * time.Second
-	// retryInterval replaces resyncInterval after a failure.
-	retryInterval = time.Second
-	// syncTimeout bounds one update of the kernel's state.
-	syncTimeout = time.Minute
-	// maxDumpAttempts bounds the repetitions of a netlink dump.
-	maxDumpAttempts = 10
-	// maxConcurrentLookups bounds the host names that are being resolved.
+	// checkInterval is the time between checks of the router, and between probes.
+	checkInterval = 400 * time.Millisecond
+	// hostCheckInterval is the time between checks of the host, which run iptables.
+	hostCheckInterval = 700 * time.Millisecond
+	// updateTimeout bounds one update of the kernel's state.
+	updateTimeout = time.Minute
+	// problemDelay is how long a fault must resist repair before the worker reports it.
+	problemDelay = 3 * time.Second
+
+	// maxMissedProbes probes without a response make a peer unreachable, at most 1.6 s after its failure.
+	maxMissedProbes = 3
+	// isolationProbes without a response outlast the 10 s after which the cluster marks a failed worker as down.
+	isolationProbes = int(13 * time.Second / checkInterval)
+	// maxIdleProbedPeers is the number of peers with endpoints above which only those with recent connections are probed.
+	maxIdleProbedPeers = 64
+	// samplePeerCount is the number of peers that are probed in any case, so that a worker notices its own isolation.
+	samplePeerCount = 3
+	// probeBufferBytes holds the responses of several thousand peers.
+	probeBufferBytes = 8 << 20
+
+	// transportSwitchDelay lets a peer learn of a new transport before it gets packets on it, and transportOverlap
+	// lets it stop using the old one.
+	transportSwitchDelay = 3 * time.Second
+	transportOverlap     = 10 * time.Second
+
+	// A worker's host name is resolved once. While that worker is unreachable, it is resolved again after a delay that
+	// doubles from minLookupInterval to maxLookupInterval.
+	minLookupInterval = 2 * time.Second
+	maxLookupInterval = 2 * time.Minute
+	// vxlanLookupInterval applies to all peers on VXLAN, whose packets are accepted by their source address.
+	vxlanLookupInterval  = time.Hour
 	maxConcurrentLookups = 16
+
+	// listenerHoldTime is how long a port stays with a process of the machine that has stopped listening, so that no task
+	// gets its connections during a restart.
+	listenerHoldTime = 30 * time.Second
 	// maxRequestedNames bounds the names that a worker follows on large networks.
 	maxRequestedNames = 1024
+	// maxConcurrentRepairs bounds the tasks whose interface is being replaced.
+	maxConcurrentRepairs = 16
+
+	defaultLinkMTU = 1500
+	maxLinkMTU     = 9000
 )

@@ -1,17 +1,18 @@
 package overlay
 
 import (
-	"bytes"
-	"iter"
+	"encoding/json"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
+	"strconv"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
-	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
-	"github.com/quorate/quorate/internal/worker/network/overlay/resolver"
+	"github.com/quorate/quorate/internal/worker/network/nftables"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 var (
@@ -19,196 +20,280 @@ var (
 	ingressSelection = directory.Selection{Scope: directory.IngressScope}
 )
 
-// networkPlan lets Members, the local tasks of a network, connect to Peers.
-type networkPlan struct{ Members, Peers []netip.Addr }
+type (
+	elementMap = map[nftables.Element]string
+	recordMap  = map[resolver.Key]string
+)
 
-// ingressPort is a port of every container worker.
-type ingressPort struct {
-	Protocol string
-	Number   uint32
+// planner derives the elements of the router's sets and the resolver's records from the local tasks and the directory.
+// It does no I/O, and each change costs in proportion to the names that it affects.
+type planner struct {
+	elements  *entries[nftables.Element]
+	records   *entries[resolver.Key]
+	balancers *balancers
+
+	tasks map[uint64]*localTask
+	// view holds the selections that are in effect. names and networks are derived from it.
+	view     discovery.View
+	names    map[directory.Selection]*directory.Node
+	networks map[string]networkState
+	// networkIDs numbers the networks for the sets, so that no text of a spec reaches nft.
+	networkIDs map[string]int
 }
 
-// ingressPlan leads an ingress port to Targets.
-type ingressPlan struct {
-	ingressPort
-	Targets []netip.AddrPort
+// networkState is what the worker knows of a network that it has fetched.
+type networkState struct{ isLarge, knowsInternal, isInternal bool }
+
+// The owners of entries, besides a directory.Selection for a name and a balancerKey.
+type (
+	taskOwner    uint64
+	networkOwner string
+	routerOwner  struct{}
+)
+
+func newPlanner(setElement func(nftables.Element, *string), setRecord func(resolver.Key, *string)) *planner {
+	elements := newEntries(setElement)
+	return &planner{
+		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements), tasks: map[uint64]*localTask{},
+		names: map[directory.Selection]*directory.Node{}, networks: map[string]networkState{}, networkIDs: map[string]int{},
+	}
 }
 
-// listValues iterates over the values in trie. Being certified, they fail to decode only if a later release changes
-// their type.
-func listValues[M any, P interface {
-	*M
-	api.Message
-}](trie *directory.Node) iter.Seq[P] {
-	return func(yield func(P) bool) {
-		for leaf := range trie.ListLeaves() {
-			if value := P(new(M)); value.UnmarshalVT(leaf.Value) == nil && !yield(value) {
-				return
-			}
+func encodeRecord(record any) string {
+	// Records hold only strings, flags and addresses.
+	encoded, _ := json.Marshal(record)
+	return string(encoded)
+}
+
+func (p *planner) getNetworkID(network string) int {
+	if p.networkIDs[network] == 0 {
+		p.networkIDs[network] = len(p.networkIDs) + 1
+	}
+	return p.networkIDs[network]
+}
+
+func (p *planner) getPeerElement(network string, address netip.Addr) nftables.Element {
+	return nftables.Element{Set: "peers", Key: fmt.Sprintf("%d . %s", p.getNetworkID(network), address)}
+}
+
+// setTasks applies changes, in which a nil task is a removal.
+func (p *planner) setTasks(changes map[uint64]*localTask) {
+	if len(changes) == 0 {
+		return
+	}
+	for taskID, task := range changes {
+		if previous := p.tasks[taskID]; previous != nil && task == nil {
+			p.balancers.staleAddresses[previous.Address] = true
+		}
+		if task == nil {
+			delete(p.tasks, taskID)
+		} else {
+			p.tasks[taskID] = task
+		}
+		p.planTask(taskID, task)
+	}
+	p.records.replace(routerOwner{}, recordMap{resolver.ProbeKey: encodeRecord(p.reportTasks())})
+}
+
+func (p *planner) reportTasks() (report taskReport) {
+	for _, taskID := range slices.Sorted(maps.Keys(p.tasks)) {
+		report = report.add(p.tasks[taskID].Address)
+	}
+	return report
+}
+
+func (p *planner) planTask(taskID uint64, task *localTask) {
+	elements, records := elementMap{}, recordMap{}
+	defer func() {
+		p.elements.replace(taskOwner(taskID), elements)
+		p.records.replace(taskOwner(taskID), records)
+	}()
+	if task == nil {
+		return
+	}
+	address := task.Address.String()
+	elements[nftables.Element{Set: "tasks", Key: fmt.Sprintf("%q . %s", getLinkName(task.Address), address)}] = ""
+	for index, network := range task.Networks {
+		membership := nftables.Element{Set: "memberships", Key: fmt.Sprintf("%s . %d", address, index)}
+		elements[membership], elements[p.getPeerElement(network, task.Address)] = strconv.Itoa(p.getNetworkID(network)), ""
+	}
+	isExternal, isKnown := p.findExternalAccess(task)
+	if isExternal {
+		elements[nftables.Element{Set: "external_tasks", Key: address}] = ""
+	} else if isKnown {
+		elements[nftables.Element{Set: "internal_tasks", Key: address}] = ""
+	}
+	if task.process != nil {
+		for _, port := range task.HostPorts {
+			elements[nftables.Element{Set: "host_ports", Key: port.Port.formatKey()}] = fmt.Sprintf("%s . %d", address, port.Target)
 		}
 	}
+	records[resolver.GetClientKey(task.Address)] = encodeRecord(resolver.Client{
+		Networks: task.Networks, IsInternal: !isExternal, Servers: task.DNSServers, HasNextServer: task.HasNextDNSServer,
+	})
 }
 
-func listRoutes(view discovery.View) (routes []*workerpb.DirectoryRoute) {
-	for group := range listValues[workerpb.DirectoryRoutes](view[routesSelection]) {
-		routes = append(routes, group.Routes...)
+// findExternalAccess reports whether task has a network that no service declares internal. A new task gets no access
+// before that is known, and an adopted one keeps what its own spec gives it.
+func (p *planner) findExternalAccess(task *localTask) (isExternal, isKnown bool) {
+	if task.IsInternal || len(task.Networks) == 0 {
+		return !task.IsInternal, true
 	}
-	return routes
+	isKnown = true
+	for _, network := range task.Networks {
+		state := p.networks[network]
+		if !state.isInternal && (state.knowsInternal || task.isAdopted) {
+			return true, true
+		}
+		isKnown = isKnown && state.knowsInternal
+	}
+	return false, isKnown
 }
 
-// listEndpoints returns the containers of a service, and those of them that get new connections.
-func listEndpoints(service *directory.Node) (all, preferred []*workerpb.DirectoryEndpoint) {
-	for endpoint := range listValues[workerpb.DirectoryEndpoint](service.Nested) {
-		if endpoint.Address != 0 && !endpoint.IsUnready {
-			if all = append(all, endpoint); !endpoint.IsFallback {
-				preferred = append(preferred, endpoint)
-			}
+// setAddressRanges gives every service a virtual address in each of ranges. Names resolve to the first.
+func (p *planner) setAddressRanges(ranges []*api.AddressRange) {
+	if slices.EqualFunc(ranges, p.balancers.addressRanges, (*api.AddressRange).EqualVT) {
+		return
+	}
+	p.balancers.addressRanges = ranges
+	for name, services := range p.names {
+		p.planName(name, services, true)
+	}
+}
+
+// nameChange is the new content of a name. A name of a large network can be known without existing.
+type nameChange struct {
+	services *directory.Node
+	isKnown  bool
+}
+
+func (p *planner) applyView(view discovery.View) {
+	next, networks := selectEffectiveView(view)
+	changes := map[directory.Selection]nameChange{}
+	for selection, content := range p.view {
+		if _, isKept := next[selection]; !isKept {
+			listChanges(selection, content, nil, false, changes)
 		}
 	}
-	if len(preferred) == 0 {
-		return all, all
-	}
-	return all, preferred
-}
-
-// findSubnet returns the subnet of the newest task or, without tasks, that of the worker's route. It may be invalid.
-func (in *inputs) findSubnet() Subnet {
-	if len(in.tasks) > 0 {
-		return GetSubnet(in.tasks[slices.Max(slices.Collect(maps.Keys(in.tasks)))].Address)
-	}
-	for _, route := range listRoutes(in.view) {
-		if bytes.Equal(route.KeyPrefix, in.workerKey[:directory.KeyPrefixLength]) {
-			return GetSubnet(ConvertAddress(route.Subnet))
+	for selection, content := range next {
+		if previous, exists := p.view[selection]; !exists || previous.GetHash() != content.GetHash() {
+			listChanges(selection, previous, content, true, changes)
 		}
 	}
-	return Subnet{}
-}
-
-func (in *inputs) groupTasksByNetwork() map[string][]netip.Addr {
-	members := map[string][]netip.Addr{}
-	for _, task := range in.tasks {
-		for _, network := range task.Networks {
-			members[network] = append(members[network], task.Address)
-		}
+	p.view = next
+	for name, change := range changes {
+		p.planName(name, change.services, change.isKnown)
 	}
-	return members
+	p.planNetworks(networks)
 }
 
-func sortAddresses(addresses []netip.Addr) []netip.Addr {
-	slices.SortFunc(addresses, netip.Addr.Compare)
-	return slices.Compact(addresses)
-}
-
-// planRules returns the content of the nftables table, without its workers. Equal inputs give equal plans.
-func (in *inputs) planRules(subnet Subnet) *rulesPlan {
-	plan := &rulesPlan{Subnet: subnet, Services: map[string][]netip.Addr{}, Ingress: in.planIngress()}
-	for _, task := range in.tasks {
-		if plan.Tasks = append(plan.Tasks, task.Address); !task.IsInternal {
-			plan.ExternalTasks = append(plan.ExternalTasks, task.Address)
+// selectEffectiveView keeps one source for each name: its whole network or, if that is large, the name's own selection.
+func selectEffectiveView(view discovery.View) (discovery.View, map[string]networkState) {
+	effective, networks := discovery.View{}, map[string]networkState{}
+	for selection, content := range view {
+		whole := directory.Selection{Scope: selection.Scope}
+		isLarge := whole.IsTooLarge(view[whole])
+		if selection != routesSelection && isLarge == (selection != whole) {
+			effective[selection] = content
 		}
-	}
-	plan.Tasks, plan.ExternalTasks = sortAddresses(plan.Tasks), sortAddresses(plan.ExternalTasks)
-	members, peers := in.groupTasksByNetwork(), in.groupTasksByNetwork()
-	for selection, content := range in.view {
-		if members[selection.Scope] == nil {
+		if selection != whole || !selection.IsNetwork() {
 			continue
 		}
-		for _, service := range listServices(selection, content) {
-			all, preferred := listEndpoints(service)
-			peers[selection.Scope] = append(peers[selection.Scope], listAddresses(all)...)
-			// Of two copies of a service, either will do: they converge with the next update.
-			plan.Services[getServiceAddress(service).String()] = listAddresses(preferred)
+		declarations, isKnown := content.FindNested(directory.InternalName), true
+		if isLarge {
+			declarations, isKnown = view[directory.Selection{Scope: selection.Scope, Name: directory.InternalName}]
 		}
+		networks[selection.Scope] = networkState{isLarge: isLarge, knowsInternal: isKnown, isInternal: declarations != nil}
 	}
-	for _, network := range slices.Sorted(maps.Keys(members)) {
-		plan.Networks = append(plan.Networks, networkPlan{sortAddresses(members[network]), sortAddresses(peers[network])})
-	}
-	return plan
+	return effective, networks
 }
 
-// listServices iterates over the names and service leaves in the content of a selection.
-func listServices(selection directory.Selection, content *directory.Node) iter.Seq2[string, *directory.Node] {
+// listChanges adds the names that differ between two contents of selection.
+func listChanges(selection directory.Selection, previous, next *directory.Node, isSelected bool, changes map[directory.Selection]nameChange) {
 	if selection.Name != "" {
-		content = (*directory.Node)(nil).Set(selection.Name, nil, content)
+		changes[selection] = nameChange{next, isSelected}
+		return
 	}
-	return func(yield func(string, *directory.Node) bool) {
-		for name := range content.ListLeaves() {
-			for service := range name.Nested.ListLeaves() {
-				if directory.DecodeID(service.Key) != directory.HostsID && !yield(name.Key, service) {
-					return
-				}
-			}
+	directory.VisitChanges(previous, next, func(name string, leaf *directory.Node) {
+		change := nameChange{}
+		if leaf != nil {
+			change = nameChange{leaf.Nested, true}
+		}
+		changes[directory.Selection{Scope: selection.Scope, Name: name}] = change
+	})
+}
+
+func (p *planner) planNetworks(networks map[string]networkState) {
+	isChanged := map[string]bool{}
+	for network := range p.networks {
+		if _, isKept := networks[network]; !isKept {
+			isChanged[network] = true
+			p.records.replace(networkOwner(network), nil)
+		}
+	}
+	for network, state := range networks {
+		if previous, exists := p.networks[network]; !exists || previous != state {
+			isChanged[network] = true
+			record := encodeRecord(resolver.Network{IsLarge: state.isLarge})
+			p.records.replace(networkOwner(network), recordMap{resolver.GetNetworkKey(network): record})
+		}
+	}
+	p.networks = networks
+	if len(isChanged) == 0 {
+		return
+	}
+	for taskID, task := range p.tasks {
+		if slices.ContainsFunc(task.Networks, func(network string) bool { return isChanged[network] }) {
+			p.planTask(taskID, task)
 		}
 	}
 }
 
-func getServiceAddress(service *directory.Node) netip.Addr {
-	return ConvertAddress(directory.GetServiceAddress(nil, directory.DecodeID(service.Key)))
+// countMemberships returns the largest number of networks of a local task.
+func (p *planner) countMemberships() (count int) {
+	for _, task := range p.tasks {
+		count = max(count, len(task.Networks))
+	}
+	return count
 }
 
-func listAddresses(endpoints []*workerpb.DirectoryEndpoint) (addresses []netip.Addr) {
-	for _, endpoint := range endpoints {
-		addresses = append(addresses, ConvertAddress(endpoint.Address))
-	}
-	return addresses
-}
-
-func (in *inputs) planIngress() (plans []ingressPlan) {
-	for name := range in.view[ingressSelection].ListLeaves() {
-		// An automatic rollback can restore a port that another service has taken meanwhile. The older service gets it.
-		var oldest *directory.Node
-		for service := range name.Nested.ListLeaves() {
-			if oldest == nil || directory.DecodeID(service.Key) < directory.DecodeID(oldest.Key) {
-				oldest = service
-			}
-		}
-		plan := ingressPlan{ingressPort: ingressPort{Protocol: "tcp"}}
-		_, preferred := listEndpoints(oldest)
-		for _, endpoint := range preferred {
-			for _, port := range endpoint.IngressPorts {
-				if directory.FormatIngressName(port) != name.Key {
-					continue
-				}
-				if plan.Number = port.Ingress; port.Protocol == "udp" {
-					plan.Protocol = "udp"
-				}
-				plan.Targets = append(plan.Targets, netip.AddrPortFrom(ConvertAddress(endpoint.Address), uint16(port.Target)))
-			}
-		}
-		if len(plan.Targets) > 0 {
-			plans = append(plans, plan)
-		}
-	}
-	return plans
-}
-
-// planNames returns the resolver's records.
-func (in *inputs) planNames() *resolver.Table {
-	table := &resolver.Table{Clients: map[netip.Addr]resolver.Client{}, Networks: map[string]*resolver.Network{}}
-	for _, task := range in.tasks {
-		table.Clients[task.Address] = resolver.Client{Networks: task.Networks, IsInternal: task.IsInternal, HasOwnServers: task.HasOwnDNSServers}
-		for _, network := range task.Networks {
-			table.Networks[network] = &resolver.Network{Names: map[string]resolver.Addresses{}}
-		}
-	}
-	for selection, content := range in.view {
-		network, whole := table.Networks[selection.Scope], directory.Selection{Scope: selection.Scope}
-		isLarge := whole.IsTooLarge(in.view[whole])
-		switch {
-		case network == nil, selection != whole && !isLarge:
-			continue
-		case selection == whole:
-			network.IsComplete, network.IsLarge = !isLarge, isLarge
-		default:
-			network.Names[selection.Name] = resolver.Addresses{}
-		}
-		for name, service := range listServices(selection, content) {
-			_, preferred := listEndpoints(service)
-			known := network.Names[name]
-			network.Names[name] = resolver.Addresses{
-				Services: append(known.Services, getServiceAddress(service)), Tasks: append(known.Tasks, listAddresses(preferred)...),
+// listHostPorts returns the ports that running tasks publish in host mode.
+func (p *planner) listHostPorts() map[Port]*localTask {
+	ports := map[Port]*localTask{}
+	for _, task := range p.tasks {
+		for _, port := range task.HostPorts {
+			if task.process != nil {
+				ports[port.Port] = task
 			}
 		}
 	}
-	return table
+	return ports
+}
+
+// taskReport tells other workers which tasks exist. For each subnet, it has its first address and one bit for each host.
+type taskReport []byte
+
+const reportEntryBytes = 4 + directory.SubnetSize/8
+
+func (r taskReport) findBitmap(address netip.Addr) []byte {
+	for ; len(r) >= reportEntryBytes; r = r[reportEntryBytes:] {
+		if [4]byte(r) == getSubnet(address).Addr().As4() {
+			return r[4:reportEntryBytes]
+		}
+	}
+	return nil
+}
+
+func (r taskReport) add(address netip.Addr) taskReport {
+	if r.findBitmap(address) == nil {
+		r = slices.Concat(r, getSubnet(address).Addr().AsSlice(), make([]byte, directory.SubnetSize/8))
+	}
+	number := getHostNumber(address)
+	r.findBitmap(address)[number/8] |= 1 << (number % 8)
+	return r
+}
+
+func (r taskReport) contains(address netip.Addr) bool {
+	bitmap, number := r.findBitmap(address), getHostNumber(address)
+	return bitmap != nil && bitmap[number/8]&(1<<(number%8)) != 0
 }

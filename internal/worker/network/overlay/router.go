@@ -1,230 +1,273 @@
-// Package overlay carries the traffic of service networks in the kernel of a container worker.
+// Package overlay is the network of a worker's containers. The engine has no part in it.
 //
-// Each worker has one subnet on a bridge, and reaches the other subnets through VXLAN (tunnel.go). An nftables table
-// translates the virtual addresses of services and the ingress ports to endpoints, and drops traffic between tasks that
-// share no network (rules.nft). A separate process responds to DNS queries (package resolver). All of these outlive the
-// agent.
+// Each task has a veth pair to the router, a network namespace of the worker (site.go, task.go). The router's nftables
+// table permits connections within a network, and translates virtual addresses and published ports (router.nft). A
+// tunnel leads to the other workers (peers.go, tunnel.go), and the uplink to the host (uplink.go). All of this outlives
+// the agent, as does the resolver.
 //
-// plan.go computes their state from the verified directory and the local tasks, and kernel.go writes it.
+// plan.go derives the table's elements and the resolver's records from the verified directory. path.go writes them, and
+// repairs what something else has removed.
 package overlay
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
-	"maps"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
-	"github.com/quorate/quorate/internal/worker/network/overlay/resolver"
 )
 
-// Attachment is what the router knows of a local task.
+// Attachment is what the router knows of a local task. A container's label stores it.
 type Attachment struct {
 	Address  netip.Addr `json:"address"`
 	Networks []string   `json:"networks,omitempty"`
-	// IsInternal is set if the task may reach nothing outside its networks.
-	IsInternal bool `json:"is_internal,omitempty"`
-	// HasOwnDNSServers is set if the task resolves other names through servers of its own.
-	HasOwnDNSServers bool `json:"has_own_dns_servers,omitempty"`
+	// IsInternal is set if the task's spec declares all of its networks internal.
+	IsInternal bool       `json:"is_internal,omitempty"`
+	HostPorts  []HostPort `json:"host_ports,omitempty"`
+	// DNSServers and HasNextDNSServer are those of resolver.Client.
+	DNSServers       []netip.Addr `json:"dns_servers,omitempty"`
+	HasNextDNSServer bool         `json:"has_own_dns_servers,omitempty"`
+	// Sysctls holds the settings of the task's interface, by their paths under /proc/sys/net.
+	Sysctls map[string]string `json:"sysctls,omitempty"`
+	// IsOfEngine is set for a container that an earlier release has started on a bridge of the engine. The engine still
+	// has a DNS server in it, which forwards to the gateway, and listens on its host ports.
+	IsOfEngine bool `json:"-"`
 }
 
-// Engine manages the bridge of a subnet, to which it connects containers.
-type Engine interface {
-	// EnsureBridge creates the bridge unless it exists. The engine must drop all traffic to it that the router has not
-	// accepted.
-	EnsureBridge(ctx context.Context, subnet Subnet) error
-	// RemoveBridge removes the bridge if it exists.
-	RemoveBridge(ctx context.Context, subnet Subnet) error
+// HostPort is a port that a task publishes in host mode.
+type HostPort struct {
+	Port   Port   `json:"port"`
+	Target uint16 `json:"target"`
+}
+
+// localTask is immutable.
+type localTask struct {
+	*Attachment
+	// process is nil until the task has its interface.
+	process *taskProcess
+	// isAdopted is set if an earlier agent has started the task.
+	isAdopted bool
+}
+
+// Config configures a Router.
+type Config struct {
+	// Owner identifies the worker on its machine. It has at least eight hexadecimal digits.
+	Owner string
+	// Directory is durable, and private to the worker.
+	Directory string
+	Logger    *slog.Logger
 }
 
 // Router implements discovery.Consumer for the containers of one worker.
 type Router struct {
-	logger *slog.Logger
-	files  resolver.Files
-	// changed wakes the goroutine that writes the kernel's state, and routesChanged the one that resolves host names.
-	changed, routesChanged wait.Signal
+	site *site
+	// changed wakes the goroutine that writes the kernel's state, and selectionsChanged the agent's poller.
+	changed, selectionsChanged wait.Signal
 
-	// kernelMutex guards kernel and appliedVersion. It is taken before mutex.
-	kernelMutex    sync.Mutex
-	kernel         kernel
-	appliedVersion uint64
+	// pathMutex guards path. It is taken before mutex.
+	pathMutex sync.Mutex
+	path      *dataPath
 
 	mutex sync.Mutex
-	inputs
-	// version rises with each change of inputs.
-	version uint64
-	// receivedView is the argument of ApplyView.
-	receivedView discovery.View
-	// readySubnet is the subnet of the last successful Sync.
-	readySubnet Subnet
+	tasks map[uint64]*localTask
+	// pending holds what path has not been given yet.
+	pending inputs
+	// version rises with each change, and writtenVersion is that of the last successful update.
+	version, writtenVersion uint64
+	isWritten               bool
+	// receivedView is the argument of ApplyView, and view is that with retained networks. Both are nil at first.
+	receivedView, view discovery.View
 }
 
-// inputs is all that the kernel's state derives from. Only tasks is modified in place.
+// inputs is a change of what the kernel's state derives from.
 type inputs struct {
-	tasks     map[uint64]*Attachment
+	// tasks holds nil for a removed task.
+	tasks map[uint64]*localTask
+	// view is nil if it has not changed.
+	view      discovery.View
 	workerKey certificate.PublicKey
-	// view is nil until the agent has supplied the stored one.
-	view discovery.View
-	// hostAddresses holds the workers' host names that have been resolved.
-	hostAddresses map[string]netip.Addr
 }
 
-// NewRouter returns a router that keeps its files in stateDirectory. See CheckRequirements.
-func NewRouter(stateDirectory string, engine Engine, logger *slog.Logger) *Router {
-	files := resolver.Files(stateDirectory)
-	return &Router{
-		logger: logger, files: files, changed: wait.NewSignal(), routesChanged: wait.NewSignal(),
-		kernel: kernel{engine: engine, files: files, logger: logger}, inputs: inputs{tasks: map[uint64]*Attachment{}},
+// Open returns the router of a worker, and adopts what an earlier one has left. See CheckRequirements.
+func Open(config Config) (*Router, error) {
+	s, err := openSite(config)
+	if err != nil {
+		return nil, fmt.Errorf("set up the containers' network: %w", err)
 	}
+	r := &Router{
+		site: s, changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(),
+		tasks: map[uint64]*localTask{}, pending: inputs{tasks: map[uint64]*localTask{}},
+	}
+	adoptLevel2Requests(s)
+	r.path = newDataPath(s)
+	return r, nil
 }
 
-// Run keeps the kernel's state current until ctx ends, and then leaves it as it is. It writes nothing before ApplyView.
+// Close leaves the data path as it is. Run must have returned.
+func (r *Router) Close() {
+	r.pathMutex.Lock()
+	defer r.pathMutex.Unlock()
+	r.path.close()
+}
+
+// RemoveAll removes what any router of this worker has created. Later changes have no effect.
+func (r *Router) RemoveAll(ctx context.Context) error {
+	r.pathMutex.Lock()
+	defer r.pathMutex.Unlock()
+	return r.path.removeAll(ctx)
+}
+
+// GetTunnel returns what other workers need to reach this one.
+func (r *Router) GetTunnel() *api.WorkerTunnel {
+	publicKey := r.site.privateKey.PublicKey()
+	return &api.WorkerTunnel{PublicKey: publicKey[:], Port: uint32(r.site.getWireGuardPort())}
+}
+
+// GetProblem returns the gravest fault that the router could not repair, or nil.
+func (r *Router) GetProblem() *api.WorkerProblem { return r.path.problems.getGravest(time.Now()) }
+
+// GetHostAddress returns the address at which tasks reach their machine.
+func (r *Router) GetHostAddress() netip.Addr { return r.site.getUplinkAddress(hostOffset) }
+
+// GetGatesDirectory returns a private directory in memory, from which programs may be executed.
+func (r *Router) GetGatesDirectory() string { return r.site.getPath("gates") }
+
+// Run keeps the kernel's state current until ctx ends. It writes nothing before ApplyView.
 func (r *Router) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
-	background.Go(func() { r.resolveHosts(ctx) })
-	for interval := resyncInterval; waitForSignal(ctx, r.changed, interval); {
-		r.mutex.Lock()
-		hasView := r.view != nil
-		r.mutex.Unlock()
-		if !hasView {
-			continue
+	background.Go(func() { r.path.flows.run(ctx) })
+	background.Go(func() { r.path.peers.lookups.run(ctx, r.changed) })
+	timer := time.NewTimer(checkInterval)
+	defer timer.Stop()
+	for {
+		isCheck := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.changed:
+		case <-timer.C:
+			isCheck = true
+			timer.Reset(checkInterval)
 		}
-		err := r.Sync(ctx)
-		if err != nil && ctx.Err() == nil && interval != retryInterval {
-			r.logger.Error("cannot update the service networks; retrying", "error", err)
-		}
-		if interval = resyncInterval; err != nil {
-			interval = retryInterval
-		}
+		// path logs each fault, and the next check retries.
+		_ = r.update(ctx, isCheck)
 	}
 }
 
-// waitForSignal waits for signal or timeout, and reports whether ctx is still live.
-func waitForSignal(ctx context.Context, signal wait.Signal, timeout time.Duration) bool {
-	timeoutCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	signal.Wait(timeoutCtx)
-	return ctx.Err() == nil
-}
-
-// Sync returns when the kernel reflects all earlier changes. Concurrent calls share one update.
-func (r *Router) Sync(ctx context.Context) error {
-	r.kernelMutex.Lock()
-	defer r.kernelMutex.Unlock()
+func (r *Router) update(ctx context.Context, isCheck bool) error {
+	r.pathMutex.Lock()
+	defer r.pathMutex.Unlock()
 	r.mutex.Lock()
-	current, version := r.inputs, r.version
-	current.tasks = maps.Clone(r.tasks)
+	if r.view == nil {
+		r.mutex.Unlock()
+		return errors.New("the worker has not read its directory")
+	}
+	pending, version := r.pending, r.version
+	r.pending.tasks, r.pending.view = map[uint64]*localTask{}, nil
 	r.mutex.Unlock()
-	if version == r.appliedVersion && !r.kernel.isResyncDue() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
-	r.appliedVersion = version
-	if err := r.kernel.applyInputs(ctx, &current); err != nil {
-		return err
-	}
+	err := r.path.update(ctx, pending, isCheck)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.readySubnet = r.kernel.subnet
+	r.isWritten = err == nil
+	if err == nil {
+		r.writtenVersion = version
+	}
+	return err
+}
+
+// waitForVersion returns when the kernel reflects the changes up to version.
+func (r *Router) waitForVersion(ctx context.Context, version uint64) error {
+	r.mutex.Lock()
+	isWritten := r.writtenVersion >= version
+	r.mutex.Unlock()
+	if isWritten {
+		return nil
+	}
+	return r.update(ctx, false)
+}
+
+// setTask returns the version of the change. A nil task is a removal. The caller holds the mutex.
+func (r *Router) setTask(taskID uint64, task *localTask) uint64 {
+	if task == nil {
+		delete(r.tasks, taskID)
+	} else {
+		r.tasks[taskID] = task
+	}
+	r.pending.tasks[taskID] = task
+	r.version++
+	r.changed.Notify()
+	return r.version
+}
+
+// AddTask prepares the router for a task, while the engine creates its container. ConnectTask needs the result.
+func (r *Router) AddTask(taskID uint64, attachment *Attachment) (version uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, network := range attachment.Networks {
+		if _, isFetched := r.receivedView[directory.Selection{Scope: network}]; !isFetched {
+			r.selectionsChanged.Notify()
+		}
+	}
+	return r.setTask(taskID, &localTask{Attachment: attachment})
+}
+
+// ConnectTask gives the network namespace of the process with pid the interface of an added task.
+func (r *Router) ConnectTask(ctx context.Context, taskID, version uint64, pid int) error {
+	r.mutex.Lock()
+	task := r.tasks[taskID]
+	r.mutex.Unlock()
+	if task == nil {
+		return fmt.Errorf("the router has no task %d", taskID)
+	}
+	process, processErr := r.site.findProcess(pid)
+	err := cmp.Or(processErr, checkHostPorts(task.HostPorts), r.waitForVersion(ctx, version))
+	if err == nil {
+		err = r.site.connectTask(task.Attachment, process)
+	}
+	if err != nil {
+		return fmt.Errorf("connect the container to the network: %w", err)
+	}
+	r.mutex.Lock()
+	if r.tasks[taskID] == task {
+		version = r.setTask(taskID, &localTask{Attachment: task.Attachment, process: process})
+	}
+	r.mutex.Unlock()
+	if len(task.HostPorts) > 0 {
+		return r.waitForVersion(ctx, version)
+	}
 	return nil
 }
 
-// WaitForBridge returns when the bridge of subnet, which is that of an added task, exists.
-func (r *Router) WaitForBridge(ctx context.Context, subnet Subnet) error {
-	r.mutex.Lock()
-	isReady := r.readySubnet == subnet
-	r.mutex.Unlock()
-	if isReady {
-		return nil
+// AdoptTask adds a running task, whose main process has pid. The router gives it an interface if it has none there.
+func (r *Router) AdoptTask(taskID uint64, attachment *Attachment, pid int) error {
+	process, err := r.site.findProcess(pid)
+	if err != nil {
+		// The task keeps the interface that it has.
+		process = &taskProcess{}
 	}
-	return r.Sync(ctx)
-}
-
-// RemoveAll removes what any router with this state directory has created. Later changes have no effect.
-func (r *Router) RemoveAll(ctx context.Context) error {
-	r.kernelMutex.Lock()
-	defer r.kernelMutex.Unlock()
-	r.kernel.isRemoved = true
-	return r.kernel.removeSubnet(ctx)
-}
-
-func (r *Router) changeInputs(change func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	change()
-	r.version++
-	r.changed.Notify()
+	r.setTask(taskID, &localTask{Attachment: attachment, process: process, isAdopted: true})
+	return err
 }
 
-// AddTask adds a task. The caller must Sync before the task starts.
-func (r *Router) AddTask(taskID uint64, attachment *Attachment) {
-	r.changeInputs(func() { r.tasks[taskID] = attachment })
-}
-
-// RemoveTask removes a task that does not run any more.
-func (r *Router) RemoveTask(taskID uint64) { r.changeInputs(func() { delete(r.tasks, taskID) }) }
-
-// ApplyView implements discovery.Consumer.
-func (r *Router) ApplyView(workerKey certificate.PublicKey, view discovery.View) {
-	r.changeInputs(func() {
-		if view[routesSelection].GetHash() != r.view[routesSelection].GetHash() {
-			r.routesChanged.Notify()
-		}
-		r.workerKey, r.receivedView, r.view = workerKey, view, r.retainGrownNetworks(view)
-	})
-}
-
-// retainGrownNetworks returns view with the last whole copy of each network that has become large, until the names that
-// tasks have resolved there have arrived one by one.
-func (r *Router) retainGrownNetworks(view discovery.View) discovery.View {
-	retained := maps.Clone(view)
-	for selection, previous := range r.view {
-		isMissing := func(requested directory.Selection) bool {
-			_, found := view[requested]
-			return requested.Scope == selection.Scope && !found
-		}
-		if selection.IsTooLarge(view[selection]) && !selection.IsTooLarge(previous) && slices.ContainsFunc(r.files.ListRequests(), isMissing) {
-			retained[selection] = previous
-		}
-	}
-	return retained
-}
-
-// ListSelections implements discovery.Consumer. On a large network, it selects the names that tasks have asked for.
-func (r *Router) ListSelections() []directory.Selection {
+// RemoveTask removes a task that does not run any more. Its interface goes with its namespace.
+func (r *Router) RemoveTask(taskID uint64) {
 	r.mutex.Lock()
-	view, members := r.receivedView, r.groupTasksByNetwork()
-	r.mutex.Unlock()
-	selections := []directory.Selection{routesSelection, ingressSelection}
-	for _, network := range slices.Sorted(maps.Keys(members)) {
-		selections = append(selections, directory.Selection{Scope: network})
+	defer r.mutex.Unlock()
+	if r.tasks[taskID] != nil {
+		r.setTask(taskID, nil)
 	}
-	var existing, others []directory.Selection
-	for _, requested := range r.files.ListRequests() {
-		switch network := (directory.Selection{Scope: requested.Scope}); {
-		case members[requested.Scope] == nil:
-			r.files.RemoveRequest(requested)
-		case !network.IsTooLarge(view[network]):
-		case view[requested] != nil:
-			existing = append(existing, requested)
-		default:
-			others = append(others, requested)
-		}
-	}
-	for index, requested := range append(existing, others...) {
-		if index < maxRequestedNames {
-			selections = append(selections, requested)
-		} else {
-			r.files.RemoveRequest(requested)
-		}
-	}
-	return selections
 }

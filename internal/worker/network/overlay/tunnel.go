@@ -1,179 +1,211 @@
 package overlay
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
-	"slices"
-	"sync"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/wireguard"
 )
 
-// tunnel is the VXLAN device of a worker. For each peer it has a route to the peer's subnet through that subnet's first
-// address, a neighbor entry from there to the peer's MAC address, and a forwarding entry from there to the peer's
-// machine. It learns nothing from packets.
-type tunnel struct {
-	subnet Subnet
-	// link is nil until a worker on another machine needs it.
-	link netlink.Link
-	// source is the worker's own address, if this machine has it.
-	source netip.Addr
-	// adoptedPeers is what the kernel had at first, and peers what has been written since. Both are nil before the
-	// first plan.
-	adoptedPeers, peers map[Subnet]netip.Addr
-	localAddresses      map[netip.Addr]bool
+// tunnels keeps one device in the router for each transport that a peer uses. Their UDP sockets are on the host.
+type tunnels struct {
+	site      *site
+	wireGuard *wireguard.Device
+	// links holds the devices that exist.
+	links [transportCount]netlink.Link
+	// isWireGuardCurrent is set while the device has the peers.
+	isWireGuardCurrent bool
 }
 
-// findLink returns nil if the device does not exist.
-func findLink(name string) (netlink.Link, error) {
-	link, err := netlink.LinkByName(name)
-	if errors.As(err, new(netlink.LinkNotFoundError)) {
-		err = nil
-	}
-	return link, err
+func newTunnels(s *site) *tunnels {
+	return &tunnels{site: s, wireGuard: &wireguard.Device{
+		Name: s.getWireGuardName(), Directory: s.getPath(""), PrivateKey: s.privateKey, Port: s.getWireGuardPort(),
+	}}
 }
 
-func removeTunnel(subnet Subnet) error {
-	link, err := findLink(subnet.GetTunnelName())
-	if link == nil {
-		return err
-	}
-	return netlink.LinkDel(link)
+func (t *tunnels) getLinkName(kind transport) string {
+	return [transportCount]string{wireGuardTransport: t.wireGuard.Name, vxlanTransport: vxlanName, level2Transport: level2VXLANName}[kind]
 }
 
-func convertIP(ip net.IP) netip.Addr {
-	address, _ := netip.AddrFromSlice(ip.To4())
-	return address
+// listUsedTransports returns the transports that need a device.
+func (ps *peerSet) listUsedTransports() (isUsed [transportCount]bool) {
+	for _, p := range ps.ordered {
+		isUsed[p.transport], isUsed[p.previousTransport] = true, true
+	}
+	// A peer addresses a VXLAN device by this worker's route.
+	isUsed[vxlanTransport], isUsed[level2Transport] = isUsed[vxlanTransport] && ps.own != nil, isUsed[level2Transport] && ps.own != nil
+	return isUsed
 }
 
-func (t *tunnel) readKernel() (err error) {
-	t.adoptedPeers, t.peers, t.localAddresses = map[Subnet]netip.Addr{}, map[Subnet]netip.Addr{}, map[netip.Addr]bool{}
-	addresses, addressErr := repeatInterruptedDump(func() ([]netlink.Addr, error) { return netlink.AddrList(nil, netlink.FAMILY_V4) })
-	for _, address := range addresses {
-		t.localAddresses[convertIP(address.IP)] = true
-	}
-	var entries []netlink.Neigh
-	if t.link, err = findLink(t.subnet.GetTunnelName()); t.link != nil {
-		entries, err = netlink.NeighList(t.link.Attrs().Index, unix.AF_BRIDGE)
-	}
-	for _, entry := range entries {
-		t.adoptedPeers[GetSubnet(convertIP(net.IP(entry.HardwareAddr[2:])))] = convertIP(entry.IP)
-	}
-	return cmp.Or(addressErr, err)
-}
-
-// planPeers returns the address of each worker on another machine. One whose host name is not resolved keeps its last
-// address.
-func (t *tunnel) planPeers(in *inputs) (map[Subnet]netip.Addr, error) {
-	if t.peers == nil {
-		if err := t.readKernel(); err != nil {
-			return nil, fmt.Errorf("read the tunnel's state: %w", err)
+func (t *tunnels) update(ctx context.Context, peers *peerSet, hasNewPeers bool) error {
+	t.isWireGuardCurrent = t.isWireGuardCurrent && !hasNewPeers
+	isUsed, errs := peers.listUsedTransports(), []error{removeLevel2Tunnel(t.site)}
+	for kind := wireGuardTransport; kind < transportCount; kind++ {
+		link, err := findLink(t.site.links, t.getLinkName(kind))
+		switch {
+		case err != nil:
+		case !isUsed[kind] && link != nil:
+			link, err = nil, t.removeLink(ctx, kind)
+		case !isUsed[kind]:
+		case kind == wireGuardTransport:
+			link, err = t.ensureWireGuard(ctx, link, peers)
+		default:
+			link, err = t.ensureVXLAN(link, kind, peers)
 		}
-	}
-	peers := map[Subnet]netip.Addr{}
-	t.source = netip.Addr{}
-	for _, route := range listRoutes(in.view) {
-		subnet := GetSubnet(ConvertAddress(route.Subnet))
-		literal, _ := netip.ParseAddr(route.Address)
-		switch address := cmp.Or(literal, in.hostAddresses[route.Address], t.adoptedPeers[subnet]); {
-		case !address.Is4() || !address.IsGlobalUnicast() || taskRange.Contains(address):
-		case subnet == t.subnet && t.localAddresses[address]:
-			t.source = address
-		case subnet != t.subnet && !t.localAddresses[address]:
-			peers[subnet] = address
+		if link != nil && err == nil {
+			// All transports have one MTU, so that a change of transport affects no connection.
+			err = activateLink(t.site.links, link, wireguard.GetMTU(int(t.site.linkMTU.Load())))
 		}
+		if err != nil && link != nil && link.Attrs().RawFlags&unix.IFF_UP == 0 {
+			link = nil
+		}
+		t.links[kind], errs = link, append(errs, err)
 	}
-	return peers, nil
+	return errors.Join(errs...)
 }
 
-// ensureLink creates the device, or replaces it if the worker's address has changed. Peers accept only that source
-// address.
-func (t *tunnel) ensureLink() error {
-	if existing, _ := t.link.(*netlink.Vxlan); existing == nil || convertIP(existing.SrcAddr) != t.source {
-		attributes := netlink.NewLinkAttrs()
-		attributes.Name, attributes.MTU, attributes.HardwareAddr = t.subnet.GetTunnelName(), MTU, t.subnet.getTunnelMAC()
-		t.link = &netlink.Vxlan{LinkAttrs: attributes, VxlanId: 1, Port: TunnelPort, SrcAddr: t.source.AsSlice(), UDPCSum: true}
-		clear(t.peers)
-		if err := errors.Join(removeTunnel(t.subnet), netlink.LinkAdd(t.link)); err != nil {
-			return fmt.Errorf("create the VXLAN device on UDP port %d: %w", TunnelPort, err)
-		}
+func (t *tunnels) removeLink(ctx context.Context, kind transport) error {
+	err := deleteLink(t.site.links, t.getLinkName(kind))
+	if kind == wireGuardTransport {
+		t.isWireGuardCurrent = false
+		err = errors.Join(err, t.wireGuard.StopProcess(ctx))
 	}
-	return errors.Join(enableLoopbackRouting(t.subnet.GetTunnelName()), netlink.LinkSetUp(t.link))
-}
-
-func (t *tunnel) setPeers(peers map[Subnet]netip.Addr) (err error) {
-	if len(peers) == 0 && t.link == nil {
-		return nil
-	}
-	if err := t.ensureLink(); err != nil {
-		return err
-	}
-	for _, written := range []map[Subnet]netip.Addr{t.adoptedPeers, t.peers} {
-		for subnet, address := range written {
-			if !peers[subnet].IsValid() {
-				// These fail if the entry is already gone.
-				forwarding, neighbor, route := t.describePeer(subnet, address)
-				_ = errors.Join(netlink.RouteDel(route), netlink.NeighDel(neighbor), netlink.NeighDel(forwarding))
-				delete(written, subnet)
-			}
-		}
-	}
-	for subnet, address := range peers {
-		if t.peers[subnet] != address {
-			forwarding, neighbor, route := t.describePeer(subnet, address)
-			if peerErr := cmp.Or(netlink.NeighSet(forwarding), netlink.NeighSet(neighbor), netlink.RouteReplace(route)); peerErr != nil {
-				err = fmt.Errorf("add the route to %s at %s: %w", subnet, address, peerErr)
-			}
-		}
-	}
-	t.peers = peers
 	return err
 }
 
-func (t *tunnel) describePeer(subnet Subnet, address netip.Addr) (forwarding, neighbor *netlink.Neigh, _ *netlink.Route) {
-	index, mac, nextHop := t.link.Attrs().Index, subnet.getTunnelMAC(), subnet.Addr().AsSlice()
-	return &netlink.Neigh{LinkIndex: index, State: netlink.NUD_PERMANENT, HardwareAddr: mac, IP: address.AsSlice(), Family: unix.AF_BRIDGE, Flags: netlink.NTF_SELF},
-		&netlink.Neigh{LinkIndex: index, State: netlink.NUD_PERMANENT, HardwareAddr: mac, IP: nextHop},
-		&netlink.Route{LinkIndex: index, Dst: subnet.convertToIPNet(), Gw: nextHop, Src: t.subnet.GetGateway().AsSlice(), Flags: int(netlink.FLAG_ONLINK)}
+func (t *tunnels) remove(ctx context.Context) error {
+	return errors.Join(t.removeLink(ctx, wireGuardTransport), t.removeLink(ctx, vxlanTransport), t.removeLink(ctx, level2Transport))
 }
 
-// resolveHosts keeps inputs.hostAddresses current until ctx ends. It has its own goroutine, so that a slow DNS server
-// delays no endpoint.
-func (r *Router) resolveHosts(ctx context.Context) {
-	for waitForSignal(ctx, r.routesChanged, resyncInterval) {
-		r.mutex.Lock()
-		view, previous := r.view, r.hostAddresses
-		r.mutex.Unlock()
-		var group errgroup.Group
-		group.SetLimit(maxConcurrentLookups)
-		var resolvedMutex sync.Mutex
-		resolved := map[string]netip.Addr{}
-		for _, route := range listRoutes(view) {
-			if _, err := netip.ParseAddr(route.Address); err == nil {
-				continue
-			}
-			group.Go(func() error {
-				addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", route.Address)
-				resolvedMutex.Lock()
-				defer resolvedMutex.Unlock()
-				if resolved[route.Address] = previous[route.Address]; err == nil {
-					resolved[route.Address] = slices.MinFunc(addresses, netip.Addr.Compare).Unmap()
-				}
-				return err
-			})
+func (t *tunnels) ensureWireGuard(ctx context.Context, link netlink.Link, peers *peerSet) (_ netlink.Link, err error) {
+	if !t.wireGuard.IsIntact(link) {
+		err = t.removeLink(ctx, wireGuardTransport)
+		if err == nil {
+			err = t.wireGuard.Create(ctx, t.site.router)
 		}
-		if err := group.Wait(); err != nil && ctx.Err() == nil {
-			r.logger.Warn("cannot resolve the address of a worker; give that worker an IP address with --address", "error", err)
+		if err == nil {
+			link, err = t.site.links.LinkByName(t.wireGuard.Name)
 		}
-		if !maps.Equal(resolved, previous) {
-			r.changeInputs(func() { r.hostAddresses = resolved })
+		if err != nil {
+			return nil, fmt.Errorf("create the WireGuard device: %w", err)
 		}
 	}
+	var resetKeys []wireguard.Key
+	for _, p := range peers.ordered {
+		if key, hasKey := getPublicKey(p.route); p.needsReset && hasKey {
+			resetKeys = append(resetKeys, key)
+		}
+		p.needsReset = false
+	}
+	if t.isWireGuardCurrent && len(resetKeys) == 0 {
+		return link, nil
+	}
+	// Every peer is configured in advance, because a handshake of an unknown one is dropped, and repeated only after 5 s.
+	configs := map[wireguard.Key]wireguard.Peer{}
+	for _, p := range peers.ordered {
+		if key, hasKey := getPublicKey(p.route); hasKey {
+			configs[key] = wireguard.Peer{Subnets: p.subnets, Endpoint: netip.AddrPortFrom(p.address, uint16(p.route.Tunnel.Port))}
+		}
+	}
+	err = t.wireGuard.SetPeers(t.site.router, configs, resetKeys)
+	t.isWireGuardCurrent = err == nil
+	return link, err
+}
+
+func getPublicKey(route *workerpb.DirectoryRoute) (key wireguard.Key, hasKey bool) {
+	length := copy(key[:], route.Tunnel.GetPublicKey())
+	return key, length == len(key)
+}
+
+// getVXLANIdentity returns the network identifier and the MAC address of a worker's device for kind.
+func getVXLANIdentity(kind transport, route *workerpb.DirectoryRoute) (int, net.HardwareAddr) {
+	const level2ID = 1
+	if kind == level2Transport {
+		return level2ID, makeMAC(macOfLevel2Tunnel, ConvertAddress(route.Subnet).AsSlice())
+	}
+	// The identifier tells apart the workers of a machine, which share the port.
+	key := route.KeyPrefix
+	return max(int(key[0])<<16|int(key[1])<<8|int(key[2]), level2ID+1), makeMAC(macOfTunnel, key)
+}
+
+// ensureVXLAN replaces the device if the worker's address has changed, since peers accept only that source address.
+func (t *tunnels) ensureVXLAN(link netlink.Link, kind transport, peers *peerSet) (netlink.Link, error) {
+	id, mac := getVXLANIdentity(kind, peers.own)
+	existing, _ := link.(*netlink.Vxlan)
+	// Until the worker's own host name is resolved, an adopted device keeps its address.
+	hasSource := existing != nil && (convertIP(existing.SrcAddr) == peers.sourceAddress || !peers.ownAddress.IsValid())
+	if hasSource && existing.VxlanId == id && bytes.Equal(existing.HardwareAddr, mac) {
+		return link, nil
+	}
+	attributes := netlink.NewLinkAttrs()
+	attributes.Name, attributes.HardwareAddr, attributes.Namespace = t.getLinkName(kind), mac, netlink.NsFd(t.site.router.Fd())
+	err := deleteLink(t.site.links, attributes.Name)
+	if err == nil {
+		// The device learns nothing from packets.
+		err = hostLinks.LinkAdd(&netlink.Vxlan{
+			LinkAttrs: attributes, VxlanId: id, Port: VXLANPort, SrcAddr: peers.sourceAddress.AsSlice(), UDPCSum: true,
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create a VXLAN device on UDP port %d: %w", VXLANPort, err)
+	}
+	return t.site.links.LinkByName(attributes.Name)
+}
+
+// writeVXLANPeers gives each peer a neighbor entry from its next hop to its MAC address, and a forwarding entry from
+// there to its machine.
+func (t *tunnels) writeVXLANPeers(peers *peerSet) error {
+	var errs []error
+	for _, kind := range []transport{vxlanTransport, level2Transport} {
+		if t.links[kind] == nil {
+			continue
+		}
+		index := t.links[kind].Attrs().Index
+		var neighbors, forwardings []netlink.Neigh
+		for _, p := range peers.ordered {
+			if p.sendTransport != kind || !p.address.IsValid() {
+				continue
+			}
+			id, mac := getVXLANIdentity(kind, p.route)
+			entry := netlink.Neigh{LinkIndex: index, State: netlink.NUD_PERMANENT, HardwareAddr: mac, IP: p.getNextHop().AsSlice()}
+			neighbors = append(neighbors, entry)
+			entry.IP, entry.Family, entry.Flags, entry.VNI = p.address.AsSlice(), unix.AF_BRIDGE, netlink.NTF_SELF, id
+			forwardings = append(forwardings, entry)
+		}
+		errs = append(errs, t.writeNeighbors(index, unix.AF_BRIDGE, forwardings), t.writeNeighbors(index, unix.AF_INET, neighbors))
+	}
+	return errors.Join(errs...)
+}
+
+// writeNeighbors makes expected the permanent entries of a link.
+func (t *tunnels) writeNeighbors(linkIndex, family int, expected []netlink.Neigh) error {
+	getKey := func(entry netlink.Neigh) string { return string(entry.HardwareAddr) + string(entry.IP.To4()) }
+	missing := map[string]netlink.Neigh{}
+	for _, entry := range expected {
+		missing[getKey(entry)] = entry
+	}
+	existing, err := acceptPartialDump(t.site.links.NeighList(linkIndex, family))
+	errs := []error{err}
+	for _, entry := range existing {
+		_, isExpected := missing[getKey(entry)]
+		switch {
+		case entry.State&netlink.NUD_PERMANENT == 0:
+		case isExpected:
+			delete(missing, getKey(entry))
+		default:
+			errs = append(errs, t.site.links.NeighDel(&entry))
+		}
+	}
+	for _, entry := range missing {
+		errs = append(errs, t.site.links.NeighSet(&entry))
+	}
+	return errors.Join(errs...)
 }

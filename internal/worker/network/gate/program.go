@@ -1,0 +1,61 @@
+package gate
+
+import (
+	"bytes"
+	"debug/elf"
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// The gate runs under the task's limits and environment, in an image that may have no C library. Go's runtime crashes
+// under a small PID limit or an invalid $GOMEMLIMIT, and an ordinary build is linked dynamically. The gate is therefore
+// the few instructions of program_GOARCH.s, which buildProgram copies from this process into an executable of their own.
+
+// The assembly reads these constants.
+const (
+	loadAddress = 0x400000
+	// The file holds the ELF headers, a socket address at socketOffset, and the code at codeOffset.
+	socketOffset  = 0x100
+	codeOffset    = 0x200
+	socketAddress = loadAddress + socketOffset
+	socketLength  = unix.SizeofSockaddrUnix
+	socketFamily  = unix.AF_UNIX
+	socketType    = unix.SOCK_SEQPACKET | unix.SOCK_CLOEXEC
+	maxPathBytes  = unix.PathMax
+	// exitCode is that of a gate that has not executed the command.
+	exitCode = 125
+)
+
+// maxCodeBytes is at least the length of the code on every architecture.
+const maxCodeBytes = 256
+
+func buildProgram() ([]byte, error) {
+	code := getCode()
+	if code == nil {
+		return nil, errors.New("containers with a network of their own need an amd64 or arm64 worker")
+	}
+	const fileSize, maxPageSize = codeOffset + maxCodeBytes, 64 << 10
+	segments := []elf.Prog64{
+		{
+			Type: uint32(elf.PT_LOAD), Flags: uint32(elf.PF_R | elf.PF_X),
+			Vaddr: loadAddress, Filesz: fileSize, Memsz: fileSize, Align: maxPageSize,
+		},
+		{Type: uint32(elf.PT_GNU_STACK), Flags: uint32(elf.PF_R | elf.PF_W)},
+	}
+	header := elf.Header64{
+		Type: uint16(elf.ET_EXEC), Machine: uint16(machine), Version: uint32(elf.EV_CURRENT), Entry: loadAddress + codeOffset,
+		Ehsize: uint16(binary.Size(elf.Header64{})), Phentsize: uint16(binary.Size(elf.Prog64{})), Phnum: uint16(len(segments)),
+	}
+	header.Phoff = uint64(header.Ehsize)
+	copy(header.Ident[:], elf.ELFMAG+string([]byte{byte(elf.ELFCLASS64), byte(elf.ELFDATA2LSB), byte(elf.EV_CURRENT)}))
+	var headers bytes.Buffer
+	err := errors.Join(binary.Write(&headers, binary.LittleEndian, header), binary.Write(&headers, binary.LittleEndian, segments))
+
+	program := make([]byte, fileSize)
+	copy(program, headers.Bytes())
+	copy(program[socketOffset:], append(binary.LittleEndian.AppendUint16(nil, socketFamily), MountPath+"/"+socketName...))
+	copy(program[codeOffset:], code[:])
+	return program, err
+}

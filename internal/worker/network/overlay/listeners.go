@@ -1,0 +1,96 @@
+package overlay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"net/netip"
+	"time"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// listener is a socket of the host that waits for IPv4 traffic.
+type listener struct {
+	address netip.Addr
+	port    Port
+}
+
+// listeners holds when each listener was last seen.
+type listeners map[listener]time.Time
+
+// The structures of linux/inet_diag.h. The netlink library cannot select sockets by state, and would list every
+// connection of the machine.
+type (
+	socketID struct {
+		SourcePort, DestinationPort [2]byte
+		Source, Destination         [16]byte
+		Interface                   uint32
+		Cookie                      [2]uint32
+	}
+	socketRequest struct {
+		Family, Protocol, Extensions, _ uint8
+		States                          uint32
+		ID                              socketID
+	}
+	socketResponse struct {
+		Family, State, Timer, Retransmissions uint8
+		ID                                    socketID
+	}
+)
+
+func (l listeners) refresh(now time.Time) error {
+	maps.DeleteFunc(l, func(_ listener, seenAt time.Time) bool { return now.Sub(seenAt) > listenerHoldTime })
+	// A UDP socket that is not connected is in the state TCP_CLOSE.
+	for protocol, state := range map[uint8]uint32{unix.IPPROTO_TCP: unix.BPF_TCP_LISTEN, unix.IPPROTO_UDP: unix.BPF_TCP_CLOSE} {
+		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+			err := l.addSockets(socketRequest{Family: family, Protocol: protocol, States: 1 << state}, now)
+			if err != nil {
+				return fmt.Errorf("list the machine's listening sockets: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+func (l listeners) addSockets(selection socketRequest, now time.Time) error {
+	encoded, err := binary.Append(nil, binary.NativeEndian, selection)
+	if err != nil {
+		return err
+	}
+	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
+	request.AddRawData(encoded)
+	messages, err := acceptPartialDump(request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY))
+	for _, message := range messages {
+		var socket socketResponse
+		if err := binary.Read(bytes.NewReader(message), binary.NativeEndian, &socket); err != nil {
+			return err
+		}
+		address := netip.AddrFrom16(socket.ID.Source).Unmap()
+		if socket.Family == unix.AF_INET || address.IsUnspecified() {
+			address = netip.AddrFrom4([4]byte(socket.ID.Source[:]))
+		}
+		if address.Is4() {
+			l[listener{address, Port{selection.Protocol == unix.IPPROTO_UDP, binary.BigEndian.Uint16(socket.ID.SourcePort[:])}}] = now
+		}
+	}
+	return err
+}
+
+// checkHostPorts fails if a process of the machine listens on one of ports, on all addresses.
+func checkHostPorts(ports []HostPort) error {
+	if len(ports) == 0 {
+		return nil
+	}
+	current := listeners{}
+	// The router reports a failure as a problem, and serves the port.
+	_ = current.refresh(time.Now())
+	for _, port := range ports {
+		if _, isUsed := current[listener{netip.IPv4Unspecified(), port.Port}]; isUsed {
+			return fmt.Errorf("host port %s: address already in use", port.Port)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package overlay
+
+import (
+	"cmp"
+	"net/netip"
+
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
+)
+
+// endpoint is a container under a name.
+type endpoint struct {
+	*workerpb.DirectoryEndpoint
+	taskID  uint64
+	address netip.Addr
+}
+
+// listEndpoints returns the containers of a service's leaf. Being certified, an endpoint fails to decode only if a later
+// release changes its type.
+func listEndpoints(service *directory.Node) (endpoints []endpoint) {
+	for leaf := range service.Nested.ListLeaves() {
+		value := &workerpb.DirectoryEndpoint{}
+		if value.UnmarshalVT(leaf.Value) == nil && value.Address != 0 {
+			endpoints = append(endpoints, endpoint{value, directory.DecodeID(leaf.Key), ConvertAddress(value.Address)})
+		}
+	}
+	return endpoints
+}
+
+func isServing(e endpoint) bool { return !e.IsFallback }
+func isReady(e endpoint) bool   { return !e.IsUnready }
+func isStaying(e endpoint) bool { return !e.IsLeaving && (!e.IsFallback || e.IsUnready) }
+func isAny(endpoint) bool       { return true }
+
+// selectEndpoints returns the endpoints that pass the first of filters that any endpoint passes.
+func selectEndpoints(endpoints []endpoint, filters ...func(endpoint) bool) (selected []endpoint) {
+	for index := 0; index < len(filters) && len(selected) == 0; index++ {
+		for _, candidate := range endpoints {
+			if filters[index](candidate) {
+				selected = append(selected, candidate)
+			}
+		}
+	}
+	return selected
+}
+
+func appendAddresses(addresses []netip.Addr, endpoints []endpoint) []netip.Addr {
+	for _, e := range endpoints {
+		addresses = append(addresses, e.address)
+	}
+	return addresses
+}
+
+// planName replaces all that follows from one name of a network, or from one ingress port.
+func (p *planner) planName(name directory.Selection, services *directory.Node, isKnown bool) {
+	if name.Name == directory.InternalName {
+		return
+	}
+	if isKnown {
+		p.names[name] = services
+	} else {
+		delete(p.names, name)
+	}
+	if !name.IsNetwork() {
+		p.balancers.replace(name, planIngress(name.Name, services))
+		return
+	}
+	var record resolver.Name
+	elements, records, balanced := elementMap{}, recordMap{}, map[balancerKey][]endpoint{}
+	for service := range services.ListLeaves() {
+		endpoints, serviceID := listEndpoints(service), directory.DecodeID(service.Key)
+		for _, e := range endpoints {
+			taskName := resolver.FormatTaskName(e.taskID)
+			pointer := resolver.Name{Pointer: cmp.Or(e.Hostname, taskName)}
+			elements[p.getPeerElement(name.Scope, e.address)] = ""
+			records[resolver.GetTaskKey(name.Scope, taskName)] = encodeRecord(resolver.Name{Hosts: []netip.Addr{e.address}})
+			records[resolver.GetTaskKey(name.Scope, resolver.FormatPointerName(e.address))] = encodeRecord(pointer)
+		}
+		if serviceID == directory.HostsID {
+			record.Hosts = appendAddresses(nil, selectEndpoints(endpoints, isServing, isStaying, isAny))
+			continue
+		}
+		balanced[balancerKey{serviceID: serviceID}] = endpoints
+		record.Services = append(record.Services, ConvertAddress(directory.GetServiceAddress(p.balancers.addressRanges[0], serviceID)))
+		record.Tasks = appendAddresses(record.Tasks, selectEndpoints(endpoints, isServing, isReady))
+		record.Peers = appendAddresses(record.Peers, selectEndpoints(endpoints, isStaying))
+	}
+	if isKnown {
+		records[resolver.GetNameKey(name.Scope, name.Name)] = encodeRecord(record)
+	}
+	p.elements.replace(name, elements)
+	p.records.replace(name, records)
+	p.balancers.replace(name, balanced)
+}
+
+// planIngress returns the balancer of the ingress port with name, if it has endpoints.
+func planIngress(name string, services *directory.Node) map[balancerKey][]endpoint {
+	// An automatic rollback can restore a port that another service has taken meanwhile. The older service gets it.
+	var oldest *directory.Node
+	for service := range services.ListLeaves() {
+		if oldest == nil || directory.DecodeID(service.Key) < directory.DecodeID(oldest.Key) {
+			oldest = service
+		}
+	}
+	if oldest == nil {
+		return nil
+	}
+	balanced := map[balancerKey][]endpoint{}
+	for _, e := range listEndpoints(oldest) {
+		for index, port := range e.IngressPorts {
+			if directory.FormatIngressName(port) == name {
+				key := balancerKey{port: NewPort(port.Protocol, port.Ingress)}
+				e.IngressPorts = e.IngressPorts[index : index+1]
+				balanced[key] = append(balanced[key], e)
+				break
+			}
+		}
+	}
+	return balanced
+}

@@ -1,0 +1,248 @@
+package overlay
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// transport is how packets travel to a peer.
+type transport int
+
+const (
+	// noTransport applies while one of two workers has no certified key, in a cluster that requires WireGuard.
+	noTransport transport = iota
+	wireGuardTransport
+	vxlanTransport
+	// level2Transport is VXLAN as the release of feature level 2 uses it. Only one worker of a machine can receive it.
+	level2Transport
+	transportCount
+)
+
+// peer is another container worker.
+type peer struct {
+	route   *workerpb.DirectoryRoute
+	subnets []netip.Prefix
+	// address is invalid while the peer's host name is not resolved.
+	address         netip.Addr
+	isOnThisMachine bool
+
+	// transport is the one that the directory implies, and previousTransport the one before changedAt. sendTransport
+	// follows transport after transportSwitchDelay, and previousTransport is cleared after transportOverlap.
+	transport, previousTransport, sendTransport transport
+	changedAt                                   time.Time
+
+	probeState
+}
+
+// uses reports whether packets of the peer may arrive on kind.
+func (p *peer) uses(kind transport) bool { return p.transport == kind || p.previousTransport == kind }
+
+func (p *peer) usesVXLAN() bool { return p.uses(vxlanTransport) || p.uses(level2Transport) }
+
+// getNextHop returns the address that stands for the peer's VXLAN device.
+func (p *peer) getNextHop() netip.Addr { return p.subnets[0].Addr() }
+
+// listSubnets returns the subnets of route, which may be nil. The current one is first.
+func listSubnets(route *workerpb.DirectoryRoute) (subnets []netip.Prefix) {
+	for _, address := range []uint32{route.GetSubnet(), route.GetPreviousSubnet()} {
+		if address != 0 {
+			subnets = append(subnets, getSubnet(ConvertAddress(address)))
+		}
+	}
+	return subnets
+}
+
+// peerSet is the certified list of the container workers.
+type peerSet struct {
+	site    *site
+	lookups *hostLookups
+
+	routesHash certificate.Hash
+	settings   *api.NetworkSettings
+	// own is nil until the directory lists this worker. ownKey is its identity, not its WireGuard key.
+	own    *workerpb.DirectoryRoute
+	ownKey certificate.PublicKey
+	// ownAddress is the result for own.Address. sourceAddress is the same if this machine has that address.
+	ownAddress, sourceAddress netip.Addr
+	// ordered starts after this worker's subnet, so that the workers' samples differ.
+	ordered  []*peer
+	bySubnet map[netip.Prefix]*peer
+
+	// needsRefresh is set if routes are new, and refreshAt, unless zero, is when a transport changes.
+	needsRefresh bool
+	refreshAt    time.Time
+	// hasChanged is set until the tunnels and routes have been written.
+	hasChanged bool
+}
+
+func newPeerSet(s *site) *peerSet {
+	return &peerSet{site: s, lookups: newHostLookups(s.getPath("hosts.json"))}
+}
+
+func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *directory.Node) {
+	ps.ownKey = workerKey
+	if groups.GetHash() == ps.routesHash {
+		return
+	}
+	previousPeers := map[string]*peer{}
+	for _, p := range ps.ordered {
+		previousPeers[string(p.route.KeyPrefix)] = p
+	}
+	previousOwn, previousCount := ps.own, len(ps.ordered)
+	ps.routesHash, ps.own, ps.ordered, ps.bySubnet, ps.needsRefresh = groups.GetHash(), nil, nil, map[netip.Prefix]*peer{}, true
+	for leaf := range groups.ListLeaves() {
+		var group workerpb.DirectoryRoutes
+		if group.UnmarshalVT(leaf.Value) != nil {
+			continue
+		}
+		ps.settings = group.Settings
+		for _, route := range group.Routes {
+			if bytes.Equal(route.KeyPrefix, workerKey[:directory.KeyPrefixLength]) {
+				ps.own = route
+			} else if len(route.KeyPrefix) == directory.KeyPrefixLength && route.Subnet != 0 {
+				ps.addPeer(cmp.Or(previousPeers[string(route.KeyPrefix)], &peer{}), route)
+			}
+		}
+	}
+	ownSubnet := ps.own.GetSubnet()
+	slices.SortFunc(ps.ordered, func(a, b *peer) int { return cmp.Compare(a.route.Subnet-ownSubnet, b.route.Subnet-ownSubnet) })
+	ps.hasChanged = ps.hasChanged || len(ps.ordered) != previousCount || !haveSamePath(previousOwn, ps.own)
+}
+
+// haveSamePath compares two routes, which may be nil, except for what the kernel does not need.
+func haveSamePath(a, b *workerpb.DirectoryRoute) bool {
+	return a.GetSubnet() == b.GetSubnet() && a.GetPreviousSubnet() == b.GetPreviousSubnet() && a.GetTunnel().EqualVT(b.GetTunnel())
+}
+
+func (ps *peerSet) addPeer(p *peer, route *workerpb.DirectoryRoute) {
+	ps.hasChanged = ps.hasChanged || !haveSamePath(p.route, route)
+	p.route, p.subnets = route, listSubnets(route)
+	ps.ordered = append(ps.ordered, p)
+	for _, subnet := range p.subnets {
+		ps.bySubnet[subnet] = p
+	}
+}
+
+// refresh derives the address and the transport of each peer, if either may have changed.
+func (ps *peerSet) refresh(now time.Time) {
+	isDue := !ps.refreshAt.IsZero() && !now.Before(ps.refreshAt)
+	if !ps.lookups.takeChange() && !ps.needsRefresh && !isDue {
+		return
+	}
+	ps.needsRefresh, ps.refreshAt = false, time.Time{}
+	localAddresses := listLocalAddresses()
+	isLocal := func(address netip.Addr) bool { return address.IsLoopback() || localAddresses[address] }
+	hosts := map[string]bool{}
+	if len(ps.ordered) > 0 {
+		hosts[ps.own.GetAddress()] = false
+	}
+	for _, p := range ps.ordered {
+		hosts[p.route.Address] = hosts[p.route.Address] || p.usesVXLAN()
+	}
+	ps.lookups.setHosts(hosts)
+
+	ps.ownAddress = ps.lookups.getAddress(ps.own.GetAddress())
+	sourceAddress := netip.Addr{}
+	if localAddresses[ps.ownAddress] && !ps.ownAddress.IsLoopback() {
+		sourceAddress = ps.ownAddress
+	}
+	ps.hasChanged, ps.sourceAddress = ps.hasChanged || sourceAddress != ps.sourceAddress, sourceAddress
+	for _, p := range ps.ordered {
+		address := ps.lookups.getAddress(p.route.Address)
+		ps.hasChanged = ps.hasChanged || address != p.address
+		p.address, p.isOnThisMachine = address, isLocal(address)
+		ps.refreshTransport(p, now)
+	}
+}
+
+func listLocalAddresses() map[netip.Addr]bool {
+	// After a failure, every peer counts as remote, which is right for all but a development cluster.
+	addresses, _ := netlink.AddrList(nil, netlink.FAMILY_V4)
+	isLocal := map[netip.Addr]bool{}
+	for _, address := range addresses {
+		isLocal[convertIP(address.IP)] = true
+	}
+	return isLocal
+}
+
+func (ps *peerSet) selectTransport(p *peer) transport {
+	switch kind := ps.settings.GetTunnel(); {
+	case kind == api.TunnelKind_TUNNEL_KIND_VXLAN:
+		return vxlanTransport
+	case ps.own.GetTunnel() != nil && p.route.Tunnel != nil:
+		return wireGuardTransport
+	case kind != api.TunnelKind_TUNNEL_KIND_UNSPECIFIED:
+		return noTransport
+	case p.isOnThisMachine:
+		return vxlanTransport
+	}
+	return level2Transport
+}
+
+func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
+	before := [...]transport{p.transport, p.previousTransport, p.sendTransport}
+	if selected := ps.selectTransport(p); selected != p.transport {
+		p.transport, p.previousTransport, p.changedAt = selected, p.sendTransport, now
+		// A peer that has only now turned out to be on this machine has never been reached.
+		if p.isOnThisMachine && p.previousTransport == level2Transport {
+			p.previousTransport = noTransport
+		}
+	}
+	age := now.Sub(p.changedAt)
+	if age >= transportOverlap {
+		p.previousTransport = noTransport
+	}
+	if age >= transportSwitchDelay || p.previousTransport == noTransport {
+		p.sendTransport = p.transport
+	}
+	if p.previousTransport != noTransport {
+		ps.refreshAt = now.Add(checkInterval)
+	}
+	ps.hasChanged = ps.hasChanged || before != [...]transport{p.transport, p.previousTransport, p.sendTransport}
+}
+
+// findLinkMTU returns the MTU of the route to the first peer on another machine, or else that of the default route.
+func (ps *peerSet) findLinkMTU() int {
+	// No packet goes to this address, which is reserved for documentation.
+	destination := net.IPv4(192, 0, 2, 1)
+	if index := slices.IndexFunc(ps.ordered, func(p *peer) bool { return p.address.IsValid() && !p.isOnThisMachine }); index >= 0 {
+		destination = ps.ordered[index].address.AsSlice()
+	}
+	routes, err := netlink.RouteGet(destination)
+	if err != nil || len(routes) == 0 {
+		return int(ps.site.linkMTU.Load())
+	}
+	link, err := netlink.LinkByIndex(routes[0].LinkIndex)
+	if err != nil {
+		return int(ps.site.linkMTU.Load())
+	}
+	return min(cmp.Or(routes[0].MTU, link.Attrs().MTU), maxLinkMTU)
+}
+
+// checkAddresses returns what is wrong with this worker's own address. ownRanges holds addresses that tasks cannot use
+// for anything outside the cluster.
+func (ps *peerSet) checkAddresses(ownRanges []netip.Prefix) (api.ProblemScope, error) {
+	host := ps.own.GetAddress()
+	if len(ps.ordered) > 0 && ps.lookups.hasFailed(host) {
+		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+			fmt.Errorf("the worker's address %q does not resolve to an IPv4 address; restart it with --address IP", host)
+	}
+	isInRange := func(prefix netip.Prefix) bool { return prefix.Contains(ps.ownAddress) }
+	if ps.ownAddress.IsValid() && (slices.ContainsFunc(ownRanges, isInRange) || ps.bySubnet[getSubnet(ps.ownAddress)] != nil) {
+		return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED,
+			fmt.Errorf("tasks cannot reach %s, which is in their own address range; see `quorate network update`", ps.ownAddress)
+	}
+	return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, nil
+}

@@ -1,0 +1,168 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
+)
+
+// A worker probes the peers that it sends to, through the tunnel. A peer's resolver responds with its list of tasks. No
+// manager takes part, so dead machines and dead tasks lose their traffic without a quorum. Probes are counted and not
+// timed, so that a pause of this agent makes no peer unreachable.
+
+// probeState is what probes have shown of a peer.
+type probeState struct {
+	// missedCount is the number of probes since the last response, the newest included.
+	missedCount   int
+	isUnreachable bool
+	// hasResponded stays set. A worker of feature level 2 never responds.
+	hasResponded bool
+	// needsReset asks for a new WireGuard session.
+	needsReset bool
+	// report responds to the probe of reportedAt, which is zero without one.
+	report     taskReport
+	reportedAt time.Time
+}
+
+// lacksTask reports whether connections to address, which has been ready since readyAt, would fail. p may be nil.
+func (p *peer) lacksTask(address netip.Addr, readyAt time.Time) bool {
+	return p != nil && (p.isUnreachable || (p.reportedAt.After(readyAt) && !p.report.contains(address)))
+}
+
+func (p *peer) isExpectedToRespond() bool {
+	return p.hasResponded || p.sendTransport != level2Transport
+}
+
+type prober struct {
+	site   *site
+	socket polledSocket
+	// A probe holds the time since startedAt.
+	startedAt time.Time
+	// probed holds the peers of the last round.
+	probed map[*peer]bool
+}
+
+// probePeers evaluates the last round of probes, and sends the next. It returns the subnets for which lacksTask may have
+// changed. hasEndpoints selects the subnets in use, and listActive returns a text with those of recent connections.
+func (pr *prober) probePeers(peers *peerSet, hasEndpoints func(netip.Prefix) bool, listActive func() (string, error)) ([]netip.Prefix, error) {
+	if !pr.socket.isOpen {
+		if err := pr.socket.open(pr.site.router, unix.AF_INET, unix.IPPROTO_UDP); err != nil {
+			return nil, fmt.Errorf("open the socket for probes: %w", err)
+		}
+		// The default size suffices for about 200 peers.
+		_ = unix.SetsockoptInt(pr.socket.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, probeBufferBytes)
+		_ = unix.SetsockoptInt(pr.socket.descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, probeBufferBytes)
+		pr.startedAt = time.Now()
+	}
+	pr.socket.drain(func(payload []byte, sender netip.Addr) { pr.receiveResponse(peers, payload, sender) })
+	selected, err := selectProbedPeers(peers, hasEndpoints, listActive)
+	var changedSubnets []netip.Prefix
+	for p := range pr.probed {
+		if !selected[p] {
+			p.probeState = probeState{hasResponded: p.hasResponded}
+			changedSubnets = append(changedSubnets, p.subnets...)
+		}
+	}
+	pr.probed = selected
+	for p := range selected {
+		p.isUnreachable = p.missedCount >= maxMissedProbes && p.isExpectedToRespond()
+		changedSubnets = append(changedSubnets, p.subnets...)
+		if p.isUnreachable {
+			peers.lookups.markSuspect(p.route.Address)
+		}
+		// The intervals double, because a reset abandons a handshake. After 5 s, WireGuard retries by itself.
+		p.needsReset = slices.Contains([]int{maxMissedProbes, 2 * maxMissedProbes, 4 * maxMissedProbes}, p.missedCount)
+		p.missedCount++
+		if !p.needsReset {
+			pr.sendProbe(p)
+		}
+	}
+	return changedSubnets, err
+}
+
+func (pr *prober) sendProbe(p *peer) {
+	payload := binary.BigEndian.AppendUint64(nil, uint64(time.Since(pr.startedAt)))
+	pr.socket.send(payload, netip.AddrPortFrom(getGateway(p.subnets[0]), resolver.ProbePort))
+}
+
+func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.Addr) {
+	p := peers.bySubnet[getSubnet(sender)]
+	if !pr.probed[p] || sender != getGateway(getSubnet(sender)) || len(payload) < resolver.ProbeBytes {
+		return
+	}
+	p.missedCount, p.hasResponded = 0, true
+	sentAt := pr.startedAt.Add(time.Duration(binary.BigEndian.Uint64(payload)))
+	if sentAt.After(p.reportedAt) && sentAt.Before(time.Now()) {
+		p.report, p.reportedAt = append(p.report[:0], payload[resolver.ProbeBytes:]...), sentAt
+	}
+}
+
+var addressPattern = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+`)
+
+func selectProbedPeers(peers *peerSet, hasEndpoints func(netip.Prefix) bool, listActive func() (string, error)) (map[*peer]bool, error) {
+	selected := map[*peer]bool{}
+	var used []*peer
+	for _, p := range peers.ordered {
+		if len(selected) < samplePeerCount && !p.route.IsDown && p.sendTransport != noTransport {
+			selected[p] = true
+		}
+		if slices.ContainsFunc(p.subnets, hasEndpoints) {
+			used = append(used, p)
+		}
+	}
+	// With many ingress ports, every worker has endpoints on every other one.
+	var listing string
+	var err error
+	if len(used) > maxIdleProbedPeers {
+		listing, err = listActive()
+	}
+	isActive := map[*peer]bool{}
+	for _, text := range addressPattern.FindAllString(listing, -1) {
+		address, _ := netip.ParseAddr(text)
+		isActive[peers.bySubnet[getSubnet(address)]] = true
+	}
+	for _, p := range used {
+		if len(used) <= maxIdleProbedPeers || isActive[p] || p.isUnreachable {
+			selected[p] = true
+		}
+	}
+	return selected, err
+}
+
+// checkReachability describes the peers that the cluster considers up, and that have not responded for long. If those
+// are all that it probes, and several, the fault is this worker's own.
+func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
+	var silent []*peer
+	hasReachablePeer := false
+	for _, p := range ps.ordered {
+		switch {
+		case p.route.IsDown || p.missedCount == 0 || !p.isExpectedToRespond():
+		case p.missedCount > isolationProbes:
+			silent = append(silent, p)
+		case !p.isOnThisMachine && !p.isUnreachable:
+			hasReachablePeer = true
+		}
+	}
+	if len(silent) == 0 {
+		return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, nil
+	}
+	first := silent[0]
+	ownPort, peerPort := VXLANPort, VXLANPort
+	if first.sendTransport == wireGuardTransport {
+		ownPort, peerPort = ps.site.getWireGuardPort(), int(first.route.Tunnel.GetPort())
+	}
+	if len(silent) > 1 && !hasReachablePeer {
+		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+			fmt.Errorf("all other workers are unreachable through the tunnel; check the firewall for UDP port %d, and --address", ownPort)
+	}
+	return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED,
+		fmt.Errorf("the worker at %s is unreachable through the tunnel on UDP port %d", first.route.Address, peerPort)
+}

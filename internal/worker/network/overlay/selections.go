@@ -1,0 +1,90 @@
+package overlay
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
+)
+
+// GetSelectionSignal implements discovery.Consumer.
+func (r *Router) GetSelectionSignal() <-chan struct{} { return r.selectionsChanged }
+
+// ApplyView implements discovery.Consumer.
+func (r *Router) ApplyView(workerKey certificate.PublicKey, view discovery.View) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for selection, content := range view {
+		if selection.IsTooLarge(content) && !selection.IsTooLarge(r.receivedView[selection]) {
+			r.selectionsChanged.Notify()
+		}
+	}
+	r.receivedView, r.view = view, r.retainGrownNetworks(view)
+	r.pending.view, r.pending.workerKey = r.view, workerKey
+	r.version++
+	r.changed.Notify()
+}
+
+// retainGrownNetworks returns view with the last whole copy of each network that has become large, until the names that
+// the worker needs there have arrived one by one.
+func (r *Router) retainGrownNetworks(view discovery.View) discovery.View {
+	retained := discovery.View{}
+	maps.Copy(retained, view)
+	for selection, previous := range r.view {
+		if !selection.IsTooLarge(view[selection]) || selection.IsTooLarge(previous) {
+			continue
+		}
+		isMissing := func(name directory.Selection) bool {
+			_, found := view[name]
+			return name.Scope == selection.Scope && !found
+		}
+		internalName := directory.Selection{Scope: selection.Scope, Name: directory.InternalName}
+		if isMissing(internalName) || slices.ContainsFunc(r.site.getResolver().ListRequests(), isMissing) {
+			retained[selection] = previous
+		}
+	}
+	return retained
+}
+
+// ListSelections implements discovery.Consumer. On a large network, it selects the names that tasks have asked for.
+func (r *Router) ListSelections() []directory.Selection {
+	r.mutex.Lock()
+	view, isUsed := r.receivedView, map[string]bool{}
+	for _, task := range r.tasks {
+		for _, network := range task.Networks {
+			isUsed[network] = true
+		}
+	}
+	r.mutex.Unlock()
+	selections := []directory.Selection{routesSelection, ingressSelection}
+	for _, scope := range slices.Sorted(maps.Keys(isUsed)) {
+		network := directory.Selection{Scope: scope}
+		selections = append(selections, network)
+		if network.IsTooLarge(view[network]) {
+			selections = append(selections, directory.Selection{Scope: scope, Name: directory.InternalName})
+		}
+	}
+	requests := r.site.getResolver()
+	var existing, others []directory.Selection
+	for _, requested := range requests.ListRequests() {
+		switch network := (directory.Selection{Scope: requested.Scope}); {
+		case !isUsed[requested.Scope]:
+			requests.RemoveRequest(requested)
+		case !network.IsTooLarge(view[network]):
+		case view[requested] != nil:
+			existing = append(existing, requested)
+		default:
+			others = append(others, requested)
+		}
+	}
+	for index, requested := range append(existing, others...) {
+		if index < maxRequestedNames {
+			selections = append(selections, requested)
+		} else {
+			requests.RemoveRequest(requested)
+		}
+	}
+	return selections
+}

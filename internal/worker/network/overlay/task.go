@@ -1,0 +1,168 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/internal/worker/network/namespace"
+	"github.com/quorate/quorate/internal/worker/network/wireguard"
+)
+
+// InterfaceName is the name of a task's interface.
+const InterfaceName = "eth0"
+
+// taskProcess leads to a task's network namespace. Holding the namespace itself would keep it after the task's exit.
+type taskProcess struct {
+	pid int
+	// namespaceID shows whether pid has passed to another process.
+	namespaceID uint64
+}
+
+var errProcessExited = errors.New("the container's process has exited")
+
+func openProcessNamespace(pid int) (_ namespace.Namespace, id uint64, _ error) {
+	opened, err := namespace.Open(fmt.Sprintf("/proc/%d/ns/net", pid))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+		err = errProcessExited
+	}
+	if err != nil {
+		return opened, 0, err
+	}
+	if id, err = opened.GetID(); err != nil {
+		return opened, 0, errors.Join(err, opened.Close())
+	}
+	return opened, id, nil
+}
+
+func (s *site) findProcess(pid int) (*taskProcess, error) {
+	opened, id, err := openProcessNamespace(pid)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	if id == s.hostID || id == s.routerID {
+		return nil, fmt.Errorf("process %d has no network namespace of its own", pid)
+	}
+	return &taskProcess{pid, id}, nil
+}
+
+// getLinkName returns the name of the router's end of a task's veth pair.
+func getLinkName(address netip.Addr) string {
+	return fmt.Sprintf("%s%x", taskLinkPrefix, address.AsSlice())
+}
+
+// connectTask replaces the task's veth pair. The task's sockets stay, since it keeps its address.
+func (s *site) connectTask(task *Attachment, process *taskProcess) error {
+	s.linksMutex.RLock()
+	defer s.linksMutex.RUnlock()
+	if s.links == nil {
+		return errors.New("the router is closed")
+	}
+	container, id, err := openProcessNamespace(process.pid)
+	if err != nil {
+		return err
+	}
+	defer container.Close()
+	if id != process.namespaceID {
+		return errProcessExited
+	}
+	containerLinks, err := container.OpenNetlink()
+	if err != nil {
+		return err
+	}
+	defer containerLinks.Close()
+
+	attributes := netlink.NewLinkAttrs()
+	attributes.Name, attributes.HardwareAddr = getLinkName(task.Address), makeMAC(macOfRouter, task.Address.AsSlice())
+	attributes.MTU = wireguard.GetMTU(int(s.linkMTU.Load()))
+	// By default, a veth device allocates a queue for each processor.
+	attributes.NumTxQueues, attributes.NumRxQueues = 1, 1
+	pair := netlink.NewVeth(attributes)
+	pair.PeerName, pair.PeerNamespace = InterfaceName, netlink.NsFd(container.Fd())
+	pair.PeerHardwareAddr = makeMAC(macOfTask, task.Address.AsSlice())
+	err = errors.Join(deleteLink(containerLinks, InterfaceName), deleteLink(s.links, attributes.Name))
+	if err == nil {
+		err = s.links.LinkAdd(pair)
+	}
+	if err == nil {
+		err = container.Run(func() error { return namespace.SetSysctls(listTaskSysctls(task)) })
+	}
+	if err == nil {
+		err = configureInterface(containerLinks, task)
+	}
+	if err != nil {
+		return err
+	}
+	return s.routeToTask(pair, task.Address)
+}
+
+func listTaskSysctls(task *Attachment) map[string]string {
+	settings := map[string]string{
+		"ipv6/conf/" + InterfaceName + "/disable_ipv6": "1",
+		// This lets ResolverAddress cross the link. The router forwards no other loopback address.
+		"ipv4/conf/" + InterfaceName + "/route_localnet": "1",
+	}
+	maps.Copy(settings, task.Sysctls)
+	return settings
+}
+
+func configureInterface(links *netlink.Handle, task *Attachment) error {
+	link, err := links.LinkByName(InterfaceName)
+	if err != nil {
+		return err
+	}
+	index, gateway := link.Attrs().Index, getGateway(getSubnet(task.Address)).AsSlice()
+	err = errors.Join(
+		addAddress(links, link, getHostPrefix(task.Address)),
+		links.LinkSetUp(link),
+		links.NeighSet(&netlink.Neigh{
+			LinkIndex: index, State: netlink.NUD_PERMANENT, IP: gateway, HardwareAddr: makeMAC(macOfRouter, task.Address.AsSlice()),
+		}),
+		links.RouteReplace(&netlink.Route{LinkIndex: index, Gw: gateway, Flags: unix.RTNH_F_ONLINK}))
+	if err != nil || task.IsOfEngine {
+		return err
+	}
+	// The route is more specific than that of the loopback range, so the resolver needs no socket in each task.
+	return links.RouteReplace(&netlink.Route{
+		LinkIndex: index, Table: unix.RT_TABLE_LOCAL, Dst: convertPrefix(getHostPrefix(ResolverAddress)),
+		Gw: gateway, Src: task.Address.AsSlice(), Flags: unix.RTNH_F_ONLINK,
+	})
+}
+
+// routeToTask configures the router's end of a task's veth pair. The route comes last, and shows that all is there.
+func (s *site) routeToTask(link netlink.Link, address netip.Addr) error {
+	index := link.Attrs().Index
+	if err := s.links.LinkSetUp(link); err != nil {
+		return err
+	}
+	neighbor := &netlink.Neigh{
+		LinkIndex: index, State: netlink.NUD_PERMANENT, IP: address.AsSlice(), HardwareAddr: makeMAC(macOfTask, address.AsSlice()),
+	}
+	if err := s.links.NeighSet(neighbor); err != nil {
+		return err
+	}
+	return s.links.RouteReplace(&netlink.Route{
+		LinkIndex: index, Table: tasksTable, Dst: convertPrefix(getHostPrefix(address)), Scope: netlink.SCOPE_LINK,
+		Src: getGateway(getSubnet(address)).AsSlice(),
+	})
+}
+
+// repairTask restores the path to a task whose route or neighbor entry is missing.
+func (s *site) repairTask(task *localTask) error {
+	link, err := findLink(s.links, getLinkName(task.Address))
+	if link != nil {
+		err = s.routeToTask(link, task.Address)
+	} else if err == nil {
+		err = s.connectTask(task.Attachment, task.process)
+	}
+	if err == nil || errors.Is(err, errProcessExited) || errors.Is(err, unix.ENODEV) {
+		return nil
+	}
+	return fmt.Errorf("restore the interface of the task at %s: %w", task.Address, err)
+}

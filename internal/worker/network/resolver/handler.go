@@ -1,0 +1,211 @@
+package resolver
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"github.com/quorate/quorate/internal/wire/directory"
+)
+
+// FormatTaskName returns the name that a task has on its networks. It is also the task's default host name.
+func FormatTaskName(taskID uint64) string { return "task-" + strconv.FormatUint(taskID, 10) }
+
+// FormatPointerName returns the name of the PTR record of address.
+func FormatPointerName(address netip.Addr) string {
+	name, _ := dns.ReverseAddr(address.String())
+	return strings.TrimSuffix(name, ".")
+}
+
+// handler responds to each task with the names of its own networks, and forwards other names.
+type handler struct {
+	directory   Directory
+	listServers func() []string
+
+	mutex       sync.Mutex
+	queryCounts map[netip.Addr]int
+}
+
+func newHandler(directory Directory, listServers func() []string) *handler {
+	return &handler{directory: directory, listServers: listServers, queryCounts: map[netip.Addr]int{}}
+}
+
+func (h *handler) countQuery(source netip.Addr, delta int) int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.queryCounts[source] += delta
+	return h.queryCounts[source]
+}
+
+// ServeDNS implements dns.Handler.
+func (h *handler) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
+	sender, _ := netip.ParseAddrPort(writer.RemoteAddr().String())
+	source, protocol := sender.Addr(), writer.RemoteAddr().Network()
+	response := new(dns.Msg).SetRcode(query, dns.RcodeRefused)
+	var client Client
+	if len(query.Question) == 1 && h.directory.readRecord(GetClientKey(source), &client) {
+		if h.countQuery(source, 1) <= maxClientQueries {
+			response = h.buildResponse(source, client, query, protocol)
+		}
+		h.countQuery(source, -1)
+	}
+	if protocol == "udp" {
+		size := dns.MinMsgSize
+		if options := query.IsEdns0(); options != nil {
+			size = int(options.UDPSize())
+		}
+		response.Truncate(size)
+	}
+	// The client repeats a query whose response is lost.
+	_ = writer.WriteMsg(response)
+}
+
+func (h *handler) buildResponse(source netip.Addr, client Client, query *dns.Msg, protocol string) *dns.Msg {
+	question := query.Question[0]
+	name := strings.ToLower(strings.TrimSuffix(question.Name, "."))
+	found, isCertain := h.findAnswer(client.Networks, name)
+	response := new(dns.Msg).SetReply(query)
+	response.RecursionAvailable = true
+	if found != nil {
+		response.Authoritative, response.Answer = true, found.listRecords(question)
+		return response
+	}
+	// A task counts as internal until its networks have been fetched, for which findAnswer may have waited.
+	if client.IsInternal {
+		var current Client
+		client.IsInternal = !h.directory.readRecord(GetClientKey(source), &current) || current.IsInternal
+	}
+	switch {
+	case !isCertain && (client.IsInternal || !strings.Contains(name, ".")):
+		response.Rcode = dns.RcodeServerFailure
+	case client.IsInternal:
+		response.Rcode = dns.RcodeNameError
+	case client.HasNextServer:
+		response.Rcode = dns.RcodeRefused
+	default:
+		if forwarded := forwardQuery(query, protocol, h.listUpstreams(client)); forwarded != nil {
+			return forwarded
+		}
+		response.Rcode = dns.RcodeServerFailure
+	}
+	return response
+}
+
+func (h *handler) listUpstreams(client Client) (servers []string) {
+	if len(client.Servers) == 0 {
+		return h.listServers()
+	}
+	for _, server := range client.Servers {
+		servers = append(servers, netip.AddrPortFrom(server, Port).String())
+	}
+	return servers
+}
+
+// answer is the content of a name that exists.
+type answer struct {
+	addresses []netip.Addr
+	pointer   string
+}
+
+func (a *answer) listRecords(question dns.Question) (records []dns.RR) {
+	header := dns.RR_Header{Name: question.Name, Rrtype: question.Qtype, Class: dns.ClassINET, Ttl: recordTTL}
+	switch {
+	case question.Qtype == dns.TypePTR && a.pointer != "":
+		records = append(records, &dns.PTR{Hdr: header, Ptr: dns.Fqdn(a.pointer)})
+	case question.Qtype == dns.TypeA:
+		for _, index := range rand.Perm(len(a.addresses)) {
+			records = append(records, &dns.A{Hdr: header, A: a.addresses[index].AsSlice()})
+		}
+	}
+	return records
+}
+
+// findAnswer returns nil if name is on none of networks. It waits for what the agent is still fetching. isCertain is
+// false if that wait has timed out.
+func (h *handler) findAnswer(networks []string, name string) (_ *answer, isCertain bool) {
+	for startedAt := time.Now(); name != ""; time.Sleep(pollInterval) {
+		l := lookup{directory: h.directory, networks: networks}
+		if found := l.findAnswer(name); found != nil || len(l.pending) == 0 {
+			return found, true
+		}
+		mustWait := false
+		for _, missing := range l.pending {
+			requestedAt, err := startedAt, error(nil)
+			if missing.Name != "" {
+				requestedAt, err = h.directory.AddRequest(missing)
+			}
+			mustWait = mustWait || (err == nil && max(time.Since(requestedAt), time.Since(startedAt)) < pendingTimeout)
+		}
+		if !mustWait {
+			return nil, false
+		}
+	}
+	return nil, true
+}
+
+// lookup is one pass over the records of a task's networks.
+type lookup struct {
+	directory Directory
+	networks  []string
+	// pending holds the networks, and the names of large networks, that the agent has not fetched.
+	pending []directory.Selection
+}
+
+func (l *lookup) findAnswer(name string) *answer {
+	record := l.findName(name)
+	switch {
+	case len(record.Services) > 0:
+		return &answer{addresses: record.Services}
+	case len(record.Hosts) > 0:
+		return &answer{addresses: record.Hosts}
+	}
+	if label, service, _ := strings.Cut(name, "."); service != "" && (label == "tasks" || label == "peers") {
+		record = l.findName(service)
+		switch {
+		case len(record.Services) == 0:
+		case label == "tasks":
+			return &answer{addresses: record.Tasks}
+		default:
+			return &answer{addresses: record.Peers}
+		}
+	}
+	for _, network := range l.networks {
+		var task Name
+		if l.directory.readRecord(GetTaskKey(network, name), &task) {
+			return &answer{addresses: task.Hosts, pointer: task.Pointer}
+		}
+	}
+	return nil
+}
+
+// findName returns the record of the first network that has a service with name, or else of the first that has a host.
+func (l *lookup) findName(name string) (hostRecord Name) {
+	for _, scope := range l.networks {
+		var network Network
+		var record Name
+		selection := directory.Selection{Scope: scope, Name: name}
+		isFetched := l.directory.readRecord(GetNetworkKey(scope), &network)
+		isKnown := l.directory.readRecord(GetNameKey(scope, name), &record)
+		switch {
+		case len(record.Services)+len(record.Hosts) > 0:
+			// The client may keep the address, so the agent must follow the name if the network becomes large.
+			_, _ = l.directory.AddRequest(selection)
+			if len(record.Services) > 0 {
+				return record
+			}
+			if len(hostRecord.Hosts) == 0 {
+				hostRecord = record
+			}
+		case !isFetched:
+			l.pending = append(l.pending, directory.Selection{Scope: scope})
+		case network.IsLarge && !isKnown:
+			l.pending = append(l.pending, selection)
+		}
+	}
+	return hostRecord
+}
