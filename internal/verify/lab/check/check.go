@@ -18,26 +18,28 @@ type Rule string
 
 // The rules.
 const (
-	RuleReceipt        Rule = "P1 receipt"
-	RuleDurability     Rule = "P1 durability"
-	RuleFinalState     Rule = "P1 final state"
-	RuleUncertified    Rule = "P2 uncertified action"
-	RuleRepeatedStart  Rule = "P2 repeated start"
-	RuleLateStart      Rule = "P2 late start"
-	RuleRunningTasks   Rule = "P2 running tasks"
-	RuleStaleRead      Rule = "P3 stale read"
-	RuleLinearizable   Rule = "P3 linearizability"
-	RuleAgreement      Rule = "P4 agreement"
-	RuleExactlyOnce    Rule = "P4 exactly once"
-	RuleOrder          Rule = "P4 order"
-	RuleOutcome        Rule = "P4 outcome"
-	RuleCommitGap      Rule = "P5 commit gap"
-	RuleUnsentCommand  Rule = "P5 refused or unsent command"
-	RuleUncausedMove   Rule = "P6 move without cause"
-	RuleUnknownMove    Rule = "P6 move by an unknown command"
-	RuleWorkerDown     Rule = "P6 worker down"
-	RuleIncomplete     Rule = "incomplete history"
-	RuleProcessFailure Rule = "process failure"
+	RuleReceipt          Rule = "P1 receipt"
+	RuleDurability       Rule = "P1 durability"
+	RuleFinalState       Rule = "P1 final state"
+	RuleUncertified      Rule = "P2 uncertified action"
+	RuleRepeatedStart    Rule = "P2 repeated start"
+	RuleLateStart        Rule = "P2 late start"
+	RuleRunningTasks     Rule = "P2 running tasks"
+	RuleStaleRead        Rule = "P3 stale read"
+	RuleLinearizable     Rule = "P3 linearizability"
+	RuleAgreement        Rule = "P4 agreement"
+	RuleExactlyOnce      Rule = "P4 exactly once"
+	RuleOrder            Rule = "P4 order"
+	RuleOutcome          Rule = "P4 outcome"
+	RuleCommitGap        Rule = "P5 commit gap"
+	RuleCommandLatency   Rule = "P5 command latency"
+	RuleByzantineLatency Rule = "P5 latency beside a Byzantine manager"
+	RuleUnsentCommand    Rule = "P5 refused or unsent command"
+	RuleUncausedMove     Rule = "P6 move without cause"
+	RuleUnknownMove      Rule = "P6 move by an unknown command"
+	RuleWorkerDown       Rule = "P6 worker down"
+	RuleIncomplete       Rule = "incomplete history"
+	RuleProcessFailure   Rule = "process failure"
 )
 
 // Input is everything that the checker looks at.
@@ -96,6 +98,8 @@ func Check(input Input) (*Report, error) {
 	c.checkReads(services)
 	c.checkTasks()
 	c.checkCommitGap()
+	c.checkCommandLatencies()
+	c.checkPanics()
 	c.measureLatencies()
 	c.measureResources()
 	return c.report, nil

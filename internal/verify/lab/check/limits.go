@@ -5,6 +5,17 @@ import "time"
 const (
 	// maxCommitGap is the bound of promise P5.
 	maxCommitGap = 10 * time.Second
+	// maxCommandLatency applies that bound to each command.
+	maxCommandLatency = maxCommitGap
+	// Beside a Byzantine manager, the p99 of receipts is at most maxByzantineP99, or controlLatencyFactor times that of
+	// the commands without a fault, or machineDelayFactor times the longest delay of the replay's timers. The slow commands
+	// must have been due in minSlowSeconds different seconds, so that one stall of the disk is no violation.
+	maxByzantineP99      = time.Second
+	controlLatencyFactor = 5
+	machineDelayFactor   = 20
+	minSlowSeconds       = 3
+	// panicCounter is the metric of recovered panics. A sample has only the counters that are not 0.
+	panicCounter = "quorate_manager_stream_panics_total"
 	// recoveryAllowance is how long after a fault has cut it off a client or worker still counts as cut off.
 	recoveryAllowance = 5 * time.Second
 	// inFlightAllowance is how long before a fault a request may have started and still count as affected by it.

@@ -28,7 +28,7 @@ import (
 
 const (
 	// sampleInterval is the longest time between two history.Sample records.
-	sampleInterval = time.Second
+	sampleInterval = history.SampleInterval
 	// sharedHeapGCPercent is GOGC for the components that are not managers.
 	sharedHeapGCPercent = 400
 )

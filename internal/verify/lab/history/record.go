@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -93,6 +94,9 @@ type Fault struct {
 	IsEnd bool `json:"is_end,omitempty"`
 	trace.Fault
 }
+
+// SampleInterval is how long a component sleeps between two periodic samples.
+const SampleInterval = time.Second
 
 // Sample holds the resource use of a process since its start and, for a manager, its status.
 type Sample struct {
