@@ -56,8 +56,9 @@ func getStatus(response *api.ClientResponse) (*api.ManagerStatus, error) {
 	return response.Status, nil
 }
 
-// Relay sends body to worker through manager managerIndex, and returns the response. The manager can read, drop and
-// forge both, so the caller must authenticate the response, and bound the wait through ctx.
+// Relay sends body, an encoded api.LogRequest with a valid grant, to worker through manager managerIndex, and returns
+// the response. The manager can read, drop and forge both, so the caller must authenticate the response, and
+// bound the wait through ctx.
 func (c *Client) Relay(ctx context.Context, managerIndex int, worker string, body []byte) ([]byte, error) {
 	if managerIndex < 0 || managerIndex >= certificate.ManagerCount {
 		return nil, fmt.Errorf("manager index is %d, expected 0 to %d", managerIndex, certificate.ManagerCount-1)

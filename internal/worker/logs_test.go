@@ -82,3 +82,24 @@ func TestLogRequestsNeedLeaseAndCurrentGrantAndAreRateLimited(t *testing.T) {
 		}
 	})
 }
+
+func TestFloodOfLogRequestsDelaysNoHeartbeatReply(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.setReachable(false, 0)
+		c.startAgent()
+		body := tasklog.EncodeRequest(c.createLogGrant(time.Now().Add(time.Hour)), []*api.LogCursor{{TaskId: 1}})
+		// The replies have used up the budget for longer than a lease.
+		for range 3 {
+			c.agent.peers[3].logByteLimiter.ReserveN(time.Now(), logBurstBytes)
+		}
+		for range 100 {
+			c.configure(func() {
+				c.managers[3].stream.Send(&workerpb.WorkerResponse{Relay: &api.RelayMessage{Id: 1, Body: body}})
+			})
+		}
+		advanceClock(2 * streampb.LeaseDuration)
+		if err := c.agent.CheckReady(); err != nil {
+			t.Errorf("the worker has lost its lease: %v", err)
+		}
+	})
+}

@@ -17,6 +17,8 @@ const (
 	minBulkFleetWorkers = 5000
 	bulkPushPeriod      = 5 * time.Second
 	bulkPushInterval    = 10 * time.Millisecond
+	// A pushed assignment update of minChargedPushBytes counts toward responseByteLimits.
+	minChargedPushBytes = 32 << 10
 	// An assignment update of up to typicalWorkerTasks lists its specs on the stack.
 	typicalWorkerTasks = 32
 

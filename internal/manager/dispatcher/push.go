@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -81,7 +82,7 @@ func (d *Dispatcher) pushAssignment(worker *workerStream) (isSent bool) {
 	worker.sendMutex.Lock()
 	defer worker.sendMutex.Unlock()
 	committed := d.config.States.GetLatest()
-	if !worker.canReceiveAssignment(committed) {
+	if worker.isPushPaused || !worker.canReceiveAssignment(committed) {
 		return false
 	}
 	changeCounter := committed.State.Fleet().GetChangeCounter(worker.index)
@@ -128,4 +129,18 @@ func (d *Dispatcher) queueRequestedPush(worker *workerStream) {
 func (d *Dispatcher) queuePush(worker *workerStream) {
 	d.changedWorkers.add(worker.index)
 	d.pushSignal.Notify()
+}
+
+// pausePushes lets the changes of the next delay coalesce. The caller holds sendMutex.
+func (d *Dispatcher) pausePushes(worker *workerStream, delay time.Duration) {
+	if worker.isPushPaused {
+		return
+	}
+	worker.isPushPaused = true
+	time.AfterFunc(delay, func() {
+		worker.sendMutex.Lock()
+		defer worker.sendMutex.Unlock()
+		worker.isPushPaused = false
+		d.queuePush(worker)
+	})
 }

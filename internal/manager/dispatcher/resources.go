@@ -17,7 +17,7 @@ type resources struct {
 	streams *fairshare.Quota[certificate.PublicKey]
 	// processingTime is the estimated time that the messages of each worker cost.
 	processingTime *fairshare.Rate[certificate.PublicKey]
-	// responseBytes counts the assignments and secrets that a worker has requested.
+	// responseBytes counts the assignments and secrets that a worker has requested, and large pushes.
 	responseBytes *fairshare.Rate[certificate.PublicKey]
 	// largeSecretSlot admits one large secret at a time to the queue of the pacer.
 	largeSecretSlot *fairshare.Semaphore[certificate.PublicKey]

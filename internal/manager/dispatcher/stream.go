@@ -50,6 +50,8 @@ type workerStream struct {
 	lastTaskID uint64
 	// isPushHeld is set while a push waits for an acknowledgement.
 	isPushHeld bool
+	// isPushPaused is set while large assignment updates have exceeded the rate at which the worker reads them.
+	isPushPaused bool
 }
 
 // ServeWorker admits the worker of stream and handles its requests, until the stream ends.

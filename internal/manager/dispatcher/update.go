@@ -20,14 +20,27 @@ func (d *Dispatcher) sendAssignmentUpdate(worker *workerStream, committed *state
 		response.Shares = d.openSharesOfNewTasks(worker, committed)
 	}
 	response.AssignmentUpdate = worker.buildAssignmentUpdate(committed)
-	if isFirst || response.Heartbeat != nil {
-		// The worker has caused the update, by a reconnection or a read. The whole size stands for the time to build it.
-		d.resources.responseBytes.Charge(worker.stream.PeerKey(), float64(response.SizeVT()), time.Now())
-	}
+	wholeSize := response.SizeVT()
 	worker.deltaBase.Compress(response)
-	response.Probe = d.pacer.RecordSend(worker.index, response.SizeVT())
+	size := response.SizeVT()
+	response.Probe = d.pacer.RecordSend(worker.index, size)
+	switch {
+	case isFirst || response.Heartbeat != nil:
+		// The worker has caused the update, by a reconnection or a read. The whole size stands for the time to build it.
+		d.chargeResponse(worker, wholeSize)
+	case size >= minChargedPushBytes:
+		// Heartbeat replies wait behind the updates that the worker has not read.
+		d.chargeResponse(worker, size)
+	}
 	worker.stream.Send(response)
-	d.config.Metrics.AssignmentBytes.Add(float64(response.SizeVT()))
+	d.config.Metrics.AssignmentBytes.Add(float64(size))
+}
+
+func (d *Dispatcher) chargeResponse(worker *workerStream, size int) {
+	delay := d.resources.responseBytes.Charge(worker.stream.PeerKey(), float64(size), time.Now())
+	if delay > 0 {
+		d.pausePushes(worker, delay)
+	}
 }
 
 // canReceiveAssignment reports whether committed is of the stream's epoch and still has the worker at its index.
