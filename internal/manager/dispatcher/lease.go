@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"context"
 
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -36,7 +37,7 @@ func (d *Dispatcher) serveAssignmentRead(ctx context.Context, worker *workerStre
 	}
 	// sendAssignmentUpdate charges the response.
 	err := d.resources.responseBytes.ChargeAndWait(ctx, worker.stream.PeerKey(), 0)
-	if err != nil || !d.pacer.Admit(ctx, func() { d.sendReadResponse(worker, worker.queuedRead.Swap(nil)) }) {
+	if err != nil || !d.pacer.Admit(ctx, pacer.KindResponse, func() { d.sendReadResponse(worker, worker.queuedRead.Swap(nil)) }) {
 		worker.queuedRead.Store(nil)
 	}
 }
@@ -47,7 +48,7 @@ func (d *Dispatcher) sendReadResponse(worker *workerStream, heartbeat *workerpb.
 	// The latest state is loaded under the lock, so that assignment updates on a stream never go back.
 	committed := d.config.States.GetLatest()
 	if reply := d.confirmLease(worker, heartbeat); reply != nil && worker.canReceiveAssignment(committed) {
-		d.sendAssignmentUpdate(worker, committed, &workerpb.WorkerResponse{
+		d.sendAssignmentUpdate(pacer.KindResponse, worker, committed, &workerpb.WorkerResponse{
 			Heartbeat: reply, StartedTaskIds: committed.State.Fleet().ListStartedTasks(worker.index, worker.lastStartedTaskID),
 		})
 		d.config.Metrics.AssignmentReads.Inc()

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
+	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -47,7 +49,7 @@ func (d *Dispatcher) runPushLoop(ctx context.Context) {
 		}
 		pending := d.changedWorkers.drain()
 		for len(pending) > 0 && ctx.Err() == nil {
-			d.pacer.Admit(ctx, func() { pending = d.pushWithinWindow(pending) })
+			d.pacer.Admit(ctx, pacer.KindPush, func() { pending = d.pushWithinWindow(pending) })
 		}
 	}
 }
@@ -56,18 +58,18 @@ func (d *Dispatcher) runPushLoop(ctx context.Context) {
 func (d *Dispatcher) pushWithinWindow(indexes []uint32) []uint32 {
 	var takenCount atomic.Int64
 	pushAssignments := func() {
-		for d.pacer.GetFreeBytes() > 0 {
+		for d.pacer.GetFreeBytes(pacer.KindPush) > 0 {
 			position := int(takenCount.Add(1)) - 1
 			if position >= len(indexes) {
 				return
 			}
 			if worker := d.workers.find(indexes[position]); worker != nil {
-				d.pushAssignment(worker)
+				d.pushAssignment(pacer.KindPush, worker)
 			}
 		}
 	}
 	var group sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0)-1, 2*len(indexes)/minParallelPushes, d.pacer.GetFreeBytes()/freeBytesPerPushGoroutine) {
+	for range min(runtime.GOMAXPROCS(0)-1, 2*len(indexes)/minParallelPushes, d.pacer.GetFreeBytes(pacer.KindPush)/freeBytesPerPushGoroutine) {
 		group.Go(pushAssignments)
 	}
 	pushAssignments()
@@ -78,7 +80,7 @@ func (d *Dispatcher) pushWithinWindow(indexes []uint32) []uint32 {
 // pushAssignment sends the latest assignment, unless the stream has already carried it or the worker already runs it.
 // At most two pushed assignment updates are unacknowledged, so that changes coalesce for a worker that is slow or has
 // no lease.
-func (d *Dispatcher) pushAssignment(worker *workerStream) (isSent bool) {
+func (d *Dispatcher) pushAssignment(kind pacer.Kind, worker *workerStream) (isSent bool) {
 	worker.sendMutex.Lock()
 	defer worker.sendMutex.Unlock()
 	committed := d.config.States.GetLatest()
@@ -96,7 +98,7 @@ func (d *Dispatcher) pushAssignment(worker *workerStream) (isSent bool) {
 	if worker.isPushHeld = worker.acknowledgedChangeCounter < worker.previousChangeCounter; worker.isPushHeld {
 		return false
 	}
-	d.sendAssignmentUpdate(worker, committed, &workerpb.WorkerResponse{})
+	d.sendAssignmentUpdate(kind, worker, committed, &workerpb.WorkerResponse{})
 	d.config.Metrics.PushedAssignments.Inc()
 	return true
 }
@@ -119,11 +121,25 @@ func (d *Dispatcher) acknowledgeAssignment(worker *workerStream, status *workerp
 
 // queueRequestedPush queues a push that waits for no acknowledgement. A worker neither acts on nor acknowledges an
 // assignment update that heartbeat replies have superseded, so a held push would never be released.
-func (d *Dispatcher) queueRequestedPush(worker *workerStream) {
+func (d *Dispatcher) queueRequestedPush(worker *workerStream, requests requestgroup.Group) {
 	worker.sendMutex.Lock()
 	defer worker.sendMutex.Unlock()
 	worker.previousChangeCounter = 0
-	d.queuePush(worker)
+	if worker.sentSpecs != nil {
+		d.queuePush(worker)
+		return
+	}
+	// By reconnecting, a worker can get a first assignment update without a commit.
+	if !worker.isFirstPushQueued {
+		worker.isFirstPushQueued = requests.TryStart(func(ctx context.Context) { d.pushFirstAssignment(ctx, worker) })
+	}
+}
+
+func (d *Dispatcher) pushFirstAssignment(ctx context.Context, worker *workerStream) {
+	d.pacer.Admit(ctx, pacer.KindResponse, func() { d.pushAssignment(pacer.KindResponse, worker) })
+	worker.sendMutex.Lock()
+	defer worker.sendMutex.Unlock()
+	worker.isFirstPushQueued = false
 }
 
 func (d *Dispatcher) queuePush(worker *workerStream) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/secret"
@@ -69,8 +70,8 @@ func (d *Dispatcher) sendSecretReply(ctx context.Context, worker *workerStream, 
 	}
 	// Assignment updates wait behind at most one secret.
 	_ = d.resources.largeSecretSlot.Run(ctx, worker.stream.PeerKey(), func() {
-		d.pacer.Admit(ctx, func() {
-			response.Probe = d.pacer.RecordSend(worker.index, response.SizeVT())
+		d.pacer.Admit(ctx, pacer.KindResponse, func() {
+			response.Probe = d.pacer.RecordSend(pacer.KindResponse, worker.index, response.SizeVT())
 			worker.stream.Send(response)
 		})
 	})

@@ -52,6 +52,8 @@ type workerStream struct {
 	isPushHeld bool
 	// isPushPaused is set while large assignment updates have exceeded the rate at which the worker reads them.
 	isPushPaused bool
+	// isFirstPushQueued is set while pushFirstAssignment runs.
+	isFirstPushQueued bool
 }
 
 // ServeWorker admits the worker of stream and handles its requests, until the stream ends.
@@ -132,7 +134,7 @@ func (d *Dispatcher) handleWorkerRequest(
 		}
 		if heartbeat.AcceptsPush && d.resources.responseBytes.GetDelay(worker.stream.PeerKey(), time.Now()) == 0 {
 			// The assignment update may have to wait for the pacer, and the lease must not.
-			d.queueRequestedPush(worker)
+			d.queueRequestedPush(worker, requests)
 		}
 		if heartbeat.Read && !heartbeat.AcceptsPush {
 			// The copy drops unknown fields, which would stay in memory during the wait.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -13,7 +14,9 @@ import (
 
 // sendAssignmentUpdate adds the worker's assignment update in committed to response, and sends it. The caller holds
 // sendMutex.
-func (d *Dispatcher) sendAssignmentUpdate(worker *workerStream, committed *statestore.Committed, response *workerpb.WorkerResponse) {
+func (d *Dispatcher) sendAssignmentUpdate(
+	kind pacer.Kind, worker *workerStream, committed *statestore.Committed, response *workerpb.WorkerResponse,
+) {
 	// The tasks of a stream's first assignment update are mostly running already.
 	isFirst := worker.sentSpecs == nil
 	if !isFirst {
@@ -23,7 +26,6 @@ func (d *Dispatcher) sendAssignmentUpdate(worker *workerStream, committed *state
 	wholeSize := response.SizeVT()
 	worker.deltaBase.Compress(response)
 	size := response.SizeVT()
-	response.Probe = d.pacer.RecordSend(worker.index, size)
 	switch {
 	case isFirst || response.Heartbeat != nil:
 		// The worker has caused the update, by a reconnection or a read. The whole size stands for the time to build it.
@@ -32,6 +34,7 @@ func (d *Dispatcher) sendAssignmentUpdate(worker *workerStream, committed *state
 		// Heartbeat replies wait behind the updates that the worker has not read.
 		d.chargeResponse(worker, size)
 	}
+	response.Probe = d.pacer.RecordSend(kind, worker.index, size)
 	worker.stream.Send(response)
 	d.config.Metrics.AssignmentBytes.Add(float64(size))
 }

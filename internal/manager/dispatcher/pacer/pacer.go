@@ -5,6 +5,9 @@
 // The pacer keeps that backlog in the manager, where changes coalesce. It attaches a probe to a sample of the
 // assignment updates, which the worker echoes, and bounds the bytes behind outstanding probes by what the link delivers
 // in about 100 ms.
+//
+// Faulty workers can request large responses and withhold the echoes. The responses to requests therefore wait in a
+// queue of their own, and take at most half of the window from pushes.
 package pacer
 
 import (
@@ -24,21 +27,40 @@ type probe struct {
 	worker    uint32
 	byteCount int
 	sentAt    time.Time
+	kind      Kind
+}
+
+// Kind says who has caused a message.
+type Kind int
+
+// The kinds.
+const (
+	// KindPush follows a commit.
+	KindPush Kind = iota
+	// KindResponse follows a request of its worker.
+	KindResponse
+	kindCount
+)
+
+// senderQueue orders the senders of one Kind.
+type senderQueue struct {
+	// admissionLock is held by the one sender that waits for capacity. A channel serves the others in order of arrival.
+	admissionLock chan struct{}
+	released      wait.Signal
 }
 
 // Pacer is safe for concurrent use.
 type Pacer struct {
 	countWorkers func() int
-	// admissionLock is held by the one sender that waits for capacity. A channel serves the others in order of arrival.
-	admissionLock chan struct{}
-	released      wait.Signal
+	queues       [kindCount]senderQueue
 
 	mutex sync.Mutex
 	// probes holds the outstanding probes, oldest first, and at most one for each worker.
-	probes                       []probe
-	inFlightBytes, unprobedBytes int
-	windowBytes                  int
-	hasDecreased                 bool
+	probes        []probe
+	inFlightBytes [kindCount]int
+	unprobedBytes int
+	windowBytes   int
+	hasDecreased  bool
 
 	minRoundTrip time.Duration
 	respondedAt  time.Time
@@ -54,17 +76,25 @@ type Pacer struct {
 
 // New returns a pacer for a fleet whose size countWorkers reports.
 func New(countWorkers func() int) *Pacer {
-	return &Pacer{
-		countWorkers: countWorkers, admissionLock: make(chan struct{}, 1), released: wait.NewSignal(),
-		windowBytes: minInitialWindowBytes, minRoundTrip: maxRound, respondedAt: time.Now(), lateWorkers: map[uint32]struct{}{},
+	p := &Pacer{
+		countWorkers: countWorkers, windowBytes: minInitialWindowBytes, minRoundTrip: maxRound, respondedAt: time.Now(),
+		lateWorkers: map[uint32]struct{}{},
 	}
+	for kind := range p.queues {
+		p.queues[kind] = senderQueue{admissionLock: make(chan struct{}, 1), released: wait.NewSignal()}
+	}
+	return p
 }
 
-// GetFreeBytes returns the unused part of the window. An assignment update of any size may be sent while that is not 0.
-func (p *Pacer) GetFreeBytes() int {
+// GetFreeBytes returns the part of the window that kind may use. A message of any size may be sent while that is not 0.
+func (p *Pacer) GetFreeBytes(kind Kind) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return max(0, p.windowBytes-p.inFlightBytes)
+	responseBytes := p.inFlightBytes[KindResponse]
+	if kind == KindPush {
+		responseBytes = min(responseBytes, p.windowBytes/2)
+	}
+	return max(0, p.windowBytes-p.inFlightBytes[KindPush]-responseBytes)
 }
 
 // GetWindowBytes returns the size of the window.
@@ -74,18 +104,19 @@ func (p *Pacer) GetWindowBytes() int {
 	return p.windowBytes
 }
 
-// Admit calls send once the window has capacity and all earlier callers have returned. It returns false, without the
-// call, if ctx ends first.
-func (p *Pacer) Admit(ctx context.Context, send func()) bool {
+// Admit calls send once the window has capacity and all earlier callers of kind have returned. It returns false,
+// without the call, if ctx ends first.
+func (p *Pacer) Admit(ctx context.Context, kind Kind, send func()) bool {
+	queue := &p.queues[kind]
 	select {
-	case p.admissionLock <- struct{}{}:
+	case queue.admissionLock <- struct{}{}:
 	case <-ctx.Done():
 		return false
 	}
-	defer func() { <-p.admissionLock }()
-	for p.updateWindow(); p.GetFreeBytes() == 0; p.updateWindow() {
+	defer func() { <-queue.admissionLock }()
+	for p.updateWindow(); p.GetFreeBytes(kind) == 0; p.updateWindow() {
 		select {
-		case <-p.released:
+		case <-queue.released:
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
 			return false
@@ -96,7 +127,7 @@ func (p *Pacer) Admit(ctx context.Context, send func()) bool {
 }
 
 // RecordSend charges a message of byteCount bytes to the window. It returns the probe that the message must carry, or 0.
-func (p *Pacer) RecordSend(worker uint32, byteCount int) uint64 {
+func (p *Pacer) RecordSend(kind Kind, worker uint32, byteCount int) uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.unprobedBytes = min(p.unprobedBytes+byteCount, max(p.windowBytes/maxChargeDivisor, min(p.windowBytes/2, minChargeLimitBytes)))
@@ -104,8 +135,9 @@ func (p *Pacer) RecordSend(worker uint32, byteCount int) uint64 {
 		return 0
 	}
 	id := rand.Uint64() | 1
-	p.probes = append(p.probes, probe{id: id, worker: worker, byteCount: p.unprobedBytes, sentAt: time.Now()})
-	p.inFlightBytes, p.unprobedBytes = p.inFlightBytes+p.unprobedBytes, 0
+	p.probes = append(p.probes, probe{id: id, worker: worker, byteCount: p.unprobedBytes, sentAt: time.Now(), kind: kind})
+	p.inFlightBytes[kind] += p.unprobedBytes
+	p.unprobedBytes = 0
 	return id
 }
 
@@ -120,8 +152,10 @@ func (p *Pacer) RecordReply(id uint64) {
 	}
 	echoed, now := p.probes[index], time.Now()
 	p.probes = slices.Delete(p.probes, index, index+1)
-	p.inFlightBytes -= echoed.byteCount
-	p.released.Notify()
+	p.inFlightBytes[echoed.kind] -= echoed.byteCount
+	for _, queue := range p.queues {
+		queue.released.Notify()
+	}
 
 	roundTrip := now.Sub(echoed.sentAt)
 	p.minRoundTrip, p.respondedAt = min(roundTrip, p.minRoundTrip+now.Sub(p.respondedAt)/roundTripDecayDivisor), now
@@ -162,7 +196,7 @@ func (p *Pacer) updateWindow() {
 				return false
 			}
 		}
-		p.inFlightBytes -= sent.byteCount
+		p.inFlightBytes[sent.kind] -= sent.byteCount
 		return true
 	})
 	switch {

@@ -31,12 +31,12 @@ func (l *simulatedLink) sendAssignments(pacer *Pacer, duration time.Duration) (b
 	defer cancel()
 	assignmentCount, random := 0, rand.New(rand.NewPCG(1, 2))
 	for ctx.Err() == nil {
-		pacer.Admit(ctx, func() {
-			for ; pacer.GetFreeBytes() > 0; assignmentCount++ {
+		pacer.Admit(ctx, KindPush, func() {
+			for ; pacer.GetFreeBytes(KindPush) > 0; assignmentCount++ {
 				delay := max(0, time.Until(l.idleAt)) + assignmentBytes*time.Second/time.Duration(l.bytesPerSecond)
 				l.idleAt, maxDelay = time.Now().Add(delay), max(maxDelay, delay)
 				worker := random.Uint32N(workerCount)
-				if id := pacer.RecordSend(worker, assignmentBytes); id != 0 && (l.isUnresponsive == nil || !l.isUnresponsive(worker)) {
+				if id := pacer.RecordSend(KindPush, worker, assignmentBytes); id != 0 && (l.isUnresponsive == nil || !l.isUnresponsive(worker)) {
 					time.AfterFunc(delay+l.roundTrip, func() { pacer.RecordReply(id) })
 				}
 			}
@@ -94,7 +94,7 @@ func TestOneWorkerNeitherClosesNorShrinksNorOpensTheWindow(t *testing.T) {
 		pacer := newPacer()
 		for range 100 {
 			startedAt := time.Now()
-			pacer.Admit(t.Context(), func() { pacer.RecordSend(1, 16<<20) })
+			pacer.Admit(t.Context(), KindPush, func() { pacer.RecordSend(KindPush, 1, 16<<20) })
 			if time.Since(startedAt) != 0 || pacer.GetWindowBytes() != maxInitialWindowBytes {
 				t.Fatalf("an assignment update waited for %v, and the window has %d bytes", time.Since(startedAt), pacer.GetWindowBytes())
 			}
@@ -108,7 +108,7 @@ func TestOneWorkerCannotCloseTheSmallestWindow(t *testing.T) {
 	pacer := newPacer()
 	pacer.windowBytes = minWindowBytes
 	for range 3 {
-		if pacer.RecordSend(7, 1<<20); pacer.GetFreeBytes() == 0 {
+		if pacer.RecordSend(KindPush, 7, 1<<20); pacer.GetFreeBytes(KindPush) == 0 {
 			t.Fatal("the window is full")
 		}
 	}
@@ -117,20 +117,35 @@ func TestOneWorkerCannotCloseTheSmallestWindow(t *testing.T) {
 func TestWaitingSendersAreAdmittedInOrderOfArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer := New(func() int { return 0 })
-		for worker := uint32(0); pacer.GetFreeBytes() > 0; worker++ {
-			pacer.RecordSend(worker, minChargeLimitBytes)
+		for worker := uint32(0); pacer.GetFreeBytes(KindPush) > 0; worker++ {
+			pacer.RecordSend(KindPush, worker, minChargeLimitBytes)
 		}
 		cancelled, cancel := context.WithCancel(t.Context())
 		var admitted []int
 		var group sync.WaitGroup
 		for index, ctx := range []context.Context{cancelled, t.Context(), cancelled, t.Context(), t.Context()} {
-			group.Go(func() { pacer.Admit(ctx, func() { admitted = append(admitted, index) }) })
+			group.Go(func() { pacer.Admit(ctx, KindPush, func() { admitted = append(admitted, index) }) })
 			synctest.Wait()
 		}
 		cancel()
 		group.Wait()
 		if !slices.Equal(admitted, []int{1, 3, 4}) {
 			t.Errorf("senders %v were admitted, expected 1, 3 and 4", admitted)
+		}
+	})
+}
+
+func TestUnechoedResponsesLeaveHalfOfTheWindowToPushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New(func() int { return 100 })
+		for worker := range uint32(3) {
+			go p.Admit(t.Context(), KindResponse, func() { p.RecordSend(KindResponse, worker, 1<<20) })
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		p.Admit(t.Context(), KindPush, func() {})
+		if delay := time.Since(startedAt); delay > 0 || p.GetFreeBytes(KindResponse) > 0 {
+			t.Errorf("the push has waited %v, and responses have %d free bytes, expected neither", delay, p.GetFreeBytes(KindResponse))
 		}
 	})
 }
