@@ -98,3 +98,22 @@ func TestAddInPlaceAgreesWithAMap(t *testing.T) {
 		requireMembers(t, set, func(member uint32) bool { return members[member] })
 	}
 }
+
+func TestSelectAtLeastAgreesWithComparisons(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 3))
+	for range 2000 {
+		planes, mask, minimum := make(Planes, random.IntN(33)), random.Uint64(), random.Uint32()>>random.IntN(33)
+		var expected uint64
+		for position := range uint32(WordSize) {
+			value := minimum + random.Uint32()>>random.IntN(33) - 1
+			value &= uint32(uint64(1)<<len(planes) - 1)
+			planes.Set(position, value)
+			if value >= minimum {
+				expected |= mask & (1 << position)
+			}
+		}
+		if actual := planes.SelectAtLeast(mask, minimum); actual != expected {
+			t.Fatalf("minimum %d selects %064b, expected %064b", minimum, actual, expected)
+		}
+	}
+}

@@ -37,6 +37,20 @@ func (p Planes) SelectExtreme(mask uint64, highest bool) (value uint32, selected
 	return value, mask
 }
 
+// SelectAtLeast returns the mask of the counters in mask that are at least minimum.
+func (p Planes) SelectAtLeast(mask uint64, minimum uint32) uint64 {
+	if bits.Len32(minimum) > len(p) {
+		return 0
+	}
+	// selected holds the counters whose bits so far, from the lowest up, are at least those of minimum.
+	selected := mask
+	for plane := bits.TrailingZeros32(minimum); plane < len(p); plane++ {
+		isZero := uint64(minimum>>plane&1) - 1
+		selected = selected&(p[plane]|isZero) | p[plane]&isZero
+	}
+	return selected & mask
+}
+
 // Counters is a sparse array of counters. The zero value has all counters at zero.
 type Counters struct {
 	// rows holds, for each word that has a counter above zero, the word's index and then width planes.

@@ -10,7 +10,9 @@ import (
 func (c *workerController) wakeWaiters() {
 	c.replicas.finishDrains()
 	slices.Sort(c.store.Block.FreedWorkers)
-	for _, index := range slices.Compact(c.store.Block.FreedWorkers) {
+	freedWorkers := slices.Compact(c.store.Block.FreedWorkers)
+	waiters := c.store.NewWakeList(freedWorkers)
+	for _, index := range freedWorkers {
 		w := c.store.Workers.Get(index)
 		if w == nil || w.ReconcileCause == nil {
 			c.replicas.wakeRestrictedSlots(index)
@@ -20,15 +22,15 @@ func (c *workerController) wakeWaiters() {
 			continue
 		}
 		c.replicas.wakeGlobalSlots(w)
-		if w.IsSchedulable() && c.store.Contended.Has(index) {
-			c.store.Contended = c.store.Contended.With(index, c.wakeGroups(w))
+		if w.IsSchedulable() {
+			waiters.WakeGroups(w, func(r *store.ParsedRevision) bool { return c.scheduler.HasRoom(w, r, 0) })
 			c.wakeHolds(w)
 		}
 	}
 	c.store.Block.FreedWorkers = c.store.Block.FreedWorkers[:0]
 }
 
-// wakeHolds queues the blocked services whose next task fits on w in place of its predecessor, which wakeGroups ignores.
+// wakeHolds queues the blocked services whose next task fits on w in place of its predecessor, which WakeGroups ignores.
 func (c *workerController) wakeHolds(w *store.Worker) {
 	if c.store.IsBelowLevel3() || c.store.WaitGroups.Len() == 0 {
 		return
@@ -42,22 +44,4 @@ func (c *workerController) wakeHolds(w *store.Worker) {
 			c.store.Queues.Enqueue(c.store.EditServiceOf(t))
 		}
 	}
-}
-
-// wakeGroups wakes the groups whose task fits on w, and reports whether the task of any would fit if w were empty.
-func (c *workerController) wakeGroups(w *store.Worker) (contended bool) {
-	for key, r := range c.store.Satisfiable.All() {
-		demand := r.Template.Demand
-		if demand.CPUMillis > w.Spec.GetCpuMillis() || contended && demand.CPUMillis > w.Free.CPUMillis {
-			break
-		}
-		if contended && !w.Free.Covers(demand) || !w.CouldRun(r) {
-			continue
-		}
-		if contended = true; c.scheduler.HasRoom(w, r, 0) {
-			group, _ := c.store.WaitGroups.Get(key)
-			c.store.WakeFirstMember(group)
-		}
-	}
-	return contended
 }

@@ -36,7 +36,21 @@ const (
 )
 
 // freeResources is an immutable copy of Worker.Free for the workers of one word.
-type freeResources struct{ cpuMillis, memoryMiB [bitmap.WordSize]uint32 }
+type freeResources struct{ cpuMillis, memoryMiB resourcePlanes }
+
+// resourcePlanes holds the amounts of one resource in bit-sliced form.
+type resourcePlanes struct {
+	// planeCount is at least the number of planes that are not zero.
+	planeCount int
+	planes     [32]uint64
+}
+
+func (r *resourcePlanes) getPlanes() bitmap.Planes { return r.planes[:r.planeCount] }
+
+func (r *resourcePlanes) setAmount(position, amount uint32) {
+	r.planeCount = max(r.planeCount, bits.Len32(amount))
+	r.getPlanes().Set(position, amount)
+}
 
 func (l *workerLoads) fork() workerLoads {
 	return workerLoads{rows: l.rows, rowSize: l.rowSize, free: l.free.Fork()}
@@ -110,8 +124,8 @@ func (st *Store) getFreeResources(wordIndex uint32) (free *freeResources, isInde
 	}
 	for ; stale.Bits != 0; stale.Bits &= stale.Bits - 1 {
 		if w := st.Workers.Get(stale.First()); w != nil {
-			position := w.Index % bitmap.WordSize
-			free.cpuMillis[position], free.memoryMiB[position] = w.Free.CPUMillis, w.Free.MemoryMiB
+			free.cpuMillis.setAmount(w.Index%bitmap.WordSize, w.Free.CPUMillis)
+			free.memoryMiB.setAmount(w.Index%bitmap.WordSize, w.Free.MemoryMiB)
 		}
 	}
 	return free, false
@@ -132,13 +146,10 @@ func (st *Store) IndexFreeResources(workers bitmap.Set) {
 func (st *Store) FilterByResources(workers bitmap.Set, demand Resources) {
 	for index, word := range workers {
 		free, _ := st.getFreeResources(word.Index)
-		// A difference has its top bit set if the demand is the greater number. A branch would be unpredictable here.
-		var lacking uint64
-		for position := range bitmap.WordSize {
-			spareCPU := uint64(free.cpuMillis[position]) - uint64(demand.CPUMillis)
-			spareMemory := uint64(free.memoryMiB[position]) - uint64(demand.MemoryMiB)
-			lacking = lacking>>1 | (spareCPU|spareMemory)&(1<<63)
+		fitting := free.cpuMillis.getPlanes().SelectAtLeast(word.Bits, demand.CPUMillis)
+		if fitting != 0 {
+			fitting = free.memoryMiB.getPlanes().SelectAtLeast(fitting, demand.MemoryMiB)
 		}
-		workers[index].Bits &^= lacking
+		workers[index].Bits = fitting
 	}
 }

@@ -14,11 +14,14 @@ import (
 
 // waitGroup is an immutable set of blocked services whose tasks fit on the same workers.
 type waitGroup struct {
-	// revision is that of any present or past member.
-	revision *ParsedRevision
+	// waitEntry has the revision of any present or past member.
+	waitEntry
 	// members maps service IDs to indexes, so the oldest service is first.
 	members table.Map[uint64, uint32]
 }
+
+// waitKeyDemandBytes is the size of the demand at the start of a key.
+const waitKeyDemandBytes = 12
 
 // makeWaitKey encodes all that decides whether a task fits on a worker. Keys sort by CPU demand.
 // A service with several revisions gets groups of its own, because it may be woken for one that it does not need, and
@@ -58,58 +61,53 @@ func (st *Store) SetBlocked(s *Service, blocked bool) {
 
 // updateWaitGroup adds a blocked service to the group of r, or takes another one out and queues the next member.
 func (st *Store) updateWaitGroup(s *Service, r *ParsedRevision) {
-	key, next := st.makeWaitKey(r, len(s.Config.Retained) > 0), &waitGroup{revision: r}
-	if group, found := st.WaitGroups.Get(key); found {
+	key := st.makeWaitKey(r, len(s.Config.Retained) > 0)
+	next := &waitGroup{waitEntry: waitEntry{revision: r, demand: r.Template.Demand}}
+	group, found := st.WaitGroups.Get(key)
+	if found {
 		next.members = group.members.Fork()
-	} else {
-		st.matchWorkers(key, r)
 	}
 	if s.Blocked {
 		next.members.Set(s.ID, s.GetIndex())
 	} else {
 		next.members.Delete(s.ID)
-		st.WakeFirstMember(next)
 	}
 	if next.members.Len() == 0 {
 		st.WaitGroups.Delete(key)
 		st.Satisfiable.Delete(key)
-	} else {
-		st.WaitGroups.Set(key, next)
+		return
+	}
+	_, next.firstMember, _ = next.members.Min()
+	st.WaitGroups.Set(key, next)
+	if !found {
+		st.matchWorkers(key, next)
+	} else if st.Satisfiable.Has(key) {
+		st.Satisfiable.Set(key, next.waitEntry)
+	}
+	if !s.Blocked {
+		st.wakeService(next.firstMember)
 	}
 }
 
-// WakeFirstMember appends the oldest service of group to the backlog.
-func (st *Store) WakeFirstMember(group *waitGroup) {
-	if _, index, found := group.members.Min(); found && st.Services.Get(index).QueuePosition == 0 {
-		st.Queues.Enqueue(st.EditService(index))
-	}
-}
-
-// matchWorkers updates Store.Satisfiable and Store.Contended for a new wait group.
-func (st *Store) matchWorkers(key string, r *ParsedRevision) {
+// matchWorkers updates Store.Satisfiable for a new wait group.
+func (st *Store) matchWorkers(key string, group *waitGroup) {
 	var arena bitmap.Arena
-	admitted, demand := st.WorkerSets.FilterByConstraints(&arena, st.WorkerSets.All, r), r.Template.Demand
+	admitted, demand := st.WorkerSets.FilterByConstraints(&arena, st.WorkerSets.All, group.revision), group.demand
 	for capacity, members := range st.WorkerSets.byCapacity.Ascend(uint64(demand.CPUMillis) << 32) {
-		if uint32(capacity) < demand.MemoryMiB {
-			continue
-		}
-		if usable := arena.Intersect(admitted, members); len(usable) > 0 {
-			st.Satisfiable.Set(key, r)
-			st.Contended = st.Contended.Union(usable)
+		if uint32(capacity) >= demand.MemoryMiB && len(arena.Intersect(admitted, members)) > 0 {
+			st.Satisfiable.Set(key, group.waitEntry)
+			return
 		}
 	}
 }
 
-// MatchWaitGroups updates Store.Satisfiable and Store.Contended for a worker that is new or has new labels.
+// MatchWaitGroups updates Store.Satisfiable for a worker that is new or has new labels.
 func (st *Store) MatchWaitGroups(w *Worker) {
 	const groupsPerCostUnit = 4
 	st.Block.Cost += st.WaitGroups.Len() / groupsPerCostUnit
 	for key, group := range st.WaitGroups.All() {
-		if w.CouldRun(group.revision) {
-			st.Contended = st.Contended.With(w.Index, true)
-			if !st.Satisfiable.Has(key) {
-				st.Satisfiable.Set(key, group.revision)
-			}
+		if w.CouldRun(group.revision) && !st.Satisfiable.Has(key) {
+			st.Satisfiable.Set(key, group.waitEntry)
 		}
 	}
 }

@@ -29,7 +29,6 @@ func newExecuteCommand() *cobra.Command {
 	flags.Uint32Var(&options.FeatureLevel, "feature-level", state.FeatureLevel, "feature `level` of the cluster")
 	flags.DurationVar(&options.BlockInterval, "block-interval", 10*time.Millisecond, "time between two blocks")
 	flags.IntVar(&options.CrashPercent, "crash", 0, "`percent` of the services whose new tasks fail")
-	flags.IntVar(&options.FillPercent, "fill", 0, "resize the workers so that the tasks ask for this `percent` of their CPU")
 	flags.BoolVar(&options.IsPaced, "paced", false, "start each block at its time, instead of right after its parent")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the timed execution to this `file`")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")

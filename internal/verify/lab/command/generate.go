@@ -39,6 +39,8 @@ func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
 	flags.IntVar(&w.overrides.Shape.EnvironmentBytes, "environment-bytes", 0, "additional `bytes` of environment variables in each spec")
 	flags.IntSliceVar(&w.overrides.Shape.RegionWeights, "region-weights", nil, "shares of the workers in north, east, south and west (default 1,1,1,1)")
 	flags.BoolVar(&w.overrides.Shape.HasRandomRoundTrips, "random-round-trips", false, "draw round trips of 20 to 60 ms from the seed")
+	flags.IntVar(&w.overrides.Shape.FillPercent, "fill", 0, "resize the workers so that the tasks ask for this `percent` of their CPU")
+	flags.IntVar(&w.overrides.Bulk.PendingServiceCount, "bulk-pending", 0, "`services` of the operator \"bulk\" that fit only on an empty worker")
 	flags.IntVar(&w.overrides.Bulk.DrainWorkers, "bulk-drain", 0, "`workers` that the operator \"bulk\" drains at once")
 	flags.IntVar(&w.overrides.Bulk.DeployReplicas, "bulk-deploy", 0, "`replicas` of a service that the operator \"bulk\" deploys")
 	flags.Float64Var(&w.overrides.Bulk.FloodRate, "bulk-rate", 0, "scale commands per second with which the operator \"bulk\" floods the cluster")

@@ -25,9 +25,6 @@ type Options struct {
 	BlockInterval time.Duration
 	// CrashPercent is the share of the services whose tasks all fail at their start during the run phase.
 	CrashPercent int
-	// FillPercent, unless 0, resizes the workers so that the setup asks for this share of their CPU. Above 100, some
-	// tasks fit nowhere.
-	FillPercent int
 	// IsPaced starts each block at its time in the trace, instead of right after its parent.
 	IsPaced bool
 	// Profile, if set, receives a CPU profile of the timed execution.
@@ -40,8 +37,6 @@ func (o *Options) validate() error {
 		return fmt.Errorf("the block interval is %v, expected at least 1ms", o.BlockInterval)
 	case o.CrashPercent < 0 || o.CrashPercent > 100:
 		return fmt.Errorf("the crash percentage is %d, expected 0 to 100", o.CrashPercent)
-	case o.FillPercent < 0:
-		return fmt.Errorf("the fill percentage is %d, expected at least 0", o.FillPercent)
 	}
 	return nil
 }

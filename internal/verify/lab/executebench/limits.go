@@ -17,8 +17,6 @@ const (
 	clockReportIntervalMs  = 250
 	maxReportStatusUpdates = 4096
 	maxReportFields        = 1 << 15
-	// ampleMemoryMiB makes CPU the only limit of a resized worker.
-	ampleMemoryMiB = 1 << 24
 	// retentionDuration is how long a manager keeps each version for reads.
 	retentionDuration = 2 * time.Second
 

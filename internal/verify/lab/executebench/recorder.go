@@ -97,25 +97,13 @@ func (r *recorder) executeEvents(intervalMs int64, events []trace.Event) error {
 }
 
 // listEnrollments returns the operations that add the operators and the workers of workload.
-func listEnrollments(workload *trace.Trace, events []trace.Event, fillPercent int) (operations []*api.Operation) {
+func listEnrollments(workload *trace.Trace, events []trace.Event) (operations []*api.Operation) {
 	for _, event := range lo.UniqBy(events, func(event trace.Event) string { return event.Operator }) {
 		operator := &api.Operator{Name: event.Operator, Key: derivePublicKey(event.Operator), Role: api.Role_ROLE_ADMIN}
 		operations = append(operations, &api.Operation{Kind: &api.Operation_AddOperator{AddOperator: operator}})
 	}
-	var demandMillis int64
-	for _, event := range events {
-		if event.Phase == trace.PhaseSetup {
-			demandMillis += lo.FromPtr(event.Replicas) * event.CPUMillis
-		}
-	}
-	workers := workload.Fleet.ListWorkers()
-	for _, worker := range workers {
-		operation := replay.BuildAddWorker(worker, derivePublicKey(worker.Name))
-		if fillPercent != 0 {
-			spec := operation.GetAddWorker().Spec
-			spec.CpuMillis, spec.MemoryMib = uint32(100*demandMillis/int64(fillPercent*len(workers))), ampleMemoryMiB
-		}
-		operations = append(operations, operation)
+	for _, worker := range workload.Fleet.ListWorkers() {
+		operations = append(operations, replay.BuildAddWorker(worker, derivePublicKey(worker.Name)))
 	}
 	return operations
 }
@@ -154,7 +142,7 @@ func recordBlocks(workload *trace.Trace, options Options) (*recording, error) {
 	r.clients = clients{clusterID: genesis.ClusterID(), managers: genesis.Managers(), sessions: map[[2]string]*session{}}
 	events := lo.Filter(workload.Events, func(event trace.Event, _ int) bool { return event.IsCommand() })
 	setup, run := lo.FilterReject(events, func(event trace.Event, _ int) bool { return event.Phase == trace.PhaseSetup })
-	if err := r.executeSetup(listEnrollments(workload, events, options.FillPercent), setup); err != nil {
+	if err := r.executeSetup(listEnrollments(workload, events), setup); err != nil {
 		return nil, err
 	}
 	r.afterSetup, r.setupDuration, r.reporters.crashPercent = r.state, r.executeTime, options.CrashPercent

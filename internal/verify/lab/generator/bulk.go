@@ -30,6 +30,8 @@ type Bulk struct {
 	FloodRate float64
 	// SecretCount secrets of the largest size are written at once, every secretInterval from At on.
 	SecretCount int
+	// PendingServiceCount services end the setup phase. Each has its own demands, and fits only on an empty worker.
+	PendingServiceCount int
 }
 
 func (g *generator) addBulkLoad() {
@@ -40,6 +42,14 @@ func (g *generator) addBulkLoad() {
 	}
 	deploy := func(name string, replicas int64, phase string, atMs float64) {
 		add(trace.Event{Type: trace.TypeDeploy, Service: name, Image: name + ":0", Replicas: &replicas, CPUMillis: 50, MemoryMiB: 128}, phase, atMs)
+	}
+	const cpuDemandCount = 50
+	for number := range int64(bulk.PendingServiceCount) {
+		name := fmt.Sprintf("pending-%d", number)
+		add(trace.Event{
+			Type: trace.TypeDeploy, Service: name, Image: name + ":0", Replicas: new(int64(1)),
+			CPUMillis: 1 + number%cpuDemandCount, MemoryMiB: int64(g.workers[0].MemoryMiB) - number/cpuDemandCount,
+		}, trace.PhaseSetup, 0)
 	}
 	for _, index := range g.random.Perm(len(g.workers))[:bulk.DrainWorkers] {
 		add(trace.Event{Type: trace.TypeDrain, Worker: g.workers[index].Name}, trace.PhaseRun, atMs)

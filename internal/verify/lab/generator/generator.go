@@ -55,6 +55,7 @@ func Generate(options Options) (*trace.Trace, error) {
 	g := &generator{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), workers: fleet.ListWorkers()}
 	g.chooseOperator = g.newZipf(options.Operators)
 	g.addSetup()
+	g.resizeWorkers(&fleet)
 	g.chooseService = g.newZipf(len(g.services))
 
 	seconds := options.Duration.Seconds()

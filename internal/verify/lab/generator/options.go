@@ -86,6 +86,8 @@ func (o *Options) validate() error {
 		{"the interval of bursts in seconds", o.Burst.Interval.Seconds(), 0},
 		{"the minimum number of replicas", float64(o.Shape.MinReplicas), 0},
 		{"the maximum number of replicas", float64(cmp.Or(o.Shape.MaxReplicas, o.Shape.MinReplicas)), float64(o.Shape.MinReplicas)},
+		{"the fill percentage", float64(o.Shape.FillPercent), 0},
+		{"the number of pending services", float64(o.Bulk.PendingServiceCount), 0},
 		{"the number of workers to drain", float64(o.Bulk.DrainWorkers), 0},
 		{"the size of the large service", float64(o.Bulk.DeployReplicas), 0},
 		{"the number of large secrets", float64(o.Bulk.SecretCount) * (o.Duration.Seconds()/secretInterval.Seconds() + 1), 0},

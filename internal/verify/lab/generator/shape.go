@@ -2,8 +2,11 @@ package generator
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
 const (
@@ -12,6 +15,8 @@ const (
 	// paddingVariableBytes is the size of the name and the value of one variable that padEnvironment adds.
 	paddingVariableBytes = 128
 	maxEnvironmentBytes  = 1 << 20
+	// ampleMemoryMiB makes CPU the only limit of a worker that FillPercent has resized.
+	ampleMemoryMiB = 1 << 24
 )
 
 // Shape varies the services and the network. Its zero value is the default workload.
@@ -22,6 +27,9 @@ type Shape struct {
 	EnvironmentBytes int
 	// RegionWeights holds the relative number of workers of each of Regions.
 	RegionWeights []int
+	// FillPercent, unless 0, gives all workers one size, at which the services of the setup phase ask for this share of
+	// their CPU. Above 100, some tasks fit nowhere.
+	FillPercent int
 	// HasRandomRoundTrips replaces the reference network by one that the seed selects.
 	HasRandomRoundTrips bool
 }
@@ -66,6 +74,23 @@ func (s Shape) drawRoundTrips(seed uint64) map[string]float64 {
 		}
 	}
 	return roundTripMs
+}
+
+// resizeWorkers applies Shape.FillPercent to fleet, once the services of the setup phase exist.
+func (g *generator) resizeWorkers(fleet *trace.Fleet) {
+	fillPercent := int64(g.options.Shape.FillPercent)
+	if fillPercent == 0 {
+		return
+	}
+	var demandMillis int64
+	for _, service := range g.services {
+		demandMillis += service.replicas * service.deployment.CPUMillis
+	}
+	capacityMillis := 100 * demandMillis / (fillPercent * int64(len(g.workers)))
+	for index := range fleet.Workers {
+		group := &fleet.Workers[index]
+		group.CPUMillis, group.MemoryMiB = uint32(min(max(capacityMillis, 1), math.MaxUint32)), ampleMemoryMiB
+	}
 }
 
 // padEnvironment adds variables with random values, so that no two services share them.
