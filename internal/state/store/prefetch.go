@@ -3,13 +3,15 @@ package store
 import (
 	"bytes"
 	"slices"
+
+	"github.com/quorate/quorate/internal/state/table"
 )
 
 // Most of the time of a decision is spent waiting for memory: a task leads to its worker, template, service and slot, and
 // each is a cache miss that the next one depends on. When a block names many tasks or services, these functions read one
 // link of all their chains at a time, so that the processor overlaps the misses. They affect no result.
 //
-// Go has no prefetch instruction. The values that are read go into block.prefetchSum, so that the compiler keeps the reads.
+// Go has no prefetch instruction. The values that are read go into a sum, so that the compiler keeps the reads.
 
 // PrefetchTasks loads what a change of each task with one of at most PrefetchBatchSize ids reads. They may be unknown.
 func (st *Store) PrefetchTasks(ids []uint64) {
@@ -78,12 +80,12 @@ func (st *Store) PrefetchServices(names []string) {
 	st.prefetchServiceBatch(services)
 	var sum uint64
 	for _, s := range services {
-		sum += uint64(s.name[0]) + s.Config.Number + uint64(s.Slots.Len()) + uint64(s.TaskCounts.Get(0))
+		sum += uint64(readFirstByte(s.name)) + s.Config.Number + uint64(s.Slots.Len()) + uint64(s.TaskCounts.Get(0))
 	}
 	for _, s := range services {
 		r := s.Config.ParsedRevision
 		sum += r.Template.ServiceID + uint64(len(r.Template.Ports)) + uint64(r.Spec.GetMaxDisruptions())
-		sum += uint64(CountIf(r.Spec.GetPlacement() == nil)) + uint64(len(r.Placement.Constraints[0].Term))
+		sum += uint64(CountIf(r.Spec.GetPlacement() == nil))
 	}
 	st.Block.prefetchSum += sum
 }
@@ -104,4 +106,58 @@ func (st *Store) prefetchServiceBatch(services []*Service) {
 		}
 	}
 	st.Block.prefetchSum += sum
+}
+
+// prefetchPaths loads the nodes from t, a subtree of height, to the first leaves with indexes.
+func (t merkleTree) prefetchPaths(height uint32, indexes []uint32) (sum uint64) {
+	indexes = indexes[:min(len(indexes), PrefetchBatchSize)]
+	var nodes [PrefetchBatchSize]*[2]merkleTree
+	for position := range indexes {
+		nodes[position] = t.children
+	}
+	for ; height > 0; height-- {
+		for position, index := range indexes {
+			if node := nodes[position]; node != nil {
+				sum += uint64(node[0].hash[0]) + uint64(node[1].hash[len(t.hash)-1])
+				nodes[position] = node[index>>(height-1)&1].children
+			}
+		}
+	}
+	return sum
+}
+
+// prefetchAssignments loads what the encoding of the assignments of the first workers with indexes reads.
+func prefetchAssignments(all *table.Array[Worker], indexes []uint32) (sum uint64) {
+	workers := make([]*Worker, 0, PrefetchBatchSize)
+	for _, index := range indexes[:min(len(indexes), PrefetchBatchSize)] {
+		if w := all.Get(index); w != nil {
+			workers = append(workers, w)
+		}
+	}
+	for _, w := range workers {
+		sum += uint64(len(w.Spec.GetKey())) + uint64(len(w.Tasks)) + uint64(w.AssignedCount)
+	}
+	for _, w := range workers {
+		for _, t := range w.Tasks {
+			sum += t.ID + uint64(t.Address)
+		}
+	}
+	for _, w := range workers {
+		for _, t := range w.Tasks {
+			sum += uint64(len(t.Template.ServiceName)) + uint64(t.Template.Hash[len(t.Template.Hash)-1])
+		}
+	}
+	for _, w := range workers {
+		for _, t := range w.Tasks {
+			sum += uint64(readFirstByte(t.Template.ServiceName))
+		}
+	}
+	return sum
+}
+
+func readFirstByte(text string) byte {
+	if text == "" {
+		return 0
+	}
+	return text[0]
 }
