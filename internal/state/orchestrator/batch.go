@@ -156,7 +156,7 @@ func (c *rolloutController) updateSlot(s *store.Service, number uint32) {
 		next.Revision, next.Restart = s.Config.Number, new(*next.Restart)
 		next.Restart.ExitRollout = 0
 		c.store.WriteSlot(s, number, &next)
-	case store.ReadinessOfPhase[next.Phase] != store.ReadinessUnassigned:
+	case !next.Phase.IsUnassigned():
 		c.addToBatch(s, number, outdated)
 	default:
 		c.updateUnassignedSlot(s, number)

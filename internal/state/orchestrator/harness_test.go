@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -127,7 +128,11 @@ func (s *simulation) executeBlock(parent *Orchestrator, apply func(*Orchestrator
 	next, hasher := parent.Fork(), sha256.New()
 	next.BeginBlock(s.height+1, s.timeMs)
 	next = apply(next)
-	effects := next.endBlock(nil, hasher, s.budget)
+	var writeLog bytes.Buffer
+	effects := next.endBlock(nil, io.MultiWriter(hasher, &writeLog), s.budget)
+	if s.checked {
+		s.checkTransitions(parent.store, writeLog.Bytes())
+	}
 	return next, effects, certificate.Hash(hasher.Sum(nil))
 }
 

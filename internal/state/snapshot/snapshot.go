@@ -142,8 +142,7 @@ func (l *loader) readService() error {
 		slotRecord = statepb.SlotRecord{}
 		l.reader.ReadMessage(&slotRecord)
 		sl, number := store.ParseSlotRecord(&slotRecord), slotRecord.GetNumber()
-		if number == 0 || number >= 1<<store.SlotNumberBits || sl.Phase < store.PhaseFinished || sl.Phase > store.PhaseSteady || sl.Revision > s.Config.Number ||
-			(sl.TaskID != 0) != (sl.Phase >= store.PhaseDisplaced) || sl.Phase <= store.PhaseDelayed && sl.Restart == nil {
+		if number == 0 || number >= 1<<store.SlotNumberBits || sl.Revision > s.Config.Number || !sl.IsWellFormed() {
 			return stable.Errorf("slot %d of service %q is malformed", number, s.GetName())
 		}
 		l.store.WriteSlot(s, number, sl)

@@ -25,12 +25,6 @@ const (
 	ReadinessCovered Readiness = 8
 )
 
-// ReadinessOfPhase is the readiness of a slot that has no task.
-var ReadinessOfPhase = [PhaseSteady + 1]Readiness{
-	PhaseFinished: ReadinessFinished, PhaseDelayed: ReadinessDelayed, PhaseUnplaced: ReadinessUnassigned,
-	PhaseVacant: ReadinessUnassigned, PhaseAwaitingExit: readinessAwaitingExit,
-}
-
 // MakeIndexKey returns a key of service.UnreadySlots or, with ReadinessReady, of Service.RevisedSlots.
 func MakeIndexKey(class Readiness, revision uint64, number uint32) uint64 {
 	return (uint64(class)<<slotOrderBits|revision)<<SlotNumberBits | uint64(number)
@@ -46,7 +40,7 @@ func GetKeyRevision(key uint64) uint64 { return key >> SlotNumberBits % (1 << sl
 func (t *Task) IsServing() bool { return t != nil && !t.IsStopping() && !t.Lost && t.IsReady() }
 
 func (st *Store) getReadiness(sl *Slot) Readiness {
-	class := ReadinessOfPhase[sl.Phase]
+	class := phaseDefinitions[sl.Phase].readiness
 	if sl.TaskID != 0 {
 		switch t := st.FindTask(sl.TaskID); {
 		case t == nil || t.IsStopping() || t.IsServing():

@@ -53,7 +53,7 @@ type batchTally struct {
 
 func (b *batchTally) add(sl *Slot, delta int) {
 	b.Total += uint32(delta)
-	if sl.Phase == PhaseVacant || sl.Phase == PhaseUnplaced {
+	if sl.Phase.IsUnassigned() {
 		b.Unassigned += uint32(delta)
 		b.Exempt += uint32(delta * CountIf(sl.Exempt))
 	}

@@ -5,29 +5,6 @@ import (
 	"github.com/quorate/quorate/internal/state/table"
 )
 
-// Phase is the state of a slot. Snapshots store these values.
-type Phase uint8
-
-const (
-	// PhaseFinished means that the task has exited, and the restart policy starts no other.
-	PhaseFinished Phase = iota + 1
-	// PhaseDelayed means that the task has exited, and the next one waits for the restart timer.
-	PhaseDelayed
-	// PhaseUnplaced means that the slot depends on one worker, which cannot take its task: the slot's own worker for a
-	// global service, and otherwise AwaitedWorker.
-	PhaseUnplaced
-	// PhaseVacant means that the slot needs a task now.
-	PhaseVacant
-	// PhaseAwaitingExit means that a stop-first update has stopped the predecessor, and cannot use its worker again.
-	PhaseAwaitingExit
-	// PhaseDisplaced means that the task is on a draining worker, and waits for the disruption budget.
-	PhaseDisplaced
-	// PhaseStarting means that a predecessor or a rollout waits for the task to become ready.
-	PhaseStarting
-	// PhaseSteady means that the task is assigned, and nothing waits for it.
-	PhaseSteady
-)
-
 // Slot is an immutable record of one replica. It has at most two assigned tasks: its task and a predecessor.
 type Slot struct {
 	// TaskID is 0 in the phases before PhaseDisplaced.

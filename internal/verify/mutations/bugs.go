@@ -177,6 +177,12 @@ var verificationBugs = []plantedBug{
 		test:        "internal/manager TestStateMachineUnderRandomSchedules",
 	},
 	{
+		name: "versions share a writable set", file: "internal/state/table/set.go",
+		original:    "return Set{keys: s.keys, large: s.large}",
+		replacement: "return *s",
+		test:        "internal/state FuzzDiscardedBranchesChangeNoVersion",
+	},
+	{
 		name: "a snapshot restores no results index", file: "internal/state/session.go",
 		original:    "\t\ts.indexResult(key, result)\n\t}\n\treturn nil",
 		replacement: "\t\t_ = result\n\t}\n\treturn nil",
