@@ -75,9 +75,10 @@ var transitions = []struct {
 	{[]Phase{PhaseSteady}, []Phase{PhaseStarting}, "a rollout takes the slot, and keeps or replaces its task at once"},
 	{settledPhases, []Phase{PhaseDisplaced}, "the worker is drained or no longer admitted"},
 	{[]Phase{PhaseDisplaced}, settledPhases, "the drain ends, or a rollout takes the slot"},
-	{assignedPhases, []Phase{PhaseVacant}, "an update, a move or an eviction stops the task or makes it the predecessor"},
+	{assignedPhases, []Phase{PhaseVacant}, "an update, move, eviction or timeout stops or demotes the task"},
 	{assignedPhases, []Phase{PhaseAwaitingExit}, "the task stops before its replacement may start"},
-	{assignedPhases, exitedPhases, "the task exits, or does not start in time"},
+	{assignedPhases, exitedPhases, "the task exits"},
+	{slices.Concat(unassignedPhases, assignedPhases), []Phase{PhaseDelayed}, "a removed worker may still run the last task"},
 
 	{exitedPhases, []Phase{PhaseVacant}, "the restart is due, or an update or an eviction needs another task"},
 	{exitedPhases, settledPhases, "the predecessor is reinstated, or an update replaces it on its worker"},
