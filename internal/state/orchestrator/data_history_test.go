@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -31,6 +32,8 @@ type dataHistory struct {
 	// isCutOff holds the workers that neither receive assignments nor report.
 	isCutOff                map[string]bool
 	workerCount, imageCount int
+	// changesMounts is set if updates give db other mounts.
+	changesMounts bool
 	// trace is nil unless the history is recorded.
 	trace *strings.Builder
 }
@@ -56,12 +59,11 @@ func newDataHistory(t reporter, seed uint64) *dataHistory {
 	h.db.Task.CpuMillis = pickOne[uint32](h.random, 100, 100, 10_000)
 	h.db.Placement = &api.Placement{MaxReplicasPerWorker: pickOne[uint32](h.random, 0, 0, 0, 2)}
 	h.db.Restart = &api.RestartPolicy{DelayMs: new(pickOne[uint32](h.random, 0, 1500))}
-	writesShared := slices.Contains(mounts, sharedMount)
 	h.checker = &dataChecker{
-		simulation: h.simulation, dataWorkers: map[uint32]string{}, violations: map[invariant]string{}, writesShared: writesShared,
-		movedBeforeID: map[uint32]uint64{}, isExempt: map[uint64]bool{}, removedWorkers: map[string]bool{},
-		hasLocal: len(mounts) > 0 && mounts[0] != sharedMount, isWriter: len(mounts) > 0 && mounts[0] != readOnlyMount,
+		simulation: h.simulation, statesOrder: mounts == nil, dataWorkers: map[slotVolume]string{}, movedBeforeID: map[uint32]uint64{},
+		isExempt: map[uint64]bool{}, removedWorkers: map[string]bool{}, violations: map[invariant]string{},
 	}
+	h.changesMounts = mounts != nil && h.random.IntN(3) == 0
 	return h
 }
 
@@ -253,13 +255,16 @@ func (h *dataHistory) deployImage(o *Orchestrator, behavior string, replicas *ui
 func (h *dataHistory) submitCommand(o *Orchestrator) {
 	command := pickOne(h.random, "update", "update", "constraint", "scale", "scale", "rollback", "rebalance", "recreate", "move")
 	replicas := h.random.Uint32N(5)
-	if !h.checker.hasLocal && !h.checker.isWriter && (command == "scale" || command == "recreate") {
+	if h.checker.statesOrder && (command == "scale" || command == "recreate") {
 		// The stated order is for updates and moves. A slot that is removed and added again is a new replica.
 		command = "rebalance"
 	}
 	h.logf("%s %d", command, replicas)
 	switch command {
 	case "update":
+		if h.changesMounts {
+			h.db.Task.Container.Mounts = pickOne(h.random, mountChoices[:len(mountChoices)-1]...)
+		}
 		h.deployImage(o, pickOne(h.random, "good", "good", "good", "hang", "crash", "missing"), nil)
 	case "constraint":
 		h.db.Replicas, h.db.Placement.Constraints = nil, pickOne(h.random, nil, []string{"node.labels.disk==ssd"}, []string{"node.region!=north"})
@@ -286,8 +291,9 @@ func (h *dataHistory) moveTask(o *Orchestrator, slot uint32, worker string) {
 		return
 	}
 	h.logf("moved %d", slot)
-	if delete(h.checker.dataWorkers, slot); worker != "" {
-		h.checker.dataWorkers[slot] = worker
+	maps.DeleteFunc(h.checker.dataWorkers, func(volume slotVolume, _ string) bool { return volume.slot == slot })
+	if worker != "" && !h.changesMounts {
+		h.checker.dataWorkers[slotVolume{slot, h.db.Task.Container.Mounts[0].GetSource()}] = worker
 	}
 	h.checker.movedBeforeID[slot] = (o.store.TaskSequence + 1) << store.WorkerIndexBits
 }

@@ -33,6 +33,8 @@ func getRuntime(t *rapid.T) api.Runtime {
 	return api.Runtime_RUNTIME_STAND_IN
 }
 
+func raisesLevel(t *rapid.T) bool { return strings.Contains(t.Name(), "AcrossARaise") }
+
 func hasVolumes(t *rapid.T) bool { return strings.HasSuffix(t.Name(), "WithVolumes") }
 
 func drawWorkerSpec(t *rapid.T, number int) *api.WorkerSpec {
@@ -79,7 +81,7 @@ func drawServiceSpec(t *rapid.T, name string) *api.ServiceSpec {
 	}
 	if hasVolumes(t) {
 		service.Task.Container = &api.ContainerSpec{Mounts: drawOne(t, "mounts", mountChoices...)}
-		service.Update.StopFirst = !service.Update.StartFirst && rapid.Bool().Draw(t, "stop first")
+		service.Update.StopFirst = !service.Update.StartFirst && !raisesLevel(t) && rapid.Bool().Draw(t, "stop first")
 	}
 	if !service.GetGlobal() {
 		service.Replicas = new(rapid.Uint32Range(0, 12).Draw(t, "replicas"))
@@ -93,7 +95,7 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 	id, name := s.nextCommandID(), drawOne(t, "service", "a", "b", "c", "global")
 	number := rapid.IntRange(0, workerCount).Draw(t, "worker")
 	workerName := fmt.Sprintf("worker-%d", number)
-	if hasVolumes(t) && rapid.IntRange(0, 15).Draw(t, "move") == 15 {
+	if hasVolumes(t) && !s.fleet.store.IsBelowLevel3() && rapid.IntRange(0, 15).Draw(t, "move") == 15 {
 		operation := &api.MoveTask{Service: name, Slot: rapid.Uint32Range(0, 3).Draw(t, "slot"), Worker: drawOne(t, "target", "", workerName)}
 		return func(o *Orchestrator) { _ = o.MoveTask(id, operation) }
 	}
@@ -158,6 +160,9 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 // runRandomBlocks builds a fleet and runs random blocks on it. It calls runBlock to execute each.
 func runRandomBlocks(t *rapid.T, workerCount int, runBlock func(s *simulation, operations []func(*Orchestrator))) *simulation {
 	s := newSimulation(t)
+	if raisesLevel(t) {
+		s = newSimulation(level2Reporter{t})
+	}
 	s.budget, s.secretVersions["key"] = drawOne(t, "budget", &blockBudget, &tinyBudget), 1
 	s.runBlock(func(o *Orchestrator) {
 		for number := range workerCount {
@@ -166,7 +171,10 @@ func runRandomBlocks(t *rapid.T, workerCount int, runBlock func(s *simulation, o
 		}
 		s.submitDeploy(o, drawServiceSpec(t, "a"))
 	})
-	for range 40 {
+	for index := range 40 {
+		if raisesLevel(t) && index == 25 {
+			s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(3) })
+		}
 		s.timeMs += drawOne[int64](t, "elapsed", 0, 250, 1000)
 		var operations []func(*Orchestrator)
 		for range rapid.IntRange(1, 4).Draw(t, "operation count") {
@@ -190,6 +198,10 @@ func TestRandomHistoriesKeepInvariantsAndConvergeWithContainers(t *testing.T) {
 }
 
 func TestRandomHistoriesKeepInvariantsAndConvergeWithVolumes(t *testing.T) {
+	TestRandomHistoriesKeepInvariantsAndConverge(t)
+}
+
+func TestRandomHistoriesConvergeAcrossARaiseWithVolumes(t *testing.T) {
 	TestRandomHistoriesKeepInvariantsAndConverge(t)
 }
 
