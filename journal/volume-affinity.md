@@ -4,7 +4,7 @@
 
 The orchestrator knew nothing of mounts. With real containers, a drain started a second PostgreSQL on a shared directory and lost 12 of 344
 acknowledged commits, and an agent that was down for 18 s cost a database its volume. The new random histories show how common that was: at feature
-level 2, 213 of 300 run two writers, and 171 start on an empty volume. At level 3 none does.
+level 2, 217 of 300 run two writers, and 197 start on an empty volume. At level 3 none does.
 
 ## Where the location is stored
 
@@ -49,4 +49,5 @@ keep the databases of that worker from restarting.
 
 - That the scale-down order could stay. Scaling 1, 2, 1 could remove the slot with the data, so pinned services lose their highest slots first.
 - That a stated order needed only the hold. The histories found a task that failed before its predecessor had stopped, and restarted elsewhere.
+- That a stop always helps a stop-first update. If the successor fits nowhere, it only costs the replica, so the old container now stays.
 - That a released hold needed no new timestamp. The sweep replaced it in the block that released it.

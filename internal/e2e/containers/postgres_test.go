@@ -52,12 +52,15 @@ func buildPostgresImage(binaryDirectory string) (v1.Image, error) {
 	for _, pattern := range []string{"*.*", "timezonesets/*", "tsearch_data/*.stop", "extension/plpgsql*"} {
 		paths = append(paths, lo.Must(filepath.Glob(filepath.Join(dataDirectory, pattern)))...)
 	}
-	files := fstest.MapFS{"data": {Mode: fs.ModeDir | 0o777}, "etc/passwd": {Data: []byte("postgres:x:70:70::/:/bin/sh\n"), Mode: 0o644}}
-	files["usr/share/zoneinfo/UTC"] = &fstest.MapFile{Data: lo.Must(os.ReadFile("/usr/share/zoneinfo/UTC")), Mode: 0o644}
+	files := fstest.MapFS{"data": {Mode: fs.ModeDir | 0o777},
+		"etc/passwd": {Data: []byte("postgres:x:70:70::/:/bin/sh\n"), Mode: 0o644}}
+	files["usr/share/zoneinfo/UTC"] = &fstest.MapFile{Data: lo.Must(os.ReadFile("/usr/share/zoneinfo/UTC")),
+		Mode: 0o644}
 	for _, path := range lo.Uniq(paths) {
 		files[path[1:]] = &fstest.MapFile{Data: lo.Must(os.ReadFile(path)), Mode: 0o755}
 	}
-	const script = `[ -f $PGDATA/PG_VERSION ] || { initdb --no-sync --no-locale && echo 'host all all all trust' >$PGDATA/pg_hba.conf; } &&
+	const script = `[ -f $PGDATA/PG_VERSION ] ||
+		{ initdb --no-sync --no-locale && echo 'host all all all trust' >$PGDATA/pg_hba.conf; } &&
 		exec postgres -h '*' -k '' -c max_connections=20`
 	return dockertest.BuildImage(files, v1.Config{
 		Cmd: []string{"/bin/sh", "-c", script}, User: "postgres", StopSignal: "SIGINT",
@@ -131,7 +134,8 @@ func startDatabase(t *testing.T, volume string) *database {
 
 func (d *database) runStatement(m *machine, statement string) (output string, err error) {
 	target := fmt.Sprintf("host=%s user=postgres connect_timeout=2", m.address)
-	combined, err := exec.CommandContext(d.t.Context(), filepath.Join(d.binaryDirectory, "psql"), target, "-XAtc", statement).CombinedOutput()
+	combined, err := exec.CommandContext(d.t.Context(), filepath.Join(d.binaryDirectory, "psql"), target, "-XAtc",
+		statement).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("%w: %s", err, combined)
 	}
@@ -170,7 +174,8 @@ func (d *database) injectFaults() {
 	d.expectSuccess("service update --env-add REVISION=2 ledger_db", "")
 	m := d.waitForWrites("the update")
 
-	running := lo.Must(m.engine.ContainerList(d.t.Context(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service=ledger_db")}))
+	running := lo.Must(m.engine.ContainerList(d.t.Context(),
+		client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service=ledger_db")}))
 	lo.Must(m.engine.ContainerKill(d.t.Context(), running.Items[0].ID, client.ContainerKillOptions{}))
 	m = d.waitForWrites("the kill")
 
@@ -186,7 +191,8 @@ func (d *database) injectFaults() {
 		output, err := exec.Command("nsenter", "--net="+m.namespace, "nft", rules).CombinedOutput()
 		require.NoError(d.t, err, "%s", output)
 	}
-	runRules("table inet partition { chain output { type filter hook output priority 0; tcp dport {" + strings.Join(d.managerPorts, ",") + "} drop; }; }")
+	runRules("table inet partition { chain output { type filter hook output priority 0; tcp dport {" +
+		strings.Join(d.managerPorts, ",") + "} drop; }; }")
 	d.waitForOutput("events", `worker.evicted `+m.name)
 	d.waitForOutput("service ps ledger_db", `running +lost .* worker `+m.name)
 	d.expectSuccess("status", "1 waiting for the worker that has their data")
@@ -212,7 +218,8 @@ func TestPostgresOnALocalVolumeLosesNoAcknowledgedRow(t *testing.T) {
 	d := startDatabase(t, "{}")
 	d.injectFaults()
 
-	d.expectFailure("node drain --progress-timeout 4s worker1", "ledger_db.1: stays on worker worker1, which has its volume ledger_data")
+	d.expectFailure("node drain --progress-timeout 4s worker1",
+		"ledger_db.1: stays on worker worker1, which has its volume ledger_data")
 	d.expectSuccess("stack rm ledger", "")
 	d.expectSuccess("stack deploy --detach -c stack.yml ledger", "")
 	d.waitForOutput("service ps ledger_db", "volume ledger_data is on worker worker1, which is draining")

@@ -29,7 +29,8 @@ volumes: {data: {}, cache: {x-quorate: {scope: disposable}}}
 		}
 		return scopes
 	}
-	require.Equal(t, []api.MountScope{api.MountScope_MOUNT_SCOPE_AUTO, MountScopes["disposable"], MountScopes["local"], MountScopes["shared"]}, listScopes())
+	require.Equal(t, []api.MountScope{api.MountScope_MOUNT_SCOPE_AUTO, MountScopes["disposable"], MountScopes["local"],
+		MountScopes["shared"]}, listScopes())
 	require.True(t, service.Update.StopFirst)
 	require.False(t, service.Rollback.StopFirst, "the rollback states no order")
 

@@ -30,7 +30,8 @@ type container struct {
 func (c *container) isRunning() bool { return c.hasRun && !c.hasExited }
 
 func (c *container) String() string {
-	return fmt.Sprintf("%d:%s@%s#%d held:%t omitted:%t running:%t", c.slot, c.image, c.worker, c.id>>16, c.isHeld, c.isOmitted, c.isRunning())
+	return fmt.Sprintf("%d:%s@%s#%d held:%t omitted:%t running:%t", c.slot, c.image, c.worker, c.id>>16, c.isHeld,
+		c.isOmitted, c.isRunning())
 }
 
 type slotVolume struct {
@@ -51,8 +52,8 @@ type dataChecker struct {
 	movedBeforeID  map[uint32]uint64
 	removedWorkers map[string]bool
 	wasRecreated   bool
-	// isExempt holds the tasks to which a stated order does not apply: those whose worker has been unable to stop them, and
-	// the replacements that have run beside those.
+	// isExempt holds the tasks to which a stated order does not apply: those whose worker has been unable to stop them,
+	// and the replacements that have run beside those.
 	isExempt   map[uint64]bool
 	violations map[invariant]string
 }
@@ -72,9 +73,11 @@ func (c *dataChecker) receiveAssignment(worker string, assignment *workerpb.Assi
 		index := slices.IndexFunc(c.containers, func(known *container) bool { return known.id == assigned.GetId() })
 		if index < 0 {
 			var taskSpec api.TaskSpec
-			c.simulation.requireNoError(taskSpec.UnmarshalVT(c.simulation.fleet.store.FindTask(assigned.GetId()).Template.Encoded))
+			c.simulation.requireNoError(
+				taskSpec.UnmarshalVT(c.simulation.fleet.store.FindTask(assigned.GetId()).Template.Encoded))
 			index = len(c.containers)
-			c.containers = append(c.containers, &container{id: assigned.GetId(), worker: worker, image: taskSpec.GetImage(), slot: assigned.GetSlot()})
+			c.containers = append(c.containers,
+				&container{id: assigned.GetId(), worker: worker, image: taskSpec.GetImage(), slot: assigned.GetSlot()})
 			c.containers[index].mounts = taskSpec.GetContainer().GetMounts()
 		}
 		c.containers[index].isOmitted, c.containers[index].isHeld = false, assigned.GetHeld()
@@ -104,7 +107,8 @@ func (c *dataChecker) startContainer(started *container) {
 		volume := slotVolume{started.slot, mount.GetSource()}
 		expected, isUsed := c.dataWorkers[volume]
 		isGivenUp := c.wasRecreated && c.removedWorkers[expected]
-		c.check(!isUsed || isGivenUp || expected == started.worker, volumeAffinity, "%v has an empty volume, and its data is on %s", started, expected)
+		c.check(!isUsed || isGivenUp || expected == started.worker, volumeAffinity,
+			"%v has an empty volume, and its data is on %s", started, expected)
 		c.dataWorkers[volume] = started.worker
 	}
 }
@@ -126,12 +130,14 @@ func isShared(mount *api.Mount) bool { return mount.GetVolumeDriver() != "" }
 func (c *dataChecker) checkWaits() {
 	var waitingCount uint64
 	for _, info := range c.simulation.listTasks("db") {
-		isLost := info.GetState() == api.TaskState_TASK_STATE_LOST && info.GetAssigned() && !c.simulation.fleet.store.FindTask(info.GetId()).Held
+		isLost := info.GetState() == api.TaskState_TASK_STATE_LOST && info.GetAssigned() &&
+			!c.simulation.fleet.store.FindTask(info.GetId()).Held
 		if isLost && !c.statesOrder {
 			waitingCount++
 			c.check(info.GetMessage() != "", visibleWait, "the lost task %d has no message", info.GetId())
 		}
 	}
 	actual := newReader(c.simulation.fleet).Summarize().GetTasksAwaitingData()
-	c.check(actual >= waitingCount || c.simulation.fleet.HasWork(), visibleWait, "the summary counts %d waiting tasks, expected at least %d", actual, waitingCount)
+	c.check(actual >= waitingCount || c.simulation.fleet.HasWork(), visibleWait,
+		"the summary counts %d waiting tasks, expected at least %d", actual, waitingCount)
 }

@@ -19,7 +19,8 @@ var (
 	readOnlyMount = &api.Mount{Source: "data", Target: "/data", ReadOnly: true}
 	bindMount     = &api.Mount{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/srv/data", Target: "/data"}
 	sharedMount   = &api.Mount{Source: "archive", Target: "/archive", VolumeDriver: "nfs"}
-	mountChoices  = [][]*api.Mount{{localMount}, {sharedMount}, {sharedMount}, {bindMount}, {readOnlyMount}, {localMount, sharedMount}, nil}
+	mountChoices  = [][]*api.Mount{{localMount}, {sharedMount}, {sharedMount}, {bindMount}, {readOnlyMount},
+		{localMount, sharedMount}, nil}
 )
 
 // dataHistory drives the service db, which has volumes or else a stated order, with random commands and faults. Unlike
@@ -45,7 +46,8 @@ func newDataHistory(t reporter, seed uint64) *dataHistory {
 	}
 	mounts := pickOne(h.random, mountChoices...)
 	policy := &api.UpdatePolicy{
-		Parallelism: new(pickOne[uint32](h.random, 1, 1, 2)), StartFirst: mounts != nil && h.random.IntN(2) == 0, StopFirst: mounts == nil,
+		Parallelism: new(pickOne[uint32](h.random, 1, 1, 2)), StartFirst: mounts != nil && h.random.IntN(2) == 0,
+		StopFirst: mounts == nil,
 		MonitorMs: new(uint32(1000)), ProgressDeadlineMs: pickOne[uint32](h.random, 6000, 600_000),
 	}
 	if mounts == nil {
@@ -54,14 +56,16 @@ func newDataHistory(t reporter, seed uint64) *dataHistory {
 	}
 	h.db = makeServiceSpec("db", "", 0)
 	h.db.Update, h.db.Rollback = policy, policy.CloneVT()
-	policy.FailureAction = pickOne(h.random, api.FailureAction_FAILURE_ACTION_PAUSE, api.FailureAction_FAILURE_ACTION_ROLLBACK)
+	policy.FailureAction = pickOne(h.random, api.FailureAction_FAILURE_ACTION_PAUSE,
+		api.FailureAction_FAILURE_ACTION_ROLLBACK)
 	h.db.Task.UnresolvedImage, h.db.Task.Container = true, &api.ContainerSpec{Mounts: mounts}
 	h.db.Task.CpuMillis = pickOne[uint32](h.random, 100, 100, 10_000)
 	h.db.Placement = &api.Placement{MaxReplicasPerWorker: pickOne[uint32](h.random, 0, 0, 0, 2)}
 	h.db.Restart = &api.RestartPolicy{DelayMs: new(pickOne[uint32](h.random, 0, 1500))}
 	h.checker = &dataChecker{
-		simulation: h.simulation, statesOrder: mounts == nil, dataWorkers: map[slotVolume]string{}, movedBeforeID: map[uint32]uint64{},
-		isExempt: map[uint64]bool{}, removedWorkers: map[string]bool{}, violations: map[invariant]string{},
+		simulation: h.simulation, statesOrder: mounts == nil, dataWorkers: map[slotVolume]string{},
+		movedBeforeID: map[uint32]uint64{},
+		isExempt:      map[uint64]bool{}, removedWorkers: map[string]bool{}, violations: map[invariant]string{},
 	}
 	h.changesMounts = mounts != nil && h.random.IntN(3) == 0
 	return h
@@ -116,7 +120,8 @@ func (h *dataHistory) checkConvergence() {
 				}
 			}
 		})
-		if info := h.getService("db"); info.GetUpdatedTasks() == info.GetDesiredTasks() && info.GetRunningTasks() == info.GetDesiredTasks() {
+		if info := h.getService("db"); info.GetUpdatedTasks() == info.GetDesiredTasks() &&
+			info.GetRunningTasks() == info.GetDesiredTasks() {
 			return
 		}
 	}
@@ -180,7 +185,8 @@ func (h *dataHistory) advanceContainer(c *container) {
 func (h *dataHistory) collectStatusUpdates(index uint32) (statusUpdates []*statepb.TaskStatusUpdate) {
 	for _, t := range h.fleet.store.Workers.Get(index).Tasks {
 		statusUpdate := &statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true}
-		if position := slices.IndexFunc(h.checker.containers, func(c *container) bool { return c.id == t.ID }); position >= 0 {
+		if position := slices.IndexFunc(h.checker.containers,
+			func(c *container) bool { return c.id == t.ID }); position >= 0 {
 			c := h.checker.containers[position]
 			statusUpdate.Started, statusUpdate.Healthy = c.hasRun, c.hasRun && !strings.HasPrefix(c.image, "hang")
 			statusUpdate.Exited, statusUpdate.ExitCode = c.hasExited || (c.isOmitted && !c.hasRun), c.exitCode
@@ -202,7 +208,8 @@ func (h *dataHistory) addWorker(o *Orchestrator) {
 func (h *dataHistory) changeWorker(o *Orchestrator) {
 	w := o.store.Workers.Get(h.random.Uint32N(uint32(o.store.Workers.Len())))
 	name := w.Spec.GetName()
-	change := pickOne(h.random, "cut off", "down", "down", "repair", "repair", "repair", "drain", "drain", "pause", "label", "engine", "crash", "replace")
+	change := pickOne(h.random, "cut off", "down", "down", "repair", "repair", "repair", "drain", "drain", "pause",
+		"label", "engine", "crash", "replace")
 	h.logf("%s %s", change, name)
 	switch change {
 	case "cut off":
@@ -239,7 +246,8 @@ func (h *dataHistory) changeWorker(o *Orchestrator) {
 		if w.Down {
 			_, err := o.RemoveWorker(h.nextCommandID(), &api.RemoveWorker{Name: name})
 			h.requireNoError(err)
-			h.checker.containers = slices.DeleteFunc(h.checker.containers, func(c *container) bool { return c.worker == name })
+			h.checker.containers = slices.DeleteFunc(h.checker.containers,
+				func(c *container) bool { return c.worker == name })
 			h.checker.removedWorkers[name] = true
 			h.addWorker(o)
 		}
@@ -253,7 +261,8 @@ func (h *dataHistory) deployImage(o *Orchestrator, behavior string, replicas *ui
 }
 
 func (h *dataHistory) submitCommand(o *Orchestrator) {
-	command := pickOne(h.random, "update", "update", "constraint", "scale", "scale", "rollback", "rebalance", "recreate", "move")
+	command := pickOne(h.random, "update", "update", "constraint", "scale", "scale", "rollback", "rebalance",
+		"recreate", "move")
 	replicas := h.random.Uint32N(5)
 	if h.checker.statesOrder && (command == "scale" || command == "recreate") {
 		// The stated order is for updates and moves. A slot that is removed and added again is a new replica.
@@ -267,7 +276,8 @@ func (h *dataHistory) submitCommand(o *Orchestrator) {
 		}
 		h.deployImage(o, pickOne(h.random, "good", "good", "good", "hang", "crash", "missing"), nil)
 	case "constraint":
-		h.db.Replicas, h.db.Placement.Constraints = nil, pickOne(h.random, nil, []string{"node.labels.disk==ssd"}, []string{"node.region!=north"})
+		h.db.Replicas, h.db.Placement.Constraints = nil,
+			pickOne(h.random, nil, []string{"node.labels.disk==ssd"}, []string{"node.region!=north"})
 		h.submitDeploy(o, h.db)
 	case "scale":
 		h.submitScale(o, "db", replicas)
@@ -309,7 +319,8 @@ func TestRandomHistoriesKeepTheDataInvariants(t *testing.T) {
 					recorded := newDataHistory(t, seed)
 					recorded.trace = new(strings.Builder)
 					recorded.run()
-					t.Fatalf("%s\nspec: %v\nseed %d violates %v", recorded.trace, newDataHistory(t, seed).db, seed, h.checker.violations)
+					t.Fatalf("%s\nspec: %v\nseed %d violates %v", recorded.trace, newDataHistory(t, seed).db, seed,
+						h.checker.violations)
 				}
 			}
 		})

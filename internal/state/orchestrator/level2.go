@@ -7,7 +7,8 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and EndBlock.
+// RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and
+// EndBlock.
 func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3
 	if reachesLevel3 {
@@ -43,7 +44,8 @@ func (o *Orchestrator) migrateLevel2Slot(s *store.Service, number uint32, sl *st
 	t, predecessor := o.store.FindTask(sl.TaskID), o.store.FindTask(sl.PredecessorID)
 	if o.store.UsesData(predecessor) && !predecessor.IsStopping() && (t == nil || !t.Held) {
 		// The predecessor has the data, and its replacement has never been ready. The move or update starts again.
-		cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: o.store.GetWorkerOf(predecessor.ID).Spec.GetName()}
+		cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP,
+			Worker: o.store.GetWorkerOf(predecessor.ID).Spec.GetName()}
 		if t != nil {
 			o.tasks.stopTask(t.ID, cause, reasonCanceled)
 		}
@@ -80,13 +82,14 @@ func (o *Orchestrator) migrateLevel2Slot(s *store.Service, number uint32, sl *st
 	}
 }
 
-// endLevel2Hold stops the predecessor of the held task t, which is on another worker, and discards t. The slot's next task
-// usually finds the image where t was.
+// endLevel2Hold stops the predecessor of the held task t, which is on another worker, and discards t. The slot's next
+// task usually finds the image where t was.
 func (c *rolloutController) endLevel2Hold(s *store.Service, t *store.Task, cause *api.Cause) {
 	current := s.GetSlot(t.Slot)
 	c.tasks.stopTask(current.PredecessorID, cause, reasonUpdated)
 	c.tasks.stopTask(t.ID, cause, reasonCanceled)
 	c.store.WriteSlot(s, t.Slot, &store.Slot{
-		Phase: store.PhaseAwaitingExit, PredecessorID: current.PredecessorID, Cause: cause, Revision: current.Revision, Rollout: current.Rollout,
+		Phase: store.PhaseAwaitingExit, PredecessorID: current.PredecessorID, Cause: cause, Revision: current.Revision,
+		Rollout: current.Rollout,
 	})
 }

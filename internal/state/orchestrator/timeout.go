@@ -9,8 +9,8 @@ import (
 )
 
 // A worker can send heartbeats and no status updates. Every wait for one of its tasks therefore has a timeout: the
-// service's progress deadline, plus the time that its spec allows a task to stop and to become healthy. The exception is
-// a task that may be using data, which no timeout makes safe to replace.
+// service's progress deadline, plus the time that its spec allows a task to stop and to become healthy. The exception
+// is a task that may be using data, which no timeout makes safe to replace.
 //
 // A timer for each task would cost every scale command. Instead, the worker with index n is checked whenever the clock
 // passes n modulo store.MaxWorkers, which is once in 66 s.

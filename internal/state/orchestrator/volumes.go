@@ -16,8 +16,8 @@ import (
 //   - A slot that has used a local volume gets tasks only on the worker that has it.
 //   - A task that writes a local or shared mount starts only when no other task of its slot can be running.
 //
-// A slot that these rules keep from starting a task is unplaced, and waits for one worker. Each start of a stateful task
-// passes through placeRestrictedSlot or endHold, or else checks the affinity itself.
+// A slot that these rules keep from starting a task is unplaced, and waits for one worker. Each start of a stateful
+// task passes through placeRestrictedSlot or endHold, or else checks the affinity itself.
 
 // isExclusive reports whether a task of template may not run beside another task of its slot.
 func isExclusive(st *store.Store, template *store.Template) bool {
@@ -53,7 +53,8 @@ func findHighestSlot(s *store.Service) (number uint32) {
 }
 
 // selectNewSlot returns the number of the next slot that s adds. A service with local volumes adds and removes slots at
-// the high end, so that the replicas that stay in a scale-down are the oldest, and a scale-up returns to the same volumes.
+// the high end, so that the replicas that stay in a scale-down are the oldest, and a scale-up returns to the same
+// volumes.
 func (c *replicaController) selectNewSlot(s *store.Service) uint32 {
 	if hasPinnedSlots(c.store, s) {
 		next := findHighestSlot(s) + 1
@@ -64,7 +65,8 @@ func (c *replicaController) selectNewSlot(s *store.Service) uint32 {
 	return s.Slots.FindFreeIndex() + 1
 }
 
-// placeRestrictedSlot gives a vacant slot a task or makes it unplaced, if its data restricts it. It reports whether it did.
+// placeRestrictedSlot gives a vacant slot a task or makes it unplaced, if its data restricts it. It reports whether it
+// did.
 func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32, next store.Slot) bool {
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(&next), number)
 	if !affinity.IsRestricted {
@@ -74,7 +76,8 @@ func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32,
 		c.tasks.startTask(s, number, next, w.Index)
 		return true
 	}
-	next.Phase, next.Cause, next.AwaitedWorker = store.PhaseUnplaced, store.DeferCause(next.Cause), affinity.GetAwaitedWorker()
+	next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
+	next.AwaitedWorker = affinity.GetAwaitedWorker()
 	c.store.WriteSlot(s, number, &next)
 	if next.Exempt && s.Rollout.WaitsFor(&next) {
 		c.store.Queues.Enqueue(s)
@@ -99,7 +102,8 @@ func (c *replicaController) placeRestrictedSlots(s *store.Service, r *store.Pars
 	}
 }
 
-// findRestrictedWorker returns the one worker that the data of a slot permits, if that worker takes the slot's next task.
+// findRestrictedWorker returns the one worker that the data of a slot permits, if that worker takes the slot's next
+// task.
 func (c *replicaController) findRestrictedWorker(s *store.Service, number uint32, sl *store.Slot) *store.Worker {
 	r := s.GetSlotRevision(sl)
 	affinity := c.scheduler.FindAffinity(r, number)
@@ -162,7 +166,8 @@ func (c *taskController) delaySuccessor(t *store.Task, cause *api.Cause) {
 	}
 	c.stopTask(sl.TaskID, cause, reasonCanceled)
 	restart := &store.RestartState{DueClockMs: c.store.ClockMs + spec.GetMaxStopMs(t.Template.Spec) + removalMarginMs}
-	c.store.WriteSlot(s, t.Slot, &store.Slot{Phase: store.PhaseDelayed, Cause: store.DeferCause(cause), Restart: restart, Revision: sl.Revision})
+	c.store.WriteSlot(s, t.Slot,
+		&store.Slot{Phase: store.PhaseDelayed, Cause: store.DeferCause(cause), Restart: restart, Revision: sl.Revision})
 	c.store.Queues.Enqueue(s)
 }
 
@@ -206,23 +211,27 @@ func (o *Orchestrator) MoveTask(commandID certificate.Hash, operation *api.MoveT
 	return nil
 }
 
-// checkMovable rejects the move of a slot that has no local data to give up, or whose task may go on writing shared data.
+// checkMovable rejects the move of a slot that has no local data to give up, or whose task may go on writing shared
+// data.
 func (o *Orchestrator) checkMovable(r *store.ParsedRevision, number uint32) error {
 	name := r.Template.ServiceName
 	for t := range o.store.ListVolumeUsers(name, number) {
 		if w := o.store.GetWorkerOf(t.ID); w.Down && t.Template.Data.WritesShared {
 			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
-				"task %d may still write a shared volume on worker %q, which is down; if that machine is off, remove the worker", t.ID, w.Spec.GetName())
+				"task %d may still write a shared volume on worker %q, which is down; if that machine is off, remove it",
+				t.ID, w.Spec.GetName())
 		}
 	}
 	if !r.Template.Data.IsPinned() {
-		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "service %q has no local volume; a drain or a rebalance moves its tasks", name)
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID,
+			"service %q has no local volume; a drain or a rebalance moves its tasks", name)
 	}
 	return nil
 }
 
 // selectMoveTarget returns the worker with workerName or, if that is empty, the best one other than the slot's own.
-func (o *Orchestrator) selectMoveTarget(s *store.Service, r *store.ParsedRevision, number uint32, workerName string) (*store.Worker, error) {
+func (o *Orchestrator) selectMoveTarget(s *store.Service, r *store.ParsedRevision, number uint32,
+	workerName string) (*store.Worker, error) {
 	const conflict = api.ResultCode_RESULT_CODE_CONFLICT
 	var excluded []uint32
 	if own := o.scheduler.FindVolumeAffinity(r, number).Worker; own != nil {
@@ -240,7 +249,8 @@ func (o *Orchestrator) selectMoveTarget(s *store.Service, r *store.ParsedRevisio
 	case err != nil:
 		return nil, err
 	case slices.Contains(excluded, w.Index):
-		return nil, rejection.New(conflict, "the volumes of slot %d of service %q are already on worker %q", number, s.GetName(), workerName)
+		return nil, rejection.New(conflict, "the volumes of slot %d of service %q are already on worker %q", number,
+			s.GetName(), workerName)
 	case !w.IsSchedulable() || !r.Placement.Admits(w.Terms) || !o.scheduler.HasRoom(w, r, number):
 		return nil, rejection.New(conflict, "worker %q %s", workerName, o.scheduler.ExplainRefusal(w, r, number))
 	}

@@ -66,7 +66,8 @@ func (s *simulation) removeWorker(name string) {
 }
 
 func TestMountScopeFollowsFromTheMount(t *testing.T) {
-	const local, shared, disposable = api.MountScope_MOUNT_SCOPE_LOCAL, api.MountScope_MOUNT_SCOPE_SHARED, api.MountScope_MOUNT_SCOPE_DISPOSABLE
+	const local, shared, disposable = api.MountScope_MOUNT_SCOPE_LOCAL, api.MountScope_MOUNT_SCOPE_SHARED,
+		api.MountScope_MOUNT_SCOPE_DISPOSABLE
 	const bind = api.MountType_MOUNT_TYPE_BIND
 	makeOptions := func(fileSystem, device string) []*api.Label {
 		return []*api.Label{{Key: "device", Value: device}, {Key: "type", Value: fileSystem}}
@@ -107,7 +108,8 @@ func TestDrainLeavesATaskWithItsLocalVolume(t *testing.T) {
 }
 
 func TestDisposableVolumeMovesLikeNone(t *testing.T) {
-	s := newDatabaseSimulation(t, &api.Mount{Source: "cache", Target: "/cache", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})
+	s := newDatabaseSimulation(t,
+		&api.Mount{Source: "cache", Target: "/cache", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})
 	s.setAvailability("worker-0", drain)
 	s.requireAssigned(0, "v1")
 	s.requireAssigned(1, "v1")
@@ -121,7 +123,8 @@ func TestWriterOfASharedVolumeMovesAfterItsStopIsConfirmed(t *testing.T) {
 	s.requireAssigned(0, "")
 	for range 3600 {
 		s.timeMs += 1000
-		s.applyStatusUpdates(slices.DeleteFunc(s.listStatusUpdates(), func(u *statepb.TaskStatusUpdate) bool { return u.TaskId == oldID })...)
+		s.applyStatusUpdates(slices.DeleteFunc(s.listStatusUpdates(),
+			func(u *statepb.TaskStatusUpdate) bool { return u.TaskId == oldID })...)
 	}
 	s.requirePlacement("")
 	s.requireWaiting("may still write its volumes")
@@ -150,7 +153,8 @@ func TestDownWorkerKeepsAWriterUntilItIsRemoved(t *testing.T) {
 	changes := slices.Concat(s.runFor(30), s.setAvailability("worker-0", drain).TaskChanges, s.runFor(30))
 	s.require(len(changes) == 0, "the eviction and the drain changed %v", changes)
 	s.requireWaiting("'node rm worker-0' releases them")
-	s.require(s.listTasks("db")[0].GetUpdatedAtMs() == downAtMs, "the task is lost since %v, expected %d", s.listTasks("db")[0], downAtMs)
+	s.require(s.listTasks("db")[0].GetUpdatedAtMs() == downAtMs, "the task is lost since %v, expected %d",
+		s.listTasks("db")[0], downAtMs)
 	s.requireRejection(s.moveTask(""), api.ResultCode_RESULT_CODE_CONFLICT, "may still write a shared volume")
 	s.removeWorker("worker-0")
 	s.requirePlacement("1@1")
@@ -225,7 +229,8 @@ func TestConstraintThatExcludesTheVolumeStopsNothing(t *testing.T) {
 	service.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-1"}}
 	changes := slices.Concat(s.deployService(service).TaskChanges, s.runFor(700))
 	s.require(len(changes) == 0, "the update changed %v", changes)
-	s.requireContains(s.getService("db").GetRolloutMessage(), "volume data is on worker worker-0, which does not satisfy the constraint")
+	s.requireContains(s.getService("db").GetRolloutMessage(),
+		"volume data is on worker worker-0, which does not satisfy the constraint")
 	s.requireNoError(s.moveTask(""))
 	s.runUntilSettled()
 	s.requirePlacement("1@1")
@@ -256,7 +261,8 @@ func TestRaiseToLevel3PinsRunningServices(t *testing.T) {
 				s.setAvailability("worker-0", drain)
 				s.requirePlacement("1@1 1@0")
 			case "restarting":
-				s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.requireAssigned(0, "v1"), Exited: true, ExitCode: 1})
+				s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.requireAssigned(0, "v1"), Exited: true,
+					ExitCode: 1})
 			}
 			s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(3) })
 			s.setAvailability("worker-0", pause)
@@ -277,12 +283,14 @@ func TestUpdateOfOnlyAConstraintPullsFirst(t *testing.T) {
 		service.Placement = &api.Placement{Constraints: []string{"node.hostname==" + worker}}
 		s.deployService(service)
 		if worker == "worker-1" {
-			s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.requireAssigned(1, "v1(held)"), Exited: true, ExitCode: -1})
+			s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.requireAssigned(1, "v1(held)"), Exited: true,
+				ExitCode: -1})
 		} else {
 			s.runFor(700)
 		}
 		info := s.getService("db")
-		s.require(s.fleet.store.FindTask(oldID).IsServing() && info.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_PAUSED, "the service is %v", info)
+		s.require(s.fleet.store.FindTask(oldID).IsServing() &&
+			info.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_PAUSED, "the service is %v", info)
 	}
 }
 
@@ -306,7 +314,8 @@ func TestSecretRotationsEvictNoOtherRevision(t *testing.T) {
 			succeeded = append(succeeded, revision.GetSpec().GetTask().GetImage())
 		}
 	}
-	s.require(slices.Equal(succeeded, []string{"v1", "v2", "v3"}), "the revisions that succeeded have the images %v", succeeded)
+	s.require(slices.Equal(succeeded, []string{"v1", "v2", "v3"}), "the revisions that succeeded have the images %v",
+		succeeded)
 	restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
 	s.requireNoError(err)
 	s.requireEqualFleets(restored)
@@ -340,9 +349,10 @@ func TestEveryWaitForASilentWorkerEnds(t *testing.T) {
 			s.require(len(s.fleet.store.Workers.Get(1).Tasks) == 1, "worker-1 has no task to be silent about")
 			for range 1500 {
 				s.timeMs += 1000
-				s.applyStatusUpdates(slices.DeleteFunc(s.listStatusUpdates(), func(statusUpdate *statepb.TaskStatusUpdate) bool {
-					return store.GetWorkerIndex(statusUpdate.TaskId) == 1
-				})...)
+				s.applyStatusUpdates(slices.DeleteFunc(s.listStatusUpdates(),
+					func(statusUpdate *statepb.TaskStatusUpdate) bool {
+						return store.GetWorkerIndex(statusUpdate.TaskId) == 1
+					})...)
 			}
 			s.requireAssigned(1, "")
 			s.require(s.fleet.store.FindTask(s.requireAssigned(2, "v1")).IsServing(), "the replacement is not ready")

@@ -24,7 +24,8 @@ func (q *Reader) countPinnedTasks(w *store.Worker) uint32 {
 	return w.CountTasks(q.scheduler.IsPinnedTask)
 }
 
-// explainPinnedTasks describes the tasks of countPinnedTasks if w has no other replicated ones, and otherwise returns "".
+// explainPinnedTasks describes the tasks of countPinnedTasks if w has no other replicated ones, and otherwise returns
+// "".
 func (q *Reader) explainPinnedTasks(w *store.Worker, scope spec.Scope) string {
 	count := q.countPinnedTasks(w)
 	if count == 0 || count < w.CountTasks(func(t *store.Task) bool { return !t.IsStopping() && !t.Template.Global }) {
@@ -33,7 +34,8 @@ func (q *Reader) explainPinnedTasks(w *store.Worker, scope spec.Scope) string {
 	summary := fmt.Sprintf("tasks that stay because of their volumes: %d", count)
 	for _, t := range w.Tasks {
 		if q.scheduler.IsPinnedTask(t) && scope.Covers(t.Template.ServiceName) {
-			return fmt.Sprintf("%s; %s.%d: %s", summary, t.Template.ServiceName, t.Slot, q.scheduler.ExplainPinnedTask(t))
+			return fmt.Sprintf("%s; %s.%d: %s", summary, t.Template.ServiceName, t.Slot,
+				q.scheduler.ExplainPinnedTask(t))
 		}
 	}
 	return summary

@@ -17,8 +17,8 @@ type Affinity struct {
 	// Blocker is a task of the slot that may still be running. No other task may start before its exit is confirmed.
 	Blocker *store.Task
 
-	// volume is the local volume that restricts the slot, if one does. workerName is where it is, and otherName is a second
-	// worker that has a local volume of the slot.
+	// volume is the local volume that restricts the slot, if one does. workerName is where it is, and otherName is a
+	// second worker that has a local volume of the slot.
 	volume, workerName, otherName string
 }
 
@@ -47,7 +47,8 @@ func (a *Affinity) addVolume(volume, workerName string, w *store.Worker) {
 	}
 }
 
-// FindVolumeAffinity returns the restriction by the local volumes that the slot with number has used, and that r mounts.
+// FindVolumeAffinity returns the restriction by the local volumes that the slot with number has used, and that r
+// mounts.
 func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) (affinity Affinity) {
 	template := r.Template
 	if !template.Data.IsPinned() || template.Global || sc.store.IsBelowLevel3() {
@@ -95,9 +96,9 @@ func findCommonVolume(first, second *store.Template) (common store.LocalVolume, 
 	return store.LocalVolume{}, false
 }
 
-// FindAffinity is FindVolumeAffinity, and also keeps an exclusive task from running beside an earlier task of its slot. A
-// worker starts a task only after the previous one of its slot has exited, so the worker of a stopping task may get the
-// next one at once. An assigned task restricts nothing while its worker can stop it, because its successor is held.
+// FindAffinity is FindVolumeAffinity, and also keeps an exclusive task from running beside an earlier task of its slot.
+// A worker starts a task only after the previous one of its slot has exited, so the worker of a stopping task may get
+// the next one at once. An assigned task restricts nothing while its worker can stop it, because its successor is held.
 func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affinity {
 	affinity := sc.FindVolumeAffinity(r, number)
 	if !r.Template.Data.IsExclusive || r.Template.Global || sc.store.IsBelowLevel3() {
@@ -130,16 +131,19 @@ func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 	case a.otherName != "":
 		return fmt.Sprintf("its local volumes are on two workers, %s and %s; %s", a.workerName, a.otherName, hint)
 	case a.volume != "":
-		return fmt.Sprintf("volume %s is on worker %s, which %s; %s", a.volume, a.workerName, sc.ExplainRefusal(a.Worker, r, number), hint)
+		return fmt.Sprintf("volume %s is on worker %s, which %s; %s", a.volume, a.workerName,
+			sc.ExplainRefusal(a.Worker, r, number), hint)
 	case a.Worker != nil:
-		return fmt.Sprintf("the previous task has not stopped yet on worker %s, and may still write its volumes", a.Worker.Spec.GetName())
+		return fmt.Sprintf("the previous task has not stopped yet on worker %s, and may still write its volumes",
+			a.Worker.Spec.GetName())
 	}
 	return "waiting for the scheduler"
 }
 
 func formatMoveHint(template *store.Template, number uint32) string {
 	hint := fmt.Sprintf("'service move %s.%d --without-data' starts it on another worker", template.ServiceName, number)
-	if slices.ContainsFunc(template.Data.LocalVolumes, func(volume store.LocalVolume) bool { return volume.MayBeShared }) {
+	if slices.ContainsFunc(template.Data.LocalVolumes,
+		func(volume store.LocalVolume) bool { return volume.MayBeShared }) {
 		hint += "; if all workers see the same data there, give the mount the scope shared instead"
 	}
 	return hint
@@ -151,7 +155,8 @@ func (sc *Scheduler) explainBlocker(t *store.Task) string {
 	if w.CanAct() {
 		return fmt.Sprintf("task %d has not stopped yet on worker %s, and may still write its volumes", t.ID, name)
 	}
-	return fmt.Sprintf("task %d may still write its volumes on worker %s; if that machine is off, 'node rm %s' releases them", t.ID, name, name)
+	hint := fmt.Sprintf("if that machine is off, 'node rm %s' releases them", name)
+	return fmt.Sprintf("task %d may still write its volumes on worker %s; %s", t.ID, name, hint)
 }
 
 // ExplainRefusal says why w, which is nil if it has been removed, does not take a task of r in the slot with number.
@@ -177,8 +182,8 @@ func (sc *Scheduler) ExplainRefusal(w *store.Worker, r *store.ParsedRevision, nu
 	return "is paused"
 }
 
-// ExplainPinnedTask says why the assigned task t stays on a worker that is draining or down, or returns "" if its data is
-// no reason for that.
+// ExplainPinnedTask says why the assigned task t stays on a worker that is draining or down, or returns "" if its data
+// is no reason for that.
 func (sc *Scheduler) ExplainPinnedTask(t *store.Task) string {
 	w, data := sc.store.GetWorkerOf(t.ID), &t.Template.Data
 	switch {

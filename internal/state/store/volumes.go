@@ -20,7 +20,8 @@ const NoWorker = MaxWorkers
 type DataUse struct {
 	// LocalVolumes holds the local mounts. They pin a slot to the worker that has their data.
 	LocalVolumes []LocalVolume
-	// IsExclusive is set if the task writes a local or shared mount, so that no other task of its slot may run beside it.
+	// IsExclusive is set if the task writes a local or shared mount, so that no other task of its slot may run beside
+	// it.
 	IsExclusive bool
 	// WritesShared is set if the task writes a shared mount.
 	WritesShared bool
@@ -59,9 +60,11 @@ func classifyMounts(taskSpec *api.TaskSpec) (use DataUse) {
 			name = "at " + path.Clean(mount.GetTarget())
 		}
 		hash := sha256.Sum256([]byte(name))
-		isOpaque := mount.GetType() == api.MountType_MOUNT_TYPE_BIND || mount.GetExternal() || len(mount.GetVolumeOptions()) > 0
+		isOpaque := mount.GetType() == api.MountType_MOUNT_TYPE_BIND || mount.GetExternal() ||
+			len(mount.GetVolumeOptions()) > 0
 		use.LocalVolumes = append(use.LocalVolumes, LocalVolume{
-			Name: name, MayBeShared: isOpaque && mount.GetScope() == api.MountScope_MOUNT_SCOPE_AUTO, hash: string(hash[:volumeHashBytes]),
+			Name: name, MayBeShared: isOpaque && mount.GetScope() == api.MountScope_MOUNT_SCOPE_AUTO,
+			hash: string(hash[:volumeHashBytes]),
 		})
 	}
 	return use
@@ -84,7 +87,8 @@ type volumes struct {
 }
 
 func (v *volumes) fork() volumes {
-	return volumes{locations: v.locations.Fork(), users: v.users.Fork(), waiters: v.waiters.Fork(), lostCount: v.lostCount}
+	return volumes{locations: v.locations.Fork(), users: v.users.Fork(), waiters: v.waiters.Fork(),
+		lostCount: v.lostCount}
 }
 
 const slotPrefixSuffixBytes = 1 + 4
@@ -120,7 +124,8 @@ func (st *Store) ListVolumeUsers(serviceName string, number uint32) iter.Seq[*Ta
 	return func(yield func(*Task) bool) {
 		prefix := makeSlotPrefix(serviceName, number)
 		for key := range st.Volumes.users.Ascend(prefix) {
-			if !strings.HasPrefix(key, prefix) || !yield(st.FindTask(binary.BigEndian.Uint64([]byte(key[len(prefix):])))) {
+			if !strings.HasPrefix(key, prefix) ||
+				!yield(st.FindTask(binary.BigEndian.Uint64([]byte(key[len(prefix):])))) {
 				return
 			}
 		}
@@ -234,7 +239,8 @@ func (v *volumes) ReadSnapshot(reader *table.Reader, count uint64) {
 		location := new(statepb.VolumeLocationRecord)
 		reader.ReadMessage(location)
 		key := string(location.GetKey())
-		if nameLength := strings.IndexByte(key, 0); nameLength < 1 || len(key) != nameLength+slotPrefixSuffixBytes+volumeHashBytes {
+		nameLength := strings.IndexByte(key, 0)
+		if nameLength < 1 || len(key) != nameLength+slotPrefixSuffixBytes+volumeHashBytes {
 			reader.Fail(errors.New("the key of a volume location is malformed"))
 			return
 		}

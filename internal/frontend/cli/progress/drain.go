@@ -95,8 +95,8 @@ func ObserveDrains(ctx context.Context, conn *app.Connection, names []string) Ob
 				return observation{}, errors.New("waiting for a drain needs feature level 2")
 			}
 			if node.Down && node.PinnedTaskCount > 0 {
-				return observation{}, fmt.Errorf("%s is down, and %d tasks wait for it because of their volumes; `quorate node ps %s` says how to release them",
-					name, node.PinnedTaskCount, name)
+				return observation{}, fmt.Errorf("%s is down, and %d tasks wait for it because of their volumes; "+
+					"`quorate node ps %s` says how to release them", name, node.PinnedTaskCount, name)
 			}
 			liveCount, lostCount := node.TaskCount+node.GetStoppingTaskCount(), uint32(0)
 			if node.Down {
@@ -138,7 +138,9 @@ func explainStalledDrain(
 	current.cause = node.Message
 	if node.PinnedTaskCount > 0 {
 		// A task that stays because of its volumes has a message, and the global tasks stay for its sake.
-		tasks = slices.DeleteFunc(tasks, func(task *api.TaskInfo) bool { return task.Assigned && (task.Message != "" || task.Slot == 0) })
+		tasks = slices.DeleteFunc(tasks, func(task *api.TaskInfo) bool {
+			return task.Assigned && (task.Message != "" || task.Slot == 0)
+		})
 	}
 	current.isBlocked, err = areReplacementsPending(ctx, conn, tasks)
 	return current, err

@@ -31,7 +31,8 @@ func newServiceMoveCommand(a *app.App) *cobra.Command {
 		separator := strings.LastIndex(arguments[0], ".")
 		move.Slot, err = flagvalue.ParseCount(arguments[0][separator+1:])
 		if separator < 1 || err != nil {
-			return fmt.Errorf("argument %q is not SERVICE.SLOT, as in the column NAME of `quorate service ps`", arguments[0])
+			return fmt.Errorf("argument %q is not SERVICE.SLOT, as in the column NAME of `quorate service ps`",
+				arguments[0])
 		}
 		move.Service = arguments[0][:separator]
 		if !*isConfirmed {
