@@ -5,7 +5,10 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -19,21 +22,19 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// simulatedApplication validates, executes and snapshots with the production code. Its pool is its own, because the
-// production one reads the real clock.
+// simulatedApplication is the production application with its pool and its inbox of reports, without the streams and
+// goroutines that feed them. It reads the clock, so it runs in a synctest bubble.
 type simulatedApplication struct {
 	application
 	workload  *stateWorkload
 	committed *state.State
 	// lacksGenesis forces a snapshot transfer, as in a restored cluster.
 	lacksGenesis bool
-	// pending is keyed by sequence number.
-	pending map[uint64]pendingSubmission
-}
-
-type pendingSubmission struct {
-	*submission
-	arrival time.Time
+	index        int
+	// submitted holds what a client would send again after the pool has dropped it.
+	submitted []*state.Command
+	// reportSequences keep each signer's reports in order, as its stream does.
+	reportSequences [certificate.ManagerCount]uint64
 }
 
 func (w *stateWorkload) StartApplication(isLearner bool) simulation.Application {
@@ -41,8 +42,11 @@ func (w *stateWorkload) StartApplication(isLearner bool) simulation.Application 
 	// The simulated commits add no segment, so nothing is written.
 	manager.archive = archive.New(os.DevNull)
 	manager.metrics = newMetrics(manager)
-	started := &simulatedApplication{application: application{manager}, workload: w, lacksGenesis: isLearner, pending: map[uint64]pendingSubmission{}}
-	return simulation.Application{OpaqueApplication: consensus.EraseTypes(started), Submit: started.submitCommand, IsApplied: started.isApplied}
+	started := &simulatedApplication{application: application{manager}, workload: w, lacksGenesis: isLearner, index: -1}
+	return simulation.Application{
+		OpaqueApplication: consensus.EraseTypes(started), Submit: started.submitCommand, IsApplied: started.isApplied,
+		ReceiveGossip: started.addForwarded, SetManagerIndex: func(index int) { started.index = index },
+	}
 }
 
 func (a *simulatedApplication) isApplied(command simulation.Command) bool {
@@ -51,48 +55,32 @@ func (a *simulatedApplication) isApplied(command simulation.Command) bool {
 }
 
 func (a *simulatedApplication) submitCommand(now time.Time, command simulation.Command) {
-	pending, submitted := a.pending, command.(*submission)
-	if _, isKnown := pending[submitted.command.Body.Sequence]; !isKnown {
-		pending[submitted.command.Body.Sequence] = pendingSubmission{submitted, now}
-	}
-}
-
-func (a *simulatedApplication) findNext(parent *blockState) (pendingSubmission, bool) {
-	sequence, _ := parent.state.GetSessionProgress(a.workload.session)
-	next, found := a.pending[sequence]
-	return next, found
-}
-
-// BuildPayload returns all commands up to the first gap, and each manager's newest report that came with them.
-func (a *simulatedApplication) BuildPayload(head *blockState) []byte {
-	parent, payload := head.state, &statepb.Payload{}
-	var reports [certificate.ManagerCount]*statepb.SignedReport
-	for next, found := a.findNext(head); found && len(payload.Commands) < pool.MaxSignerCommandsPerBlock; next, found = a.pending[next.command.Body.Sequence+1] {
-		payload.Commands = append(payload.Commands, next.command.Signed)
-		for _, report := range next.reports {
-			if next.epoch == parent.Managers().Epoch && next.command.Body.Sequence+genesisReportSequence > parent.GetReportSequence(int(report.Signer)) {
-				reports[report.Signer] = report
-			}
+	submitted := command.(*submission)
+	for _, signed := range submitted.reports {
+		body := &statepb.Report{}
+		lo.Must0(body.UnmarshalVT(signed.Report))
+		if body.Sequence > a.reportSequences[signed.Signer] {
+			a.reportSequences[signed.Signer] = body.Sequence
+			a.reports.Add(submitted.epoch, signed, body, int(signed.Signer) == a.index)
 		}
 	}
-	for _, report := range reports {
-		if report != nil {
-			payload.Reports = append(payload.Reports, report)
-		}
-	}
-	return api.Encode(payload)
+	a.submitted = append(a.submitted, submitted.command)
+	a.pool.Add([]*state.Command{submitted.command}, nil, now)
 }
 
-func (a *simulatedApplication) HasWork(parent *blockState) bool {
-	_, _, found := a.ForwardWork(parent, 0, time.Time{})
-	return found
-}
-
-func (a *simulatedApplication) ForwardWork(parent *blockState, _ uint64, _ time.Time) ([]byte, time.Time, bool) {
-	if next, found := a.findNext(parent); found && parent.state.Classify(next.command) == state.Executable {
-		return nil, next.arrival, true
+// addForwarded drops what admission would: the faulty manager also sends gossip with a changed byte.
+func (a *simulatedApplication) addForwarded(now time.Time, encoded []byte) {
+	gossip := &statepb.Gossip{}
+	if gossip.UnmarshalVT(encoded) != nil {
+		return
 	}
-	return nil, time.Time{}, parent.state.HasWork()
+	pending, unverified, err := a.decodeCommands(gossip.Commands, func(signer certificate.PublicKey) bool {
+		return signer == a.workload.session.Signer
+	})
+	if err == nil && a.verifyCommands(unverified) == nil {
+		a.workload.counts["forwarded commands"] += len(pending) + len(unverified)
+		a.pool.AddForwarded(slices.Concat(pending, unverified), now)
+	}
 }
 
 func (a *simulatedApplication) GetGenesisState() (*blockState, error) {
@@ -107,12 +95,15 @@ func (a *simulatedApplication) Commit(blocks []committedBlock) {
 		a.committed = block.Execution.State.state
 		if executed := block.Execution.Effects; executed != nil {
 			a.workload.checkCommitted(block.Execution.State.state, executed.effects)
+			a.pool.Commit(pool.Block{State: a.committed, Commands: executed.block.Commands, Effects: executed.effects, Proof: block.Proof}, time.Now())
 		}
 	}
 }
 
 func (a *simulatedApplication) Install(root *blockState, _ *api.CommitCertificate, _ certificate.Checkpoint) {
 	a.committed = root.state
+	a.pool.Install(a.committed)
+	a.pool.Add(a.submitted, nil, time.Now())
 }
 
 func (a *simulatedApplication) WriteSnapshot(committed *blockState, writer io.Writer) error {

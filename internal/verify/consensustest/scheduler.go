@@ -12,9 +12,11 @@ var StartTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // value is ready for use.
 type Scheduler struct {
 	// Elapsed is the time since StartTime. The caller may advance it, and overdue events then run late.
-	Elapsed  time.Duration
-	events   eventQueue
-	sequence uint64
+	Elapsed time.Duration
+	// OnAdvance is optional, and is called with the time of each event before it runs.
+	OnAdvance func(now time.Time)
+	events    eventQueue
+	sequence  uint64
 }
 
 // GetTime returns the current virtual time.
@@ -44,6 +46,9 @@ func (s *Scheduler) RunNextEvent(deadline time.Duration) bool {
 		heap.Fix(&s.events, 0)
 	}
 	s.Elapsed = max(s.Elapsed, next.at)
+	if s.OnAdvance != nil {
+		s.OnAdvance(s.GetTime())
+	}
 	next.run()
 	return true
 }

@@ -173,6 +173,9 @@ func (sim *simulator) deliverMessage(sender, receiver *process, message *peerpb.
 	if sim.trace != nil && message.Ping == nil {
 		sim.printTrace("%s -> %s: %s", sender.machine, receiver.machine, describeMessage(message))
 	}
+	if message.Gossip != nil && receiver.ReceiveGossip != nil {
+		receiver.ReceiveGossip(sim.GetTime(), message.Gossip)
+	}
 	if !receiver.machine.isHonest() {
 		sim.byzantine.observeReceived(receiver, sender.getPeerIndex(), message)
 	}

@@ -115,6 +115,9 @@ func (p *process) PublishStatus(status node.Status) {
 	if p.status = status; status.Trust != previous.Trust {
 		m.simulator.ScheduleAfter(0, m.simulator.updateLinks)
 	}
+	if p.SetManagerIndex != nil {
+		p.SetManagerIndex(status.Index)
+	}
 	if status.Phase == node.PhaseRejoining && !m.hasLostJournal && m.isHonest() {
 		m.simulator.reportViolation("%s rejoins although it has its signing journal", m)
 	}

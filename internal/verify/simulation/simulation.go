@@ -30,6 +30,8 @@ type Options struct {
 	NewWorkload func(genesis *certificate.Trust, random *rand.Rand) Workload
 	// Trace is optional, and receives a line for each event.
 	Trace io.Writer
+	// SetClock is optional, and is called whenever the time advances. It serves an application that reads the clock.
+	SetClock func(now time.Time)
 	// IsComposed selects the schedule in which the faulty manager composes arbitrary messages, whatever the seed. It
 	// reaches the limits on blocks only with the build tag smalllimits.
 	IsComposed bool

@@ -57,6 +57,7 @@ func newSimulator(seed uint64, options Options) *simulator {
 		archive: archive{blocks: map[certificate.Hash]*archivedBlock{}, views: map[viewKey]*archivedView{}},
 		sets:    [][certificate.ManagerCount]int{consensustest.GenesisOwners},
 	}
+	sim.OnAdvance = options.SetClock
 	// Every sync of the simulated disk copies the whole file.
 	sim.tuning.JournalBytes = 16 << 10
 	if options.NewWorkload == nil {

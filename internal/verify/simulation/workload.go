@@ -20,6 +20,10 @@ type Application struct {
 	Submit func(now time.Time, command Command)
 	// IsApplied reports whether the committed state reflects command.
 	IsApplied func(command Command) bool
+	// ReceiveGossip handles what a peer's ForwardWork has returned, and SetManagerIndex learns the manager's index in
+	// the current set, or -1. Both are optional.
+	ReceiveGossip   func(now time.Time, gossip []byte)
+	SetManagerIndex func(index int)
 	// CorruptExecution makes all further executions of the process wrong. It is optional.
 	CorruptExecution func()
 }

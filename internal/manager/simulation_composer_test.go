@@ -1,0 +1,9 @@
+//go:build smalllimits
+
+package manager
+
+import "testing"
+
+func TestStateMachineUnderComposedSchedules(t *testing.T) {
+	sweepStateMachine(t, true, "applied commands", "forwarded commands", "task changes", "composer: chain")
+}
