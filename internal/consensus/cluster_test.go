@@ -123,9 +123,19 @@ func (c *cluster) sendMessage(from int, message *peerpb.PeerMessage, delay time.
 	for _, to := range recipients {
 		c.ScheduleAfter(latency+delay, func() {
 			if !c.members[to].isDown {
-				c.members[to].Receive(c.GetTime(), from, message)
+				c.members[to].receiveInParts(c.GetTime(), from, message)
 			}
 		})
+	}
+}
+
+// receiveInParts splits a long response as the replica does.
+func (m *member) receiveInParts(now time.Time, from int, message *peerpb.PeerMessage) {
+	if len(message.FetchedBlocks) > 0 {
+		message = message.CloneVT()
+	}
+	for _, part := range consensus.SplitResponse(message) {
+		m.Receive(now, from, part)
 	}
 }
 

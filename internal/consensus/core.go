@@ -30,6 +30,8 @@ type Config struct {
 	Policy      *leadership.Policy
 	Statistics  *Statistics
 	Root        Root
+	// ArePayloadsChecked promises that every message for Receive has passed through DropFalsePayloads.
+	ArePayloadsChecked bool
 }
 
 // Core is one manager's consensus state in one epoch. It is not safe for concurrent use.
@@ -42,6 +44,8 @@ type Core struct {
 	statistics  *Statistics
 	now         time.Time
 	output      Output
+
+	arePayloadsChecked bool
 
 	isVoting bool
 	journal  journalState
@@ -89,15 +93,16 @@ type peerProgress struct {
 // New returns a Core that follows the epoch and signs nothing until SetVoting.
 func New(config Config) *Core {
 	core := &Core{
-		signer:      config.Signer,
-		managers:    config.Signer.Managers,
-		self:        config.Signer.Index,
-		application: config.Application,
-		policy:      config.Policy,
-		statistics:  config.Statistics,
-		journal:     journalState{history: &peerpb.SigningHistory{Epoch: config.Signer.Managers.Epoch()}},
-		blocks:      map[certificate.Hash]*block{},
-		fetcher:     fetcher{self: config.Signer.Index, fetches: map[certificate.Hash]*fetch{}},
+		signer:             config.Signer,
+		managers:           config.Signer.Managers,
+		self:               config.Signer.Index,
+		application:        config.Application,
+		policy:             config.Policy,
+		statistics:         config.Statistics,
+		arePayloadsChecked: config.ArePayloadsChecked,
+		journal:            journalState{history: &peerpb.SigningHistory{Epoch: config.Signer.Managers.Epoch()}},
+		blocks:             map[certificate.Hash]*block{},
+		fetcher:            fetcher{self: config.Signer.Index, fetches: map[certificate.Hash]*fetch{}},
 	}
 	core.JumpTo(config.Root)
 	return core

@@ -33,6 +33,8 @@ const (
 	maxFetchedBlocks       = 4 * WindowBlocks
 	maxFetchedPayloadBytes = WindowBytes * 3 / 4
 	maxFetchedProofBytes   = 1 << 20
+	// maxBlocksPerCall keeps a call of Receive near 1 ms, even if no signature is in the cache.
+	maxBlocksPerCall = 16
 	// maxSkipsPerMessage is the size of the pages in which a long run of skip certificates travels.
 	maxSkipsPerMessage = 32 / blockLimitDivisor
 	// minServeInterval is how long after serving a block to a peer a Core may serve it again. It doubles each

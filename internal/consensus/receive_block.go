@@ -61,7 +61,7 @@ func (c *Core) receiveBlock(from int, verified verifiedHeader, message *peerpb.B
 	if vouchers == 0 || !isJustified || isAnnouncement {
 		return nil
 	}
-	err = checkPayload(added, true)
+	err = checkPayload(added, !c.arePayloadsChecked || len(added.payload) == 0)
 	if err != nil {
 		return err
 	}

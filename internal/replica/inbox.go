@@ -146,15 +146,29 @@ func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) er
 	if err := m.verifySignatures(ctx, target, next.message); err != nil {
 		return err
 	}
-	if err := target.queuedBytes.Acquire(ctx, next.size); err != nil {
+	consensus.DropFalsePayloads(next.message)
+	for _, part := range consensus.SplitResponse(next.message) {
+		// Any part may hold nearly all of the message's memory.
+		err := target.pushArrival(ctx, arrival{part, next.size, next.at})
+		if err != nil {
+			return err
+		}
+		m.loop.replica.NotifyWork()
+	}
+	return nil
+}
+
+// pushArrival waits for space in the queue.
+func (i *inbox) pushArrival(ctx context.Context, next arrival) error {
+	err := i.queuedBytes.Acquire(ctx, next.size)
+	if err != nil {
 		return err
 	}
 	select {
-	case target.queue <- next:
-		m.loop.replica.NotifyWork()
+	case i.queue <- next:
 		return nil
 	case <-ctx.Done():
-		target.queuedBytes.Release(next.size)
+		i.queuedBytes.Release(next.size)
 		return ctx.Err()
 	}
 }

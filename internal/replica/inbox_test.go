@@ -14,6 +14,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -136,4 +138,26 @@ func TestSuspensionOfTheProcessDoesNotThrottleAPeer(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		require.Zero(t, source.deliverBatch(func(arrival) {}))
 	})
+}
+
+// The event loop trusts the payloads in its queue, and cannot interrupt the handling of one entry.
+func TestResponseIsQueuedInShortPartsWithoutFalsePayloads(t *testing.T) {
+	const blockCount, falseIndex = 100, 40
+	target, source := newIdleMesh(t), newTestInbox()
+	signer := consensus.NewSigner(target.status.Trust.Current(), 1, certificate.GenerateKey())
+	chain := forge.SignChain(signer, forge.Chain{First: certificate.Header{View: 1}, BlockCount: blockCount, Payload: []byte("true")})
+	chain[falseIndex].Payload = []byte("fake")
+	message := &peerpb.PeerMessage{Block: chain[falseIndex].CloneVT(), FetchedBlocks: slices.Clone(chain)}
+	require.NoError(t, target.queueMessage(t.Context(), source, arrival{message: message}))
+	require.Nil(t, message.Block.Payload)
+	var queued []*peerpb.Block
+	for len(source.queue) > 0 {
+		part := (<-source.queue).message.FetchedBlocks
+		require.LessOrEqual(t, len(part), 16)
+		queued = append(queued, part...)
+	}
+	require.Equal(t, chain, slices.Compact(queued))
+	for index, block := range chain {
+		require.Equal(t, index == falseIndex, block.Payload == nil, "block %d", index)
+	}
 }

@@ -88,7 +88,7 @@ func (l *eventLoop) openNode(isReplacingState bool) (err error) {
 	l.node, err = node.Open(node.Config{
 		FS: config.FS, DataDirectory: config.DataDirectory, Keys: keyDirectory{config.Keys}, Application: l.replica.application,
 		Environment: l, Scheme: l.replica.signatures, Random: rand.Reader, Logger: config.Logger, Statistics: l.statistics,
-		Tuning: config.Tuning, ReplaceState: isReplacingState, Throttling: config.Throttling,
+		Tuning: config.Tuning, ReplaceState: isReplacingState, ArePayloadsChecked: true, Throttling: config.Throttling,
 	}, time.Now())
 	return err
 }

@@ -72,6 +72,8 @@ type Config struct {
 	// ReplaceState ignores the stored snapshots, and sets them aside once two peers have provided another. It follows
 	// repeated stops with consensus.ErrDiverged.
 	ReplaceState bool
+	// ArePayloadsChecked is that of consensus.Config.
+	ArePayloadsChecked bool
 }
 
 // Node is one manager's replica. It is not safe for concurrent use. After each other call, the caller calls Step.

@@ -63,6 +63,12 @@ var resourceBugs = []plantedBug{
 		test:        "internal/consensus TestVotesAcrossACommittedForkAreNoEvidence",
 	},
 	{
+		name: "no one checks a payload's hash", file: "internal/replica/inbox.go",
+		original:    "\tconsensus.DropFalsePayloads(next.message)\n",
+		replacement: "",
+		test:        "internal/replica TestResponseIsQueuedInShortPartsWithoutFalsePayloads",
+	},
+	{
 		name: "a peer may use all of the event loop", file: "internal/replica/inbox.go",
 		original:    "if delay > 0 {",
 		replacement: "if false {",
