@@ -148,8 +148,7 @@ func (m *Manager) admitPeerCommands(peer int, signed []*api.SignedCommand) error
 // admitClientCommands verifies the commands of request that client has signed, and adds them to the pool. It stops at
 // the first batch that holds an invalid command.
 //
-// Each batch is charged in advance, and refunded as far as it was useful. One key can thus send as many new commands as
-// the cluster commits, and few that it never will.
+// Each batch is charged in advance. CountResults refunds the verification of the commands that apply.
 func (m *Manager) admitClientCommands(ctx context.Context, client *clientStream, request *api.ClientRequest) (hasNew bool, _ error) {
 	key := client.stream.PeerKey()
 	for batch, cost := range splitBatches(request.Commands) {
@@ -171,7 +170,7 @@ func (m *Manager) admitClientCommands(ctx context.Context, client *clientStream,
 		added := m.pool.Add(slices.Concat(pending, unverified), client, arrival)
 		repeatedCount := len(pending) + len(decoded) - len(unverified)
 		refund := estimateUnusedDecodeTime(pending) + estimateUnusedDecodeTime(decoded)
-		refund += time.Duration(repeatedCount)*(commandTime-repeatedCommandTime) + time.Duration(len(added))*commandTime
+		refund += time.Duration(repeatedCount) * (commandTime - repeatedCommandTime)
 		m.resources.clientTime.Charge(key, -float64(refund), time.Now())
 		if len(added) > 0 {
 			hasNew = true

@@ -34,6 +34,12 @@ func (c *clientStream) Send(message api.Message) {
 	c.stream.Send(message)
 }
 
+// CountResults implements pool.ResultCounter. One key can thus send as many commands as the cluster applies, and few others.
+func (c *clientStream) CountResults(appliedCount, rejectedCount int) {
+	cost := time.Duration(rejectedCount)*rejectedCommandTime - time.Duration(appliedCount)*commandTime
+	c.processingTime.Charge(c.stream.PeerKey(), float64(cost), time.Now())
+}
+
 // clientRegistry holds the open client streams.
 type clientRegistry struct {
 	mutex   sync.Mutex

@@ -38,6 +38,8 @@ const (
 	// commandTime covers the verification of a signature, and repeatedCommandTime the lookup of a known command.
 	commandTime         = 50 * time.Microsecond
 	repeatedCommandTime = 3 * time.Microsecond
+	// rejectedCommandTime covers a rejected command in a block, which all managers verify, execute and store.
+	rejectedCommandTime = 200 * time.Microsecond
 	// signedRequestTime covers the verification of a log grant, the signing of a key offer, or a secret's comparison.
 	signedRequestTime = 250 * time.Microsecond
 	// sentByteTime is charged for receipts, statuses and relayed replies, which limits a key to 62 MB/s of them.

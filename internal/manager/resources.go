@@ -11,8 +11,8 @@ type resources struct {
 	clientStreams *fairshare.Quota[certificate.PublicKey]
 	// clientMemory counts the decoded requests that are in progress.
 	clientMemory *fairshare.Quota[certificate.PublicKey]
-	// clientTime is the estimated processing time of a client's messages, except for the commands that enter the pool.
-	// The pool and the size of blocks bound those.
+	// clientTime is the estimated processing time of a client's messages, except for the commands that apply. The
+	// pool and the size of blocks bound those.
 	clientTime *fairshare.Rate[certificate.PublicKey]
 	// forwardedCommands divides among the clients what the peers accept from this manager.
 	forwardedCommands *fairshare.Rate[certificate.PublicKey]

@@ -58,7 +58,7 @@ const (
 	// The rest is expected at all managers after the time that it takes at uploadBytesPerSecond, at most maxUploadDelay.
 	uploadBytesPerSecond = 512 << 10
 	maxUploadDelay       = 2 * time.Second
-	// forwardingTimeout is how much longer a leader waits for two announcements. Older releases send none.
+	// forwardingTimeout is how much longer a leader waits for two announcements.
 	forwardingTimeout = 2 * time.Second
 	// largeForwardInterval is the time between two copies of a large command for a peer that does not announce it.
 	largeForwardInterval = 10 * time.Second

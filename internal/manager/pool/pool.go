@@ -18,6 +18,12 @@ type Subscriber interface {
 	Send(message api.Message)
 }
 
+// ResultCounter is a Subscriber that learns how many of the commands that it has submitted first a block has applied and
+// rejected.
+type ResultCounter interface {
+	CountResults(appliedCount, rejectedCount int)
+}
+
 type entry struct {
 	command *state.Command
 	// arrival restarts when a blocked command becomes executable, since no leader could include it before.

@@ -35,6 +35,7 @@ type Block struct {
 // Commit removes the commands that block executed and sends their receipts, in one message for each subscriber.
 func (p *Pool) Commit(block Block, now time.Time) {
 	responses := map[Subscriber]*api.ClientResponse{}
+	counts := map[Subscriber]resultCounts{}
 	hasReceipts := len(block.Proof.GetAncestors()) <= api.MaxProofAncestors
 	results := block.Effects.Results
 	resultIndex := 0
@@ -61,6 +62,9 @@ func (p *Pool) Commit(block Block, now time.Time) {
 		if removed == nil || removed.command.ID != command.ID {
 			continue
 		}
+		if len(removed.subscribers) > 0 {
+			counts[removed.subscribers[0]] = counts[removed.subscribers[0]].addResult(results[resultIndex-1].Code)
+		}
 		for _, subscriber := range removed.subscribers {
 			response := responses[subscriber]
 			if response == nil {
@@ -83,7 +87,21 @@ func (p *Pool) Commit(block Block, now time.Time) {
 	p.mutex.Unlock()
 	for subscriber, response := range responses {
 		subscriber.Send(response)
+		if counter, isCounter := subscriber.(ResultCounter); isCounter {
+			counter.CountResults(counts[subscriber].applied, counts[subscriber].rejected)
+		}
 	}
+}
+
+type resultCounts struct{ applied, rejected int }
+
+func (c resultCounts) addResult(code api.ResultCode) resultCounts {
+	if code == api.ResultCode_RESULT_CODE_APPLIED {
+		c.applied++
+	} else {
+		c.rejected++
+	}
+	return c
 }
 
 func (p *Pool) storeReceipt(command *state.Command, receipt *api.Receipt, proof *api.CheckpointProof) {
