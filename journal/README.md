@@ -80,6 +80,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 - [worker-guard](worker-guard.md): what a worker checks, and what that costs.
 - [worker-identity](worker-identity.md): one agent for each key, and removal by certificate.
+- [key-shares](key-shares.md): a fair share of each manager for each key, and the floods that test it.
 - [worker-message-costs](worker-message-costs.md): bounding the work that one manager can cause a worker.
 - [process-driver](process-driver.md): running 15,000 child processes, each at most once.
 - [task-supervisor](task-supervisor.md): a supervisor process that outlives the agent.
