@@ -17,8 +17,12 @@ func (c *Client) CompareSecret(ctx context.Context, info *api.SecretInfo, value 
 	if fingerprint == "" || len(info.Versions) == 0 {
 		return false, nil
 	}
-	comparison, blindedValue := secret.NewComparison(value)
-	request := &api.SecretComparison{Name: info.Name, Version: info.Versions[len(info.Versions)-1].Version, BlindedValue: blindedValue}
+	newest := info.Versions[len(info.Versions)-1]
+	comparison, blindedValue, err := secret.NewComparison(info.Name, newest, value)
+	if err != nil {
+		return false, err
+	}
+	request := &api.SecretComparison{Name: info.Name, Version: newest.Version, BlindedValue: blindedValue}
 	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) (err error) {
 		isEqual, err = c.collectComparisons(ctx, current, request, func(responses [certificate.ManagerCount][]byte) bool {
 			return comparison.Matches(fingerprint, responses)

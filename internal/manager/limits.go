@@ -55,6 +55,8 @@ var (
 	clientTimeLimits   = fairshare.RateLimits{
 		TotalPerSecond: float64(time.Second), KeyPerSecond: float64(time.Second / 2), KeyBurst: float64(time.Second / 4),
 	}
+	// secretComparisonLimits has a burst for the default quota of secrets.
+	secretComparisonLimits = fairshare.RateLimits{KeyPerSecond: 20, KeyBurst: 1000}
 	// forwardedCommandLimits leaves most of peerCommandLimits to the copies for a leader, and to stalled commands.
 	forwardedCommandLimits = fairshare.RateLimits{TotalPerSecond: 1024 * float64(commandTime), KeyBurst: 256 * float64(commandTime)}
 

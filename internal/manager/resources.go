@@ -16,6 +16,8 @@ type resources struct {
 	clientTime *fairshare.Rate[certificate.PublicKey]
 	// forwardedCommands divides among the clients what the peers accept from this manager.
 	forwardedCommands *fairshare.Rate[certificate.PublicKey]
+	// secretComparisons bounds a deployer's guesses of secret values.
+	secretComparisons *fairshare.Rate[certificate.PublicKey]
 
 	// These are indexed by peer.
 	peerGossipTime, peerReports, peerCommands *fairshare.Rate[int]
@@ -28,6 +30,7 @@ func newResources(monitor *fairshare.Monitor) resources {
 		clientMemory:      fairshare.NewQuota[key](monitor.NewResource("client_request_bytes"), clientMemoryLimits),
 		clientTime:        fairshare.NewRate[key](monitor.NewResource("client_time"), clientTimeLimits),
 		forwardedCommands: fairshare.NewRate[key](monitor.NewResource("forwarded_commands"), forwardedCommandLimits),
+		secretComparisons: fairshare.NewRate[key](monitor.NewResource("secret_comparisons"), secretComparisonLimits),
 		peerGossipTime:    fairshare.NewRate[int](monitor.NewResource("peer_gossip_time"), peerGossipTimeLimits),
 		peerReports:       fairshare.NewRate[int](monitor.NewResource("peer_reports"), peerReportLimits),
 		peerCommands:      fairshare.NewRate[int](monitor.NewResource("peer_commands"), peerCommandLimits),

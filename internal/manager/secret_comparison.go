@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"context"
 	"errors"
 
 	"github.com/quorate/quorate/api"
@@ -9,7 +10,13 @@ import (
 )
 
 // compareSecret returns this manager's part of the comparison that the operator with key has requested.
-func (m *Manager) compareSecret(key certificate.PublicKey, request *api.SecretComparison) ([]byte, error) {
+func (m *Manager) compareSecret(
+	ctx context.Context, key certificate.PublicKey, request *api.SecretComparison,
+) ([]byte, error) {
+	// Each response lets the operator test one guess, and is in no event. It is therefore slow, and logged.
+	if err := m.resources.secretComparisons.ChargeAndWait(ctx, key, 1); err != nil {
+		return nil, err
+	}
 	status, committed := m.replica.GetStatus(), m.states.GetLatest().State
 	managers := status.Trust.Current()
 	if status.Index < 0 || committed.Managers().Epoch != managers.Epoch() {
@@ -19,6 +26,7 @@ func (m *Manager) compareSecret(key certificate.PublicKey, request *api.SecretCo
 	if err != nil {
 		return nil, err
 	}
+	m.config.Logger.Info("comparing the value of a secret", "secret", request.Name, "key", key)
 	// A share that is absent or does not open gives an empty response, which matches nothing: the secret needs a new value.
 	share, _ := secret.OpenShare(status.Keys.Sealing, managers, status.Index, request.Name, digest, sealed)
 	if share == nil {

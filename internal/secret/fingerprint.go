@@ -1,64 +1,115 @@
 package secret
 
 import (
-	"crypto/rand"
-	"encoding/hex"
-	"errors"
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/base64"
+	"fmt"
+	"slices"
 
 	"github.com/cloudflare/circl/group"
+	"github.com/cloudflare/circl/oprf"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
-// A fingerprint lets any operator who may write a secret test whether it has a given value, without learning the value
-// and without showing the guess to a manager. It is an oblivious pseudorandom function of the value under the data key:
-// a hash of the value's point, multiplied by that key. Only two managers together can multiply by the key, so the
+// A fingerprint lets an operator who may write a secret test whether it has a given value, without showing that value to
+// a manager. It holds the data key and the payload's nonce, encrypted under the output of an oblivious pseudorandom
+// function (RFC 9497) of the value. The function's key is the data key, so an evaluation needs two managers, and the
 // holder of a fingerprint and one share cannot try guesses offline.
+//
+// An operator with the right value opens the fingerprint, encrypts the value again, and compares the result with the
+// payload's certified digest. A match therefore depends neither on the managers nor on whoever wrote the fingerprint.
 
-func hashToPoint(value []byte) group.Element {
-	return group.Ristretto255.HashToElement(value, []byte("quorate/secret-fingerprint-point/v1"))
+var fingerprintSuite = oprf.SuiteRistretto255
+
+// hashValue returns the function's input, because RFC 9497 limits that to 64 KiB.
+func hashValue(value []byte) []byte {
+	digest := certificate.HashTagged("quorate/secret-fingerprint-input/v1", value)
+	return digest[:]
 }
 
-func encodePoint(point group.Element) []byte {
-	encoded, _ := point.MarshalBinary() // Encoding a ristretto255 element cannot fail.
-	return encoded
+func newFingerprintServer(encodedScalar []byte) (oprf.Server, error) {
+	var key oprf.PrivateKey
+	if err := key.UnmarshalBinary(fingerprintSuite, encodedScalar); err != nil {
+		return oprf.Server{}, fmt.Errorf("decode a data key or share: %w", err)
+	}
+	return oprf.NewServer(fingerprintSuite, &key), nil
 }
 
-// formatFingerprint hashes keyedPoint, so that a manager who reads the fingerprint cannot forge a matching response.
-func formatFingerprint(keyedPoint group.Element, value []byte) string {
-	// Points have a fixed size, so the concatenation is unambiguous.
-	digest := certificate.HashTagged("quorate/secret-fingerprint/v1", encodePoint(keyedPoint), value)
-	return hex.EncodeToString(digest[:])
+func newFingerprintCipher(functionOutput []byte) (cipher.AEAD, error) {
+	key := certificate.HashTagged("quorate/secret-fingerprint-key/v1", functionOutput)
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
 }
 
-func computeFingerprint(dataKey group.Scalar, value []byte) string {
-	return formatFingerprint(group.Ristretto255.NewElement().Mul(hashToPoint(value), dataKey), value)
+// sealFingerprint returns the fingerprint of value, which payload holds under dataKey.
+func sealFingerprint(dataKey group.Scalar, value []byte, payload *api.SecretPayload) (string, error) {
+	server, err := newFingerprintServer(encodeScalar(dataKey))
+	if err != nil {
+		return "", err
+	}
+	output, err := server.FullEvaluate(hashValue(value))
+	if err != nil {
+		return "", err
+	}
+	fingerprintCipher, err := newFingerprintCipher(output)
+	if err != nil {
+		return "", err
+	}
+	plaintext := slices.Concat(encodeScalar(dataKey), payload.Ciphertext[:nonceBytes])
+	return base64.RawURLEncoding.EncodeToString(fingerprintCipher.Seal(nil, nil, plaintext, nil)), nil
 }
 
-// Comparison is the operator's side of one test of a value against a fingerprint.
+// Comparison is the operator's side of one test of a value against a version of a secret.
 type Comparison struct {
-	value []byte
-	blind group.Scalar
+	name     string
+	version  *api.SecretVersionInfo
+	value    []byte
+	blinding *oprf.FinalizeData
 }
 
-// NewComparison returns a comparison of value, and the request for each manager, which is a uniformly random point.
-func NewComparison(value []byte) (comparison Comparison, request []byte) {
-	blind := group.Ristretto255.RandomNonZeroScalar(rand.Reader)
-	return Comparison{value, blind}, encodePoint(group.Ristretto255.NewElement().Mul(hashToPoint(value), blind))
+// NewComparison returns a comparison of value with a certified version of the secret name, and the request for each
+// manager, which is a uniformly random point.
+func NewComparison(name string, version *api.SecretVersionInfo, value []byte) (*Comparison, []byte, error) {
+	blinding, blinded, err := oprf.NewClient(fingerprintSuite).Blind([][]byte{hashValue(value)})
+	if err != nil {
+		return nil, nil, err
+	}
+	request, err := blinded.Elements[0].MarshalBinary()
+	return &Comparison{name, version, value, blinding}, request, err
 }
 
 // EvaluateComparison returns a manager's response to request, from the result of OpenShare.
 func EvaluateComparison(share, request []byte) ([]byte, error) {
-	scalar, point := group.Ristretto255.NewScalar(), group.Ristretto255.NewElement()
-	if scalar.UnmarshalBinary(share) != nil || point.UnmarshalBinary(request) != nil {
-		return nil, errors.New("the share is no ristretto255 scalar, or the request no element")
+	server, err := newFingerprintServer(share)
+	if err != nil {
+		return nil, err
 	}
-	return encodePoint(point.Mul(point, scalar)), nil
+	point := group.Ristretto255.NewElement()
+	if err := point.UnmarshalBinary(request); err != nil {
+		return nil, fmt.Errorf("blinded_value is no ristretto255 element: %w", err)
+	}
+	evaluation, err := server.Evaluate(&oprf.EvaluationRequest{Elements: []oprf.Blinded{point}})
+	if err != nil {
+		return nil, err
+	}
+	return evaluation.Elements[0].MarshalBinary()
 }
 
-// Matches reports whether two of responses, which are by manager index, show that the value has fingerprint. A false
-// response cannot make it true. If it is false for three responses, two of which are honest, the value differs.
-func (c Comparison) Matches(fingerprint string, responses [certificate.ManagerCount][]byte) bool {
+// Matches reports whether two of responses, which are by manager index, prove that the version has the value. No false
+// response or fingerprint can make it true. If it is false for three responses, two of which are honest, the value
+// differs or fingerprint is not that of the version.
+func (c *Comparison) Matches(fingerprint string, responses [certificate.ManagerCount][]byte) bool {
+	sealed, err := base64.RawURLEncoding.DecodeString(fingerprint)
+	if err != nil {
+		return false
+	}
 	var points [certificate.ManagerCount]group.Element
 	for index, response := range responses {
 		point := group.Ristretto255.NewElement()
@@ -66,7 +117,7 @@ func (c Comparison) Matches(fingerprint string, responses [certificate.ManagerCo
 			continue
 		}
 		for otherIndex, other := range points {
-			if other != nil && formatFingerprint(c.combinePair(index, point, otherIndex, other), c.value) == fingerprint {
+			if other != nil && c.matchesEvaluation(sealed, interpolatePair(index, point, otherIndex, other)) {
 				return true
 			}
 		}
@@ -75,14 +126,57 @@ func (c Comparison) Matches(fingerprint string, responses [certificate.ManagerCo
 	return false
 }
 
-// combinePair interpolates the responses of two managers at 0, and removes the blind.
-func (c Comparison) combinePair(firstIndex int, first group.Element, secondIndex int, second group.Element) group.Element {
+func (c *Comparison) matchesEvaluation(sealedFingerprint []byte, evaluated group.Element) bool {
+	evaluation := &oprf.Evaluation{Elements: []oprf.Evaluated{evaluated}}
+	outputs, err := oprf.NewClient(fingerprintSuite).Finalize(c.blinding, evaluation)
+	if err != nil {
+		return false
+	}
+	fingerprintCipher, err := newFingerprintCipher(outputs[0])
+	if err != nil {
+		return false
+	}
+	plaintext, err := fingerprintCipher.Open(nil, nil, sealedFingerprint, nil)
+	if err != nil || len(plaintext) != scalarBytes+nonceBytes {
+		return false
+	}
+	encodedKey, nonce := plaintext[:scalarBytes], plaintext[scalarBytes:]
+	// Workers can decrypt the payload only if the managers' shares are those of this key.
+	server, err := newFingerprintServer(encodedKey)
+	return err == nil && server.VerifyFinalize(hashValue(c.value), outputs[0]) && c.reproducesDigest(encodedKey, nonce)
+}
+
+// reproducesDigest reports whether the value, encrypted with encodedKey and nonce, gives the version's payload. The
+// ciphertext never leaves this function, so the second use of nonce reveals nothing.
+func (c *Comparison) reproducesDigest(encodedKey, nonce []byte) bool {
+	dataKey := group.Ristretto255.NewScalar()
+	if dataKey.UnmarshalBinary(encodedKey) != nil {
+		return false
+	}
+	block, err := newValueBlockCipher(dataKey)
+	if err != nil {
+		return false
+	}
+	valueCipher, err := cipher.NewGCM(block)
+	if err != nil {
+		return false
+	}
+	digest := Digest(&api.SecretPayload{
+		FormatVersion:     FormatVersion,
+		Ciphertext:        valueCipher.Seal(bytes.Clone(nonce), nonce, c.value, []byte(c.name)),
+		KeyCommitment:     commitToKey(dataKey),
+		RecoverySealedKey: c.version.GetRecoverySealedKey(),
+	})
+	return bytes.Equal(digest[:], c.version.GetDigest())
+}
+
+// interpolatePair combines the evaluations under two managers' shares into the evaluation under the data key.
+func interpolatePair(firstIndex int, first group.Element, secondIndex int, second group.Element) group.Element {
 	firstID, secondID := getShareID(firstIndex), getShareID(secondIndex)
 	// The line through (a, A) and (b, B) has the value (b*A - a*B) / (b - a) at 0.
 	numerator := group.Ristretto255.NewElement().Mul(second, firstID)
 	numerator.Neg(numerator)
 	numerator.Add(numerator, group.Ristretto255.NewElement().Mul(first, secondID))
 	denominator := group.Ristretto255.NewScalar().Sub(secondID, firstID)
-	denominator.Mul(denominator, c.blind)
 	return numerator.Mul(numerator, denominator.Inv(denominator))
 }

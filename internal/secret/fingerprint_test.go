@@ -1,13 +1,23 @@
 package secret_test
 
 import (
+	"crypto/rand"
 	"testing"
 
+	"github.com/cloudflare/circl/group"
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
+
+func startComparison(payload *api.SecretPayload, guess string) (*secret.Comparison, []byte) {
+	digest := secret.Digest(payload)
+	version := &api.SecretVersionInfo{Digest: digest[:], RecoverySealedKey: payload.RecoverySealedKey}
+	return lo.Must2(secret.NewComparison("db", version, []byte(guess)))
+}
 
 func TestAnyTwoManagersCompareAValueAndOneCannot(t *testing.T) {
 	epoch := linktest.NewEpoch(t)
@@ -16,8 +26,8 @@ func TestAnyTwoManagersCompareAValueAndOneCannot(t *testing.T) {
 	require.NoError(t, err)
 	shares := sealedSecret{payload, secret.Digest(payload), sealedShares}.openShares(t, epoch)
 	for guess, isEqual := range map[string]bool{"value": true, "other": false} {
-		comparison, request := secret.NewComparison([]byte(guess))
-		_, secondRequest := secret.NewComparison([]byte(guess))
+		comparison, request := startComparison(payload, guess)
+		_, secondRequest := startComparison(payload, guess)
 		require.NotEqual(t, request, secondRequest, "requests for one value")
 		// Bit i of honestMask is set if manager i responds truthfully. The others return a valid, false point.
 		for honestMask, honestCount := range map[int]int{0b0000: 0, 0b0001: 1, 0b0100: 1, 0b0011: 2, 0b0101: 2, 0b1001: 2,
@@ -45,4 +55,31 @@ func TestEqualValuesHaveUnrelatedFingerprints(t *testing.T) {
 		fingerprints[fingerprint] = true
 	}
 	require.Len(t, fingerprints, 2)
+}
+
+func TestNoWriterMakesAnotherValueMatch(t *testing.T) {
+	epoch := linktest.NewEpoch(t)
+	managers, recoveryKey := epoch.Trust.Current(), epoch.Trust.Genesis().RecoveryKey
+	dataKey, otherKey := group.Ristretto255.RandomScalar(rand.Reader), group.Ristretto255.RandomScalar(rand.Reader)
+	cases := map[string]struct {
+		storedValue     string
+		sharedKey       group.Scalar
+		isMatchExpected bool
+	}{
+		"honest writer":                    {"value", dataKey, true},
+		"fingerprint of a different value": {"other", dataKey, false},
+		"shares of a different key":        {"value", otherKey, false},
+	}
+	for name, test := range cases {
+		payload, _ := lo.Must2(secret.SealWithKey(dataKey, "db", []byte(test.storedValue), managers, recoveryKey))
+		digest := secret.Digest(payload)
+		sealedShares := lo.Must(secret.SplitKey(test.sharedKey, managers, "db", digest))
+		fingerprint := lo.Must(secret.SealFingerprint(test.sharedKey, []byte("value"), payload))
+		comparison, request := startComparison(payload, "value")
+		var responses [4][]byte
+		for index, share := range (sealedSecret{payload, digest, sealedShares}).openShares(t, epoch) {
+			responses[index] = lo.Must(secret.EvaluateComparison(share, request))
+		}
+		require.Equal(t, test.isMatchExpected, comparison.Matches(fingerprint, responses), name)
+	}
 }

@@ -44,7 +44,11 @@ func SealWithFingerprint(
 ) (payload *api.SecretPayload, shares *api.SecretShares, fingerprint string, err error) {
 	dataKey := group.Ristretto255.RandomNonZeroScalar(rand.Reader)
 	payload, shares, err = sealWithKey(dataKey, name, value, managers, recoveryKey)
-	return payload, shares, computeFingerprint(dataKey, value), err
+	if err != nil {
+		return nil, nil, "", err
+	}
+	fingerprint, err = sealFingerprint(dataKey, value, payload)
+	return payload, shares, fingerprint, err
 }
 
 func sealWithKey(
@@ -188,9 +192,13 @@ func commitToKey(dataKey group.Scalar) []byte {
 	return commitment[:]
 }
 
-func newValueCipher(dataKey group.Scalar) (cipher.AEAD, error) {
+func newValueBlockCipher(dataKey group.Scalar) (cipher.Block, error) {
 	key := certificate.HashTagged("quorate/secret-encryption-key/v1", encodeScalar(dataKey))
-	block, err := aes.NewCipher(key[:])
+	return aes.NewCipher(key[:])
+}
+
+func newValueCipher(dataKey group.Scalar) (cipher.AEAD, error) {
+	block, err := newValueBlockCipher(dataKey)
 	if err != nil {
 		return nil, err
 	}
