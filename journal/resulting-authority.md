@@ -48,6 +48,7 @@ limits, the code and the receipt of the real one, and atomicity undoes it. An ol
 
 ## The event history
 
-One key could fill the stream of commands in 26 hours. A key with a prefix now refills at 2 KiB/s instead of 64, which takes 34 days. A key without
-a prefix keeps its rate, because one gateway may carry the whole peak load, which fills the stream in 33 hours by itself. A seventh stream for a
+One key could fill the stream of commands in 26 hours. A refill of 2 KiB/s instead of 64 for keys with a prefix made that 34 days, and was withdrawn. It is
+15 commands a second, so an autoscaler that sends 100 would have spent its burst after 6.5 hours, and then had most commands rejected. The peak load
+fills the stream in 33 hours by itself, so only an export keeps events for long. A seventh stream for a
 key's excess would protect the others at any rate, but every existing export file names its streams, and would silently miss the new one.

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/stable"
 )
@@ -85,15 +84,10 @@ func (s *State) storeEvents() {
 	s.newEvents = nil
 }
 
-func (s *State) getEventAccount(request *request) history.Account {
-	hasPrefix := request.signer.operator.GetServicePrefix() != ""
-	return history.Account{Key: request.command.Signer, IsTenant: hasPrefix && !s.IsBelowLevel3()}
-}
-
 // checkEventBudget rejects an operation whose signer has no budget in stream. An applied operation always has its event,
 // so a key that writes faster than its budget cannot displace events: it has to wait.
 func (s *State) checkEventBudget(request *request, stream api.EventStream) error {
-	if delayMs := s.history.GetBudgetDelayMs(s.getEventAccount(request), stream, s.header.TimeMs); delayMs > 0 {
+	if delayMs := s.history.GetBudgetDelayMs(request.command.Signer, stream, s.header.TimeMs); delayMs > 0 {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"%q has exhausted its budget in the event stream %s, which limits the rate of its commands: retry in %d ms",
 			request.signer.name, formatStream(stream), delayMs)
@@ -117,7 +111,7 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 	if request.isDryRun() {
 		return
 	}
-	events, signer := request.events, s.getEventAccount(request)
+	events, signer := request.events, request.command.Signer
 	if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 		var operation *api.Operation
 		if operations := request.command.Body.Operations; len(operations) > 0 {

@@ -104,10 +104,7 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 	// Every segment has both keys, so this search counts its events in several pages before it lists them.
 	require.Equal(t, api.MaxQueryEvents, len(c.listEvents("root", &api.Query{Change: "replicas=1", Limit: 1 << 30})), "events of a search in several pages")
 	c.applyOperations(buildScale("web", 4))
-	// The last command has overdrawn the budget, which a key with a prefix regains at 2 KiB/s.
 	c.jumpTime(20_000)
-	c.expectResult("thief", codeQuota, "exhausted its budget", buildScale(name, 1))
-	c.jumpTime(31 * 20_000)
 	c.expectResult("thief", codeApplied, "", buildScale(name, 1))
 }
 

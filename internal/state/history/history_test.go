@@ -206,7 +206,7 @@ func TestMissingSegmentIsAnErrorAndFiltersSkipSegments(t *testing.T) {
 
 func TestBudgetLimitsOneKeyInOneStreamAndRefills(t *testing.T) {
 	const stream, burstBytes, bytesPerSecond = api.EventStream_EVENT_STREAM_ACCESS, 16 << 20, 1 << 10
-	f, signer := newFixture(5, 1<<20), history.Account{Key: certificate.PublicKey{1}}
+	f, signer := newFixture(5, 1<<20), certificate.PublicKey{1}
 	event := &api.Event{Number: 1, TimeMs: 1, Stream: stream, Sequence: 1, Message: string(make([]byte, 1000))}
 	exhaustBudget := func() (byteCount int) {
 		for ; f.history.GetBudgetDelayMs(signer, stream, event.TimeMs) == 0; byteCount += event.SizeVT() {
@@ -218,7 +218,7 @@ func TestBudgetLimitsOneKeyInOneStreamAndRefills(t *testing.T) {
 		if byteCount := exhaustBudget(); byteCount < expected*99/100 || byteCount > expected+event.SizeVT() {
 			t.Errorf("the key wrote %d bytes at time %d, expected about %d", byteCount, event.TimeMs, expected)
 		}
-		if f.history.GetBudgetDelayMs(history.Account{Key: certificate.PublicKey{2}}, stream, event.TimeMs) > 0 || f.history.GetBudgetDelayMs(signer, stream+1, event.TimeMs) > 0 {
+		if f.history.GetBudgetDelayMs(certificate.PublicKey{2}, stream, event.TimeMs) > 0 || f.history.GetBudgetDelayMs(signer, stream+1, event.TimeMs) > 0 {
 			t.Error("the exhausted budget delays another key or stream")
 		}
 		event.TimeMs += 1000 * 1000

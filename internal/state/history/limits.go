@@ -12,9 +12,6 @@ const (
 	FilterBlockBytes = 60
 	filterProbeCount = 6
 
-	// tenantCommandBytesPerSecond is about 15 scale operations. A tenant needs 34 days to fill the stream of commands.
-	tenantCommandBytesPerSecond = 2 << 10
-
 	// budgetReportIntervalMs is the least time between two events about one exhausted budget.
 	budgetReportIntervalMs = 60_000
 )
