@@ -107,6 +107,8 @@ func TestDockerRemovesItsOwnUnusedImagesOnlyWhenTheDiskIsFull(t *testing.T) {
 	for _, name := range []string{"unused", "running", "foreign", "second", "third"} {
 		images[name] = lo.Must(registry.PushProgram(name+":1", v1.Config{Cmd: []string{"print=" + f.directory + name, "wait"}}))
 	}
+	retiredRegistry := dockertest.StartRegistry(t)
+	images["last copy"] = lo.Must(retiredRegistry.PushProgram("app:1", v1.Config{Cmd: []string{"print=" + f.directory, "wait"}}))
 	isCached := func(name string) bool {
 		_, err := shared.engine.ImageInspect(t.Context(), strings.Replace(images[name], ":1@", "@", 1))
 		return err == nil
@@ -127,11 +129,14 @@ func TestDockerRemovesItsOwnUnusedImagesOnlyWhenTheDiskIsFull(t *testing.T) {
 	f.launchTask(1, &api.TaskSpec{Image: images["running"]})
 	prepareTask(2, "unused")
 	prepareTask(3, "foreign")
+	prepareTask(6, "last copy")
+	retiredRegistry.Close()
 	restartAgent(100)
 	f.waitUntil("the removal of the prepared containers", func() bool {
 		listed := lo.Must(shared.engine.ContainerList(t.Context(), client.ContainerListOptions{All: true}))
 		return !slices.ContainsFunc(listed.Items, func(summary container.Summary) bool {
-			return strings.HasPrefix(summary.Image, registry.Address) && summary.State != container.StateRunning
+			isOwn := strings.HasPrefix(summary.Image, registry.Address) || strings.HasPrefix(summary.Image, retiredRegistry.Address)
+			return isOwn && summary.State != container.StateRunning
 		})
 	})
 	prepareTask(4, "second")
@@ -140,4 +145,5 @@ func TestDockerRemovesItsOwnUnusedImagesOnlyWhenTheDiskIsFull(t *testing.T) {
 	restartAgent(1e-9)
 	prepareTask(5, "third")
 	require.Equal(t, []bool{false, true, true}, []bool{isCached("unused"), isCached("running"), isCached("foreign")})
+	require.True(t, isCached("last copy"), "an image that no registry serves")
 }

@@ -55,7 +55,7 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 		}
 	}
 	defer d.releasePull(name.String())
-	d.removeUnusedImages(ctx)
+	d.removeUnusedImages(ctx, request)
 	credentials, pullErr := encodeCredentials(name, request)
 	if pullErr == nil {
 		pullErr = d.pullImage(ctx, name, credentials)

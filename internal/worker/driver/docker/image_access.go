@@ -88,11 +88,17 @@ func openImageAccessStore(directory string) (*imageAccessStore, error) {
 	return store, nil
 }
 
-// getAccess also marks the image as used.
-func (s *imageAccessStore) getAccess(imageID string) imageAccess {
+func (s *imageAccessStore) markUsed(imageID string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.usedAt[imageID] = time.Now()
+}
+
+// getAccess also marks the image as used.
+func (s *imageAccessStore) getAccess(imageID string) imageAccess {
+	s.markUsed(imageID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return s.images[imageID]
 }
 
