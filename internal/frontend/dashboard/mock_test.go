@@ -28,7 +28,7 @@ func (r *mockReader) WaitForChange(ctx context.Context, _ *api.Query, height uin
 }
 
 func openMock(t *testing.T, result *api.QueryResult, suspicions []apijson.Object, claims *api.ManagerStatus) (*mockReader, *browser) {
-	result.Cluster = &api.ClusterInfo{Fleet: &api.FleetSummary{}, TimeMs: 1}
+	result.Cluster = &api.ClusterInfo{Fleet: &api.FleetSummary{}, TimeMs: 1, FeatureLevel: 1}
 	var managers []apijson.Object
 	for _, name := range []string{"a", "b", "c", markup} {
 		managers = append(managers, apijson.Object{"name": name, "address": markup, "unverified": apijson.ConvertMessage(claims)})
@@ -99,4 +99,12 @@ func TestStalledReadIsNotShownAsCurrent(t *testing.T) {
 	page.waitForText("#health", "Healthy")
 	reader.isStalled.Store(true)
 	page.waitForText(".stale #banner:not([hidden])", "No quorum")
+}
+
+func TestFeatureLevel1RefusesFiltersThatItWouldIgnore(t *testing.T) {
+	t.Parallel()
+	result := &api.QueryResult{Events: []*api.Event{{Signer: "admin"}}}
+	_, page := openMock(t, result, []apijson.Object{}, &api.ManagerStatus{Phase: "voting"})
+	page.clickLink("#events", "admin")
+	page.waitForText("#events", "need feature level 2")
 }
