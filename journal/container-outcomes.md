@@ -30,6 +30,9 @@ its database, and the progress timeout would hide a real failure for 2 minutes. 
 first failure, which is the third attempt with the default delay. The command exits with 6 and prints the task's exit code. Passing that code
 through would collide with the codes that tell a script whether it may send the command again.
 
+Few migrations state the mode. One that another service `depends_on` with `service_completed_successfully` failed after 4 s, was restarted without
+end, and the deploy exited with 0, so that now makes a job. One with only the restart condition `none` may be a server, so it is watched for 10 s.
+
 ## Unhealthy tasks
 
 | Option | Verdict |
@@ -60,6 +63,7 @@ refusing it during an outage would stop tasks after an upgrade. A tenant that kn
 its own still gets the cached layers. Only separate engines prevent that.
 
 Removing unused images by age could break a rollback while the registry is down, so they go only when the disk is 85% full.
+The first version could then delete the last copy of an image that a registry's retention rule had expired. The worker now asks the registry first.
 
 ## Pulls in the queue
 

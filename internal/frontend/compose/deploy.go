@@ -20,6 +20,7 @@ func (c *serviceConverter) applyDeploy(service *api.ServiceSpec, config types.Se
 		deploy = &types.DeployConfig{}
 	}
 	mode := convertChoice(c, "deploy.mode", deploy.Mode, Modes)
+	mode.IsJob = mode.IsJob || c.isCompletionAwaited()
 	replicasKey, replicas := "deploy.replicas", deploy.Replicas
 	if config.Scale != nil {
 		if replicas != nil && *replicas != *config.Scale {
@@ -46,6 +47,16 @@ func (c *serviceConverter) applyDeploy(service *api.ServiceSpec, config types.Se
 	memoryBytes := cmp.Or(reserved.MemoryBytes, config.MemReservation)
 	service.Task.CpuMillis = c.convertCPUs("deploy.resources.reservations.cpus", float32(reserved.NanoCPUs))
 	service.Task.MemoryMib = c.convertNumber("deploy.resources.reservations.memory", float64(memoryBytes)/units.MiB, int64(memoryBytes))
+}
+
+// isCompletionAwaited reports whether the file declares the service a job in Compose's way, by a dependency on its success.
+func (c *serviceConverter) isCompletionAwaited() bool {
+	for _, other := range c.project.Services {
+		if other.DependsOn[c.name].Condition == types.ServiceConditionCompletedSuccessfully {
+			return true
+		}
+	}
+	return false
 }
 
 // parseRestart converts the key restart, which Swarm reads if there is no deploy.restart_policy.

@@ -114,3 +114,15 @@ func TestAdaptToCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestServiceWhoseSuccessIsADependencyIsAJob(t *testing.T) {
+	const content = `services:
+  app: {image: app, depends_on: {db: {condition: service_healthy}, migrate: {condition: service_completed_successfully}}}
+  db: {image: db}
+  migrate: {image: app}`
+	stack, err := Load(t.Context(), "shop", []File{{"stack.yml", []byte(content)}}, nil)
+	require.NoError(t, err)
+	for _, service := range stack.Services {
+		require.Equal(t, service.Name == "shop_migrate", service.Job, service.Name)
+	}
+}

@@ -2,6 +2,7 @@
 package jobs
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -32,13 +33,15 @@ const StandInCause = "a stand-in never exits unless its worker has --allow-comma
 
 // Tracker follows one job. Its zero value is ready.
 type Tracker struct {
-	completedCount uint32
+	// requestedCount is the replica count of the first status.
+	requestedCount, completedCount uint32
 	// failingSince is the time of the first failure since a replica last completed, or zero.
 	failingSince time.Time
 }
 
 // UpdateState takes the job's newest status. The error is set with StateFailed, and has the task's exit code and cause.
 func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error) {
+	t.requestedCount = cmp.Or(t.requestedCount, job.DesiredTasks)
 	if job.CompletedTasks != t.completedCount {
 		t.completedCount, t.failingSince = job.CompletedTasks, time.Time{}
 	}
@@ -58,6 +61,9 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 		return StateFailed, fmt.Errorf("job %s failed: %s", name, job.LastFailure)
 	case !isRolling && isRetrying && retriesForever && now.Sub(t.failingSince) >= retryPeriod:
 		return StateFailed, fmt.Errorf("job %s keeps failing, and the cluster keeps restarting it: %s", name, job.LastFailure)
+	case !job.Spec.GetGlobal() && job.DesiredTasks < t.requestedCount:
+		return StateFailed, fmt.Errorf("another command has scaled job %s from %d to %d replicas before it completed",
+			name, t.requestedCount, job.DesiredTasks)
 	case !isRolling && !lacksWorker && job.CompletedTasks >= job.DesiredTasks:
 		return StateComplete, nil
 	case job.RunningTasks > 0 || job.RestartingTasks > 0:

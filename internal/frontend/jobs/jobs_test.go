@@ -52,3 +52,12 @@ func TestUpdateState(t *testing.T) {
 		})
 	}
 }
+
+func TestJobThatIsScaledDownHasNotCompleted(t *testing.T) {
+	var tracker Tracker
+	_, err := tracker.UpdateState(time.Unix(1, 0), &api.ServiceInfo{DesiredTasks: 1, RunningTasks: 1})
+	require.NoError(t, err)
+	state, err := tracker.UpdateState(time.Unix(2, 0), &api.ServiceInfo{StoppingTasks: 1})
+	require.Equal(t, StateFailed, state)
+	require.ErrorContains(t, err, "from 1 to 0 replicas")
+}

@@ -9,6 +9,8 @@ const (
 	blockedTimeout = 5 * time.Second
 	// stabilityPeriod is how long tasks with a real command must stay up before a service counts as converged.
 	stabilityPeriod = time.Second
+	// oneShotStabilityPeriod replaces it for containers that are never restarted. Their completion ends the wait sooner.
+	oneShotStabilityPeriod = 10 * time.Second
 	// Progress is evaluated when it changes, but at most every minObservationInterval and at least every
 	// maxObservationInterval.
 	minObservationInterval = 5 * time.Millisecond

@@ -142,6 +142,12 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	current.done = current.remaining == 0 && !isRolling && !isRebalancing
 	if service.Spec.GetTask().RunsCode() && completedCount < desired {
 		current.stabilityPeriod = stabilityPeriod
+		// A service whose tasks are never restarted is usually a job without that mode.
+		if service.Spec.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_NONE && service.Spec.GetTask().IsContainer() {
+			current.stabilityPeriod = oneShotStabilityPeriod
+			current.warning = fmt.Sprintf("service %s is still running; with the mode replicated-job, the command waits for its exit code",
+				service.Spec.GetName())
+		}
 	}
 
 	if completedCount > 0 {
