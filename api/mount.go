@@ -16,13 +16,17 @@ func (m *Mount) ResolveScope() MountScope {
 		return m.GetScope()
 	}
 	source, fileSystem := m.GetSource(), m.getVolumeOption("type")
+	isNamedByDriver := func(name string) bool { return strings.Contains(m.GetVolumeDriver(), name) }
 	switch {
 	case m.GetType() == MountType_MOUNT_TYPE_TMPFS:
 		return MountScope_MOUNT_SCOPE_DISPOSABLE
 	case m.GetType() == MountType_MOUNT_TYPE_BIND && (m.GetReadOnly() || strings.HasSuffix(source, ".sock")):
 		return MountScope_MOUNT_SCOPE_DISPOSABLE
-	case m.GetVolumeDriver() != "" && m.GetVolumeDriver() != "local", slices.Contains(networkFileSystems, fileSystem):
+	case slices.Contains(networkFileSystems, fileSystem), slices.ContainsFunc(networkFileSystems, isNamedByDriver):
 		return MountScope_MOUNT_SCOPE_SHARED
+	case m.UsesPlugin():
+		// Plugins such as local-persist, lvm and zfs store data on the worker.
+		return MountScope_MOUNT_SCOPE_LOCAL
 	case fileSystem == "tmpfs":
 		return MountScope_MOUNT_SCOPE_DISPOSABLE
 	case m.getVolumeOption("device") != "":
@@ -33,6 +37,9 @@ func (m *Mount) ResolveScope() MountScope {
 	}
 	return MountScope_MOUNT_SCOPE_LOCAL
 }
+
+// UsesPlugin reports whether m has another volume driver than the engine's own.
+func (m *Mount) UsesPlugin() bool { return m.GetVolumeDriver() != "" && m.GetVolumeDriver() != "local" }
 
 func (m *Mount) getVolumeOption(key string) string {
 	for _, option := range m.GetVolumeOptions() {

@@ -51,3 +51,8 @@ keep the databases of that worker from restarting.
 - That a stated order needed only the hold. The histories found a task that failed before its predecessor had stopped, and restarted elsewhere.
 - That a stop always helps a stop-first update. If the successor fits nowhere, it only costs the replica, so the old container now stays.
 - That a released hold needed no new timestamp. The sweep replaced it in the block that released it.
+- That every volume plugin is shared. `local-persist`, `lvm` and `zfs` are not, so a drain gave them an empty volume. A plugin is now local in doubt.
+- That only existing slots need a location at the raise. A database that was scaled to 0 for the upgrade had none. The service's lists of stopped and
+  exited tasks name the worker.
+- That a volume belongs to a service's name. A rename in a stack file started on an empty volume, or beside the old writer in its grace period. A
+  second location under the volume's name alone applies once its service is removed, so it never draws two existing services together.

@@ -37,6 +37,8 @@ type process struct {
 	// isDisplaced is set once its worker has been down or drained.
 	isDisplaced bool
 	isReplaced  bool
+	// isFailing is set from a failed health check until the exit.
+	isFailing   bool
 	changedAtMs int64
 }
 
@@ -48,6 +50,8 @@ func (p *process) String() string {
 	state := "starting"
 	if !p.assigned {
 		state = "stopping"
+	} else if p.isFailing {
+		state = "failing"
 	} else if p.ready {
 		state = "ready"
 	}
@@ -137,6 +141,10 @@ func (c *invariantChecker) recordCommand(id certificate.Hash, web *api.ServiceIn
 
 func (c *invariantChecker) recordStatusUpdate(p *process, statusUpdate *statepb.TaskStatusUpdate) {
 	isUpdating := c.web.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_UPDATING
+	if statusUpdate.GetFailing() {
+		p.ready, p.isFailing, p.changedAtMs = false, true, c.simulation.timeMs
+		return
+	}
 	if !statusUpdate.GetExited() {
 		p.ready, p.changedAtMs = true, c.simulation.timeMs
 		// A task may stop as soon as its replacement is ready, whatever happens to that later in the block.
@@ -261,6 +269,12 @@ func (c *invariantChecker) checkRevisions(web *api.ServiceInfo, tasks []*api.Tas
 
 	isProceeding := state == api.RolloutState_ROLLOUT_STATE_UPDATING || state == api.RolloutState_ROLLOUT_STATE_COMPLETED
 	c.check(!c.hasUpdateFailure || c.hasDeploy || !isProceeding, failureDetection, "the update went on after a failure")
+	if state == api.RolloutState_ROLLOUT_STATE_COMPLETED && c.web.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_UPDATING {
+		for _, p := range c.listProcesses("web") {
+			isExempt := !p.assigned || p.isDisplaced || p.image != image
+			c.check(!p.isFailing || isExempt, failureDetection, "the update completed before the exit of %v", p)
+		}
+	}
 	switch state {
 	case api.RolloutState_ROLLOUT_STATE_PAUSED:
 		c.failedImages[image] = true

@@ -190,6 +190,8 @@ func (h *dataHistory) collectStatusUpdates(index uint32) (statusUpdates []*state
 			c := h.checker.containers[position]
 			statusUpdate.Started, statusUpdate.Healthy = c.hasRun, c.hasRun && !strings.HasPrefix(c.image, "hang")
 			statusUpdate.Exited, statusUpdate.ExitCode = c.hasExited || (c.isOmitted && !c.hasRun), c.exitCode
+			// An unhealthy container goes on writing until it exits.
+			statusUpdate.Failing = c.hasRun && c.id>>store.WorkerIndexBits%2 == 0 && strings.HasPrefix(c.image, "crash")
 			statusUpdate.Prepared = c.isHeld && !strings.HasPrefix(c.image, "missing")
 		}
 		statusUpdates = append(statusUpdates, statusUpdate)

@@ -23,6 +23,8 @@ const (
 	blocksPerHistory = 150
 	// lateCrashMs is how long a task of an image "late-N" is ready.
 	lateCrashMs = 1500
+	// failingGraceMs is how long a task runs after a failed health check. It exceeds every monitor period.
+	failingGraceMs = 3500
 )
 
 // history drives a fleet with random commands and simulated workers. The service web gets all commands, agent is
@@ -35,6 +37,8 @@ type history struct {
 	// pausedUntilMs holds the time until which each worker reports nothing.
 	pausedUntilMs map[string]int64
 	imageCount    int
+	// hasHealthFailures makes most failures of web begin with a failed health check, and end with a later exit.
+	hasHealthFailures bool
 	// trace is nil unless the history is recorded.
 	trace *strings.Builder
 }
@@ -49,6 +53,9 @@ func (h *history) logf(format string, arguments ...any) {
 
 // containerReporter makes the tasks of a history containers, whose stop-first updates hold tasks.
 type containerReporter struct{ reporter }
+
+// unhealthyReporter sets history.hasHealthFailures. Half of such histories have containers.
+type unhealthyReporter struct{ reporter }
 
 func newHistory(t reporter, seed uint64) *history {
 	h := &history{simulation: newSimulation(t), random: rand.New(rand.NewPCG(seed, 0)), pausedUntilMs: map[string]int64{}}
@@ -70,6 +77,9 @@ func newHistory(t reporter, seed uint64) *history {
 	h.web.Restart = &api.RestartPolicy{DelayMs: new(pickOne[uint32](h.random, 0, 1500)), MaxAttempts: pickOne[uint32](h.random, 0, 0, 2)}
 	h.checker = newInvariantChecker(h.simulation, h.web)
 	_, h.web.Task.UnresolvedImage = t.(containerReporter)
+	if _, h.hasHealthFailures = t.(unhealthyReporter); h.hasHealthFailures {
+		h.web.Task.UnresolvedImage = seed%2 == 0
+	}
 	h.addWorkers(0, 3+h.random.IntN(5), func(_ int, worker *api.WorkerSpec) {
 		if h.web.Task.UnresolvedImage {
 			worker.Runtime = api.Runtime_RUNTIME_CONTAINER
@@ -148,8 +158,12 @@ func (h *history) runHistoryBlock(apply func(*Orchestrator)) {
 }
 
 func (h *history) reportStatusUpdate(o *Orchestrator, process *process, statusUpdate *statepb.TaskStatusUpdate) {
+	mayFailHealthCheck := h.hasHealthFailures && !process.isFailing && !h.fleet.store.FindTask(process.id).Held
+	if mayFailHealthCheck && statusUpdate.GetExitCode() != 0 && h.random.IntN(4) > 0 {
+		statusUpdate = &statepb.TaskStatusUpdate{TaskId: process.id, Started: true, Healthy: process.ready, Failing: true}
+	}
 	if process.service == "web" {
-		h.logf("%v exited: %t", process, statusUpdate.GetExited())
+		h.logf("%v exited: %t, failing: %t", process, statusUpdate.GetExited(), statusUpdate.GetFailing())
 	}
 	o.ApplyStatusUpdate(statusUpdate)
 	if !statusUpdate.GetPrepared() {
@@ -161,6 +175,9 @@ func (h *history) getDueStatusUpdate(p *process) *statepb.TaskStatusUpdate {
 	behavior, _, _ := strings.Cut(p.image, "-")
 	switch ageMs := h.timeMs - p.changedAtMs; {
 	case h.checker.down[p.worker] || h.timeMs < h.pausedUntilMs[p.worker] || behavior == "slow" && ageMs < 2500:
+	case p.isFailing && ageMs < failingGraceMs:
+	case p.isFailing:
+		return &statepb.TaskStatusUpdate{TaskId: p.id, Exited: true, ExitCode: 1}
 	case !p.assigned || behavior == "job" && p.ready && ageMs >= 5000:
 		return &statepb.TaskStatusUpdate{TaskId: p.id, Exited: true}
 	case h.fleet.store.FindTask(p.id).Held:
@@ -264,6 +281,10 @@ func TestRandomHistoriesKeepTheOperatorInvariants(t *testing.T) {
 
 func TestRandomHistoriesOfContainersKeepTheOperatorInvariants(t *testing.T) {
 	checkRandomHistories(t, func(t *testing.T) reporter { return containerReporter{t} })
+}
+
+func TestRandomHistoriesWithFailedHealthChecksKeepTheOperatorInvariants(t *testing.T) {
+	checkRandomHistories(t, func(t *testing.T) reporter { return unhealthyReporter{t} })
 }
 
 func checkRandomHistories(t *testing.T, newReporter func(*testing.T) reporter) {

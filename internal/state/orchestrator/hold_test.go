@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -93,6 +94,23 @@ func TestUpdateOntoAnotherWorkerPullsFirstAndStaysStopFirst(t *testing.T) {
 	s.requireAssigned(1, "v2(held)")
 	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: oldID, Exited: true})
 	s.require(s.requireAssigned(1, "v2") == heldID, "the prepared task was replaced")
+}
+
+func TestLevel2UpdateOntoAnotherWorkerStaysStopFirst(t *testing.T) {
+	s := newContainerSimulation(level2Reporter{t}, 2)
+	for index, image := range []string{"v1", "v2"} {
+		s.runUntilSettled()
+		service := makeExclusiveSpec(image, false)
+		service.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-" + strconv.Itoa(index)}}
+		s.deployService(service)
+	}
+	oldID, heldID := s.requireAssigned(0, "v1"), s.requireAssigned(1, "v2(held)")
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Prepared: true})
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: heldID, Exited: true})
+	s.requireAssigned(0, "")
+	s.requireAssigned(1, "")
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: oldID, Exited: true})
+	s.requireAssigned(1, "v2")
 }
 
 func TestNewRegistryCredentialsReplaceNoTask(t *testing.T) {

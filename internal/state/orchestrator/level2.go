@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -36,7 +37,32 @@ func (o *Orchestrator) migrateLevel2() {
 		for slotIndex, sl := s.Slots.Seek(0); sl != nil; slotIndex, sl = s.Slots.Seek(slotIndex + 1) {
 			o.migrateLevel2Slot(s, slotIndex+1, sl)
 		}
+		o.migrateLevel2RemovedSlots(s)
 		o.store.Queues.Enqueue(s)
+	}
+}
+
+// migrateLevel2RemovedSlots pins the slots that a scale-down has removed to the workers of their last tasks. It omits those
+// below a slot that exists: a new service of the same name would take them first, in place of that slot.
+func (o *Orchestrator) migrateLevel2RemovedSlots(s *store.Service) {
+	highestSlot := findHighestSlot(s)
+	// Later calls replace the locations of earlier ones, so the tasks come in the order of their IDs.
+	tasks := slices.Clone(s.Stopped.List())
+	for _, exit := range s.Exits {
+		if exit.GetExitCode() >= 0 {
+			tasks = append(tasks, store.StoppedTask{ID: exit.GetId(), Slot: exit.GetSlot()})
+		}
+	}
+	for t := range o.store.ListServiceVolumeUsers(s.GetName()) {
+		if t.Started {
+			tasks = append(tasks, store.StoppedTask{ID: t.ID, Slot: t.Slot})
+		}
+	}
+	slices.SortStableFunc(tasks, func(left, right store.StoppedTask) int { return cmp.Compare(left.ID, right.ID) })
+	for _, task := range tasks {
+		if w := o.store.GetWorkerOf(task.ID); w != nil && task.Slot > highestSlot {
+			o.store.SetVolumeLocations(s.Config.Template, task.Slot, w)
+		}
 	}
 }
 

@@ -75,6 +75,7 @@ func TestMountScopeFollowsFromTheMount(t *testing.T) {
 	for mount, expected := range map[*api.Mount]api.MountScope{
 		localMount: local, readOnlyMount: local, bindMount: local, sharedMount: shared,
 		{Source: "data", External: true}:                                local,
+		{Source: "data", VolumeDriver: "local-persist"}:                 local,
 		{Source: "data-{{.Task.Slot}}"}:                                 local,
 		{Source: "data", VolumeOptions: makeOptions("none", "/srv")}:    local,
 		{Source: "data", VolumeOptions: makeOptions("nfs", ":/export")}: shared,

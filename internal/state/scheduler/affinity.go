@@ -72,7 +72,27 @@ func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) 
 		if volume, found := findCommonVolume(template, t.Template); found && !t.DataDiscarded {
 			w := sc.store.GetWorkerOf(t.ID)
 			affinity.addVolume(volume.Name, w.Spec.GetName(), w)
-			break
+			return affinity
+		}
+	}
+	return sc.findInheritedAffinity(r, number)
+}
+
+// findInheritedAffinity returns the restriction by a named volume that a removed service has left, so that a service keeps
+// its data when it is renamed. Constraints that exclude the volume's worker show that another volume is meant.
+func (sc *Scheduler) findInheritedAffinity(r *store.ParsedRevision, number uint32) (affinity Affinity) {
+	for _, volume := range r.Template.Data.LocalVolumes {
+		location := sc.store.FindOrphanedLocation(number, volume)
+		w := sc.findWorkerOf(location)
+		if w == nil || !r.Placement.Admits(w.Terms) {
+			continue
+		}
+		affinity.addVolume(volume.Name, w.Spec.GetName(), w)
+		// A worker orders only the tasks of one service name.
+		for _, t := range w.Tasks {
+			if t.Template.ServiceID == location.GetServiceId() && t.Template.ServiceName != r.Template.ServiceName {
+				affinity.Blocker = t
+			}
 		}
 	}
 	return affinity
@@ -125,8 +145,9 @@ func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 	r := s.GetSlotRevision(s.GetSlot(number))
 	a := sc.FindAffinity(r, number)
 	hint := formatMoveHint(r.Template, number)
+	isInherited := a.Blocker != nil && a.Blocker.Template.ServiceName != s.GetName()
 	switch {
-	case a.Blocker != nil && (a.volume == "" || a.Blocker.DataDiscarded || a.Blocker.Template.Data.WritesShared):
+	case isInherited, a.Blocker != nil && (a.volume == "" || a.Blocker.DataDiscarded || a.Blocker.Template.Data.WritesShared):
 		return sc.explainBlocker(a.Blocker)
 	case a.otherName != "":
 		return fmt.Sprintf("its local volumes are on two workers, %s and %s; %s", a.workerName, a.otherName, hint)

@@ -33,7 +33,9 @@ type LocalVolume struct {
 	Name string
 	// MayBeShared is set if the mount counts as local only because the spec does not say what is behind its path.
 	MayBeShared bool
-	hash        string
+	// isInheritable is set for a named volume, which a service of another name finds too.
+	isInheritable bool
+	hash          string
 }
 
 // IsPinned reports whether the task has a local mount.
@@ -60,11 +62,12 @@ func classifyMounts(taskSpec *api.TaskSpec) (use DataUse) {
 			name = "at " + path.Clean(mount.GetTarget())
 		}
 		hash := sha256.Sum256([]byte(name))
-		isOpaque := mount.GetType() == api.MountType_MOUNT_TYPE_BIND || mount.GetExternal() ||
-			len(mount.GetVolumeOptions()) > 0
+		isBind := mount.GetType() == api.MountType_MOUNT_TYPE_BIND
+		isOpaque := isBind || mount.GetExternal() || mount.UsesPlugin() || len(mount.GetVolumeOptions()) > 0
 		use.LocalVolumes = append(use.LocalVolumes, LocalVolume{
 			Name: name, MayBeShared: isOpaque && mount.GetScope() == api.MountScope_MOUNT_SCOPE_AUTO,
-			hash: string(hash[:volumeHashBytes]),
+			hash:          string(hash[:volumeHashBytes]),
+			isInheritable: !isBind && mount.GetSource() != "" && !strings.Contains(name, ".Service."),
 		})
 	}
 	return use
@@ -121,11 +124,20 @@ func (v *volumes) replaceUser(previous, next *Task) {
 
 // ListVolumeUsers iterates over the tasks of a slot for which UsesData holds, those of removed services included.
 func (st *Store) ListVolumeUsers(serviceName string, number uint32) iter.Seq[*Task] {
+	return st.listVolumeUsersWithPrefix(makeSlotPrefix(serviceName, number))
+}
+
+// ListServiceVolumeUsers is ListVolumeUsers for all slots.
+func (st *Store) ListServiceVolumeUsers(serviceName string) iter.Seq[*Task] {
+	return st.listVolumeUsersWithPrefix(serviceName + "\x00")
+}
+
+func (st *Store) listVolumeUsersWithPrefix(prefix string) iter.Seq[*Task] {
+	const taskIDBytes = 8
 	return func(yield func(*Task) bool) {
-		prefix := makeSlotPrefix(serviceName, number)
 		for key := range st.Volumes.users.Ascend(prefix) {
-			if !strings.HasPrefix(key, prefix) ||
-				!yield(st.FindTask(binary.BigEndian.Uint64([]byte(key[len(prefix):])))) {
+			taskID := binary.BigEndian.Uint64([]byte(key[len(key)-taskIDBytes:]))
+			if !strings.HasPrefix(key, prefix) || !yield(st.FindTask(taskID)) {
 				return
 			}
 		}
@@ -169,6 +181,23 @@ func (v *volumes) FindLocation(serviceName string, number uint32, volume LocalVo
 	return location
 }
 
+// anyServiceName is no valid name. Its locations say which service has used a named volume last.
+const anyServiceName = "*"
+
+// FindOrphanedLocation returns where the slot with number of a service that has been removed has used volume, or nil.
+func (st *Store) FindOrphanedLocation(number uint32, volume LocalVolume) *statepb.VolumeLocationRecord {
+	location := st.Volumes.FindLocation(anyServiceName, number, volume)
+	if location == nil || !volume.isInheritable || st.hasService(location.GetServiceId()) {
+		return nil
+	}
+	return location
+}
+
+func (st *Store) hasService(id uint64) bool {
+	s := st.FindService(id)
+	return s != nil && !s.Removed
+}
+
 // SeekLocatedSlot returns the lowest slot number from first on that has used a local volume, or 0.
 func (v *volumes) SeekLocatedSlot(serviceName string, first uint32) uint32 {
 	key, _, _ := v.locations.Seek(makeSlotPrefix(serviceName, first))
@@ -184,15 +213,23 @@ func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker
 		return
 	}
 	for _, volume := range template.Data.LocalVolumes {
-		key := makeSlotPrefix(template.ServiceName, number) + volume.hash
-		next := &statepb.VolumeLocationRecord{
-			Key: []byte(key), WorkerKey: w.Spec.GetKey(), WorkerName: w.Spec.GetName(), ServiceId: template.ServiceID,
+		st.setLocation(makeSlotPrefix(template.ServiceName, number)+volume.hash, template, w)
+		// A second service that names the volume, such as a backup job, must not hide where the first has its data.
+		ownerID := st.Volumes.FindLocation(anyServiceName, number, volume).GetServiceId()
+		if volume.isInheritable && (ownerID == template.ServiceID || !st.hasService(ownerID)) {
+			st.setLocation(makeSlotPrefix(anyServiceName, number)+volume.hash, template, w)
 		}
-		if previous, _ := st.Volumes.locations.Get(key); !next.EqualVT(previous) {
-			st.pruneLocations()
-			st.Volumes.locations.Set(key, next)
-			st.Log.logRecord(recordVolumeLocation, next)
-		}
+	}
+}
+
+func (st *Store) setLocation(key string, template *Template, w *Worker) {
+	next := &statepb.VolumeLocationRecord{
+		Key: []byte(key), WorkerKey: w.Spec.GetKey(), WorkerName: w.Spec.GetName(), ServiceId: template.ServiceID,
+	}
+	if previous, _ := st.Volumes.locations.Get(key); !next.EqualVT(previous) {
+		st.pruneLocations()
+		st.Volumes.locations.Set(key, next)
+		st.Log.logRecord(recordVolumeLocation, next)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestContainerThatIsNeverRestartedIsWatchedForItsExit(t *testing.T) {
 	service := &api.ServiceInfo{DesiredTasks: 1, RunningTasks: 1, UpdatedTasks: 1, Spec: &api.ServiceSpec{
-		Name: "migrate", Task: &api.TaskSpec{Runtime: api.Runtime_RUNTIME_CONTAINER},
+		Name: "migrate", Task: &api.TaskSpec{Runtime: new(api.Runtime_RUNTIME_CONTAINER)},
 		Restart: &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE},
 	}}
 	var progress tracker
