@@ -48,11 +48,12 @@ func (p *process) precedes(other *process) bool {
 
 func (p *process) String() string {
 	state := "starting"
-	if !p.assigned {
+	switch {
+	case !p.assigned:
 		state = "stopping"
-	} else if p.isFailing {
+	case p.isFailing:
 		state = "failing"
-	} else if p.ready {
+	case p.ready:
 		state = "ready"
 	}
 	return fmt.Sprintf("%d:%s@%s:%s", p.slot, p.image, strings.TrimPrefix(p.worker, "worker-"), state)
@@ -100,8 +101,8 @@ func (c *invariantChecker) check(holds bool, rule invariant, format string, argu
 	}
 }
 
-func (c *invariantChecker) listProcesses(service string) []*process {
-	return slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.service != service })
+func (c *invariantChecker) listWebProcesses() []*process {
+	return slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.service != "web" })
 }
 
 func (c *invariantChecker) isServing(p *process) bool {
@@ -270,7 +271,7 @@ func (c *invariantChecker) checkRevisions(web *api.ServiceInfo, tasks []*api.Tas
 	isProceeding := state == api.RolloutState_ROLLOUT_STATE_UPDATING || state == api.RolloutState_ROLLOUT_STATE_COMPLETED
 	c.check(!c.hasUpdateFailure || c.hasDeploy || !isProceeding, failureDetection, "the update went on after a failure")
 	if state == api.RolloutState_ROLLOUT_STATE_COMPLETED && c.web.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_UPDATING {
-		for _, p := range c.listProcesses("web") {
+		for _, p := range c.listWebProcesses() {
 			isExempt := !p.assigned || p.isDisplaced || p.image != image
 			c.check(!p.isFailing || isExempt, failureDetection, "the update completed before the exit of %v", p)
 		}
@@ -287,7 +288,7 @@ func (c *invariantChecker) checkRevisions(web *api.ServiceInfo, tasks []*api.Tas
 
 func (c *invariantChecker) checkCounts(web *api.ServiceInfo) {
 	var expected api.ServiceInfo
-	for _, p := range c.listProcesses("web") {
+	for _, p := range c.listWebProcesses() {
 		expected.RunningTasks += uint32(store.CountIf(c.isServing(p)))
 		expected.UpdatedTasks += uint32(store.CountIf(c.isServing(p) && p.image == getImage(web)))
 		expected.StoppingTasks += uint32(store.CountIf(!p.assigned && !c.down[p.worker]))

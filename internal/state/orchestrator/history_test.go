@@ -150,7 +150,7 @@ func (h *history) runHistoryBlock(apply func(*Orchestrator)) {
 	})
 	h.checker.checkBlock(effects)
 	if h.trace != nil {
-		h.logf("=> %s of %d replicas, %d pending: %v", h.checker.web.GetRolloutState(), h.checker.web.GetDesiredTasks(), h.checker.web.GetPendingTasks(), h.checker.listProcesses("web"))
+		h.logf("=> %s of %d replicas, %d pending: %v", h.checker.web.GetRolloutState(), h.checker.web.GetDesiredTasks(), h.checker.web.GetPendingTasks(), h.checker.listWebProcesses())
 		if len(h.checker.violations) > 0 {
 			h.trace = nil
 		}
@@ -217,7 +217,7 @@ func (h *history) changeWorker(o *Orchestrator) {
 	case 2:
 		h.pausedUntilMs[newReader(o).GetWorkerSpec(index).GetName()] = h.timeMs + 4000
 	default:
-		if processes := h.checker.listProcesses("web"); len(processes) > 0 {
+		if processes := h.checker.listWebProcesses(); len(processes) > 0 {
 			crashed := pickOne(h.random, processes...)
 			h.reportStatusUpdate(o, crashed, &statepb.TaskStatusUpdate{TaskId: crashed.id, Exited: true, ExitCode: 1})
 		}
