@@ -34,9 +34,10 @@ func BenchmarkDataPath(b *testing.B) {
 	}
 	virtualAddress := client.resolveName("server")[0]
 	f.waitUntil("the first connection", func() bool { return canConnect(client.namespace, virtualAddress+":9001") })
-	for range 3 {
-		machines[0].measurePath(b, "machines", machines[0].namespace, machines[1].address)
-		machines[0].measurePath(b, "overlay", client.namespace, virtualAddress)
+	machines[0].measurePath(b, "machines", machines[0].namespace, machines[1].address)
+	for _, tunnel := range []string{"wireguard", "vxlan"} {
+		f.selectTunnel(tunnel, machines)
+		machines[0].measurePath(b, tunnel, client.namespace, virtualAddress)
 	}
 }
 

@@ -116,6 +116,8 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 	defer cancel()
 	if wait.Until(ctx, 100*time.Millisecond, condition) != nil {
 		tasks, _ := f.runCommand("service ps")
+		nodes, _ := f.runCommand("node ls")
+		tasks += nodes
 		f.t.Fatalf("timeout while waiting for %s; the tasks are:\n%s", description, tasks)
 	}
 }

@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,8 +9,10 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,14 +26,17 @@ import (
 	"github.com/quorate/quorate/internal/cluster/launcher"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 // machine is a network namespace with an engine and a worker. A bridge in the test's own namespace connects the machines.
 type machine struct {
 	*fixture
 	name, address, namespace string
-	engine                   *dockertest.Engine
-	nodes                    *launcher.Launcher
+	// executable is the worker's.
+	executable string
+	engine     *dockertest.Engine
+	nodes      *launcher.Launcher
 }
 
 // bridgeCount numbers the bridges, so that tests can run in parallel.
@@ -45,36 +51,116 @@ func runIP(t testing.TB, format string, arguments ...any) {
 	}
 }
 
-// startMachines starts managers in this process, and workerCount machines with a worker each.
-func startMachines(t testing.TB, workerCount int, options testcluster.Options) (_ *fixture, _ *testcluster.Cluster, machines []*machine) {
+// network is a bridge in the test's namespace, which stands for the managers' host and for the outside.
+type network struct {
+	*fixture
+	number int32
+	// managerAddresses are on the test's loopback.
+	managerAddresses []string
+	machineCount     int
+	mtu              int
+	engineArguments  []string
+}
+
+func newNetwork(t testing.TB, configPath string, managerAddresses []string) *network {
+	f := &fixture{t: t, registry: dockertest.StartRegistry(t), directory: t.TempDir(), configPath: configPath}
+	n := &network{fixture: f, number: bridgeCount.Add(1), managerAddresses: managerAddresses, mtu: 1500}
+	runIP(t, "link add lan%[1]d type bridge; address add %[2]s/24 dev lan%[1]d; link set lan%[1]d up", n.number, n.getOutsideAddress())
+	return n
+}
+
+// startNetwork starts managers in this process.
+func startNetwork(t testing.TB, options testcluster.Options) (*network, *testcluster.Cluster) {
+	dockertest.RequireIsolation(t)
 	cluster := testcluster.Start(t, options)
-	f := &fixture{t: t, registry: dockertest.StartRegistry(t), directory: t.TempDir(), configPath: cluster.AdminConfigPath}
-	bridge := bridgeCount.Add(1)
-	runIP(t, "link add lan%[1]d type bridge; address add 10.99.%[1]d.1/24 dev lan%[1]d; link set lan%[1]d up", bridge)
-	for number := 1; number <= workerCount; number++ {
-		name := fmt.Sprintf("machine%d-%d", bridge, number)
-		m := &machine{fixture: f, name: fmt.Sprint("worker", number), address: fmt.Sprintf("10.99.%d.%d", bridge, number+1), namespace: "/run/netns/" + name}
-		runIP(t, "netns add %[1]s; link add %[1]s master lan%[2]d up type veth peer eth0 netns %[1]s; -n %[1]s address add %[3]s/24 dev eth0;"+
-			"-n %[1]s link set eth0 up; -n %[1]s link set lo up; -n %[1]s route add default via 10.99.%[2]d.1", name, bridge, m.address)
-		require.NoError(t, f.registry.ListenInNamespace(m.namespace))
-		for _, manager := range cluster.Managers {
-			m.forwardPort(manager.Identity.Address)
-		}
-		m.engine = dockertest.StartEngine(t, dockertest.EngineOptions{NetworkNamespace: m.namespace})
-		m.nodes = launcher.New(launcher.Config{Directory: f.directory, Environment: []string{client.EnvOverrideHost + "=" + m.engine.Host}})
-		token := lo.Must(exec.Command(executablePath, "--config", f.configPath, "join-token", "create", m.name).Output())
-		m.startAgent("--join", strings.TrimSpace(string(token)))
-		t.Cleanup(func() {
-			if m.killAgent(); t.Failed() {
-				t.Logf("%s:\n%s", m.name, m.readLog())
-			}
-		})
-		machines = append(machines, m)
+	var addresses []string
+	for _, manager := range cluster.Managers {
+		addresses = append(addresses, manager.Identity.Address)
+	}
+	return newNetwork(t, cluster.AdminConfigPath, addresses), cluster
+}
+
+func (n *network) getOutsideAddress() string { return fmt.Sprintf("10.99.%d.1", n.number) }
+
+// addMachines starts count machines, each with a worker of executable.
+func (n *network) addMachines(count int, executable string) (machines []*machine) {
+	for range count {
+		machines = append(machines, n.addMachine(executable))
 	}
 	for _, m := range machines {
-		f.waitForOutput("node ls", m.name+` .* container`)
+		n.waitForOutput("node ls", m.name+` .* container`)
 	}
-	return f, cluster, machines
+	return machines
+}
+
+func (n *network) addMachine(executable string) *machine {
+	n.machineCount++
+	t, name := n.t, fmt.Sprintf("machine%d-%d", n.number, n.machineCount)
+	m := &machine{
+		fixture: n.fixture, name: fmt.Sprint("worker", n.machineCount), executable: executable,
+		address: fmt.Sprintf("10.99.%d.%d", n.number, n.machineCount+1), namespace: "/run/netns/" + name,
+	}
+	runIP(t, "netns add %[1]s; link add %[1]s mtu %[4]d master lan%[2]d up type veth peer eth0 mtu %[4]d netns %[1]s;"+
+		"-n %[1]s address add %[3]s/24 dev eth0; -n %[1]s link set eth0 up; -n %[1]s link set lo up;"+
+		"-n %[1]s route add default via 10.99.%[2]d.1", name, n.number, m.address, n.mtu)
+	require.NoError(t, n.registry.ListenInNamespace(m.namespace))
+	for _, address := range n.managerAddresses {
+		m.forwardPort(address)
+	}
+	m.engine = dockertest.StartEngine(t, dockertest.EngineOptions{NetworkNamespace: m.namespace, Arguments: n.engineArguments})
+	m.nodes = launcher.New(launcher.Config{Directory: n.directory, Environment: []string{client.EnvOverrideHost + "=" + m.engine.Host}})
+	token := lo.Must(exec.Command(executablePath, "--config", n.configPath, "join-token", "create", m.name).Output())
+	m.startAgent("--join", strings.TrimSpace(string(token)))
+	t.Cleanup(func() {
+		m.killAgent()
+		if t.Failed() {
+			t.Logf("%s:\n%s", m.name, m.readLog())
+		}
+		// The helpers exit when their logs are gone.
+		_ = syscall.Unmount(m.getRuntimePath(""), syscall.MNT_DETACH)
+	})
+	return m
+}
+
+// startMachines starts managers in this process, and workerCount machines with a worker each.
+func startMachines(t testing.TB, workerCount int, options testcluster.Options) (*fixture, *testcluster.Cluster, []*machine) {
+	n, cluster := startNetwork(t, options)
+	return n.fixture, cluster, n.addMachines(workerCount, executablePath)
+}
+
+// getRuntimePath returns a path in the directory of the worker's router.
+func (m *machine) getRuntimePath(name string) string {
+	owner, _ := os.ReadFile(filepath.Join(m.nodes.GetPath(m.name), "containers", "owner"))
+	return filepath.Join(overlay.RuntimeDirectory, cmp.Or(string(owner), "unknown"), name)
+}
+
+// createService starts a service of one task on the machine, whose HTTP server is on port 80.
+func (m *machine) createService(name, flags string) containerNetwork {
+	m.t.Helper()
+	m.expectSuccess(fmt.Sprintf("service create --name %s --constraint node.hostname==%s %s REGISTRY/web:1", name, m.name, flags), "")
+	return listContainerNetworks(m.engine, name)[0]
+}
+
+// runScript returns the output of a shell script in a network namespace.
+func runScript(namespace, script string) (string, error) {
+	output, err := exec.Command("nsenter", "--net="+namespace, "sh", "-ec", script).CombinedOutput()
+	return string(output), err
+}
+
+func (f *fixture) expectScript(namespace, script string) string {
+	f.t.Helper()
+	output, err := runScript(namespace, script)
+	require.NoError(f.t, err, "%s: %s", script, output)
+	return output
+}
+
+// waitForConnection waits until client reaches port 80 of the service with name.
+func (f *fixture) waitForConnection(client containerNetwork, name string) {
+	f.t.Helper()
+	f.waitUntil("a connection from "+client.address+" to "+name, func() bool {
+		addresses := client.resolveName(name)
+		return len(addresses) == 1 && canConnect(client.namespace, addresses[0]+":80")
+	})
 }
 
 // forwardPort makes a loopback address of the test's namespace reachable on the machine.
@@ -114,12 +200,15 @@ func (m *machine) readLog() string {
 
 func (m *machine) startAgent(arguments ...string) {
 	require.NoError(m.t, m.nodes.StartProgram(m.name, "nsenter", append([]string{
-		"--net=" + m.namespace, executablePath, "worker", "--driver", "docker", "--name", m.name, "--address", m.address,
+		"--net=" + m.namespace, m.executable, "worker", "--driver", "docker", "--name", m.name, "--address", m.address,
 		"--data-dir", m.nodes.GetPath(m.name),
 	}, arguments...)...))
 }
 
 func (m *machine) killAgent() { child.Kill(m.nodes.GetProcess(m.name)) }
+
+// outsideNamespace is the test's own.
+const outsideNamespace = "/proc/1/ns/net"
 
 // containerNetwork is the network namespace and the address of a running container.
 type containerNetwork struct{ namespace, address string }
@@ -149,14 +238,18 @@ func canConnect(namespace, address string) bool {
 	return err == nil && connection.Close() == nil
 }
 
-// resolveName queries the DNS server in the container's resolv.conf.
-func (c containerNetwork) resolveName(name string) (addresses []string) {
-	lo.Must(0, dockertest.RunInNetworkNamespace(c.namespace, func() error {
-		response, _, err := (&dns.Client{Timeout: 10 * time.Second}).Exchange(new(dns.Msg).SetQuestion(name+".", dns.TypeA), "127.0.0.11:53")
+// queryDNS returns the data of the records that the container's DNS server has for name.
+func (c containerNetwork) queryDNS(name string, kind uint16, timeout time.Duration) (values []string, _ error) {
+	err := dockertest.RunInNetworkNamespace(c.namespace, func() error {
+		response, _, err := (&dns.Client{Timeout: timeout}).Exchange(new(dns.Msg).SetQuestion(dns.Fqdn(name), kind), "127.0.0.11:53")
 		for index := 0; err == nil && index < len(response.Answer); index++ {
-			addresses = append(addresses, response.Answer[index].(*dns.A).A.String())
+			values = append(values, dns.Field(response.Answer[index], 1))
 		}
 		return err
-	}))
-	return addresses
+	})
+	return values, err
+}
+
+func (c containerNetwork) resolveName(name string) []string {
+	return lo.Must(c.queryDNS(name, dns.TypeA, 10*time.Second))
 }

@@ -74,7 +74,11 @@ func (u *uplink) ensureLink() error {
 	}
 	if err == nil && hostEnd != nil && routerEnd != nil {
 		mtu, address := int(u.site.linkMTU.Load()), netip.PrefixFrom(u.site.getUplinkAddress(hostOffset), uplinkPrefixLength)
-		prefixRoute := &netlink.Route{LinkIndex: hostEnd.Attrs().Index, Dst: convertPrefix(address.Masked()), Scope: netlink.SCOPE_LINK}
+		// The kernel adds this route with the address, but never restores it.
+		prefixRoute := &netlink.Route{
+			LinkIndex: hostEnd.Attrs().Index, Dst: convertPrefix(address.Masked()), Src: address.Addr().AsSlice(),
+			Scope: netlink.SCOPE_LINK, Protocol: unix.RTPROT_KERNEL,
+		}
 		err = errors.Join(
 			addAddress(hostLinks, hostEnd, address), activateLink(hostLinks, hostEnd, mtu), activateLink(u.site.links, routerEnd, mtu),
 			ignoreExisting(hostLinks.RouteAdd(prefixRoute)))

@@ -161,7 +161,7 @@ func (l *lookup) findAnswer(name string) *answer {
 	switch {
 	case len(record.Services) > 0:
 		return &answer{addresses: record.Services}
-	case len(record.Hosts) > 0:
+	case len(record.Hosts) > 0 && len(l.pending) == 0:
 		return &answer{addresses: record.Hosts}
 	}
 	if label, service, _ := strings.Cut(name, "."); service != "" && (label == "tasks" || label == "peers") {
