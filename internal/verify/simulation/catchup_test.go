@@ -82,7 +82,7 @@ func TestCatchUpIgnoresAPeerThatWithholdsTricklesOrCorrupts(t *testing.T) {
 			for _, offer := range response.Offers {
 				offer.Manifest.Size, offer.Manifest.ChunkDigests = 6, digest[:]
 			}
-			response.Chunk = []byte("forged")
+			response.Chunk, response.IsChunkCompressed = []byte("forged"), false
 			return response
 		},
 	} {
