@@ -91,8 +91,11 @@ func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
 
 func (m *mesh) maintainStream(target *route) {
 	config, trust := &m.loop.replica.config, m.status.Trust
+	dial := func(ctx context.Context) (transport.Stream, error) {
+		return link.Dial(ctx, config.Network, target.channel, m.status.Keys.Signing, trust, trust.Current().Set().Managers[target.peer])
+	}
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		stream, err := link.Dial(m.ctx, config.Network, target.channel, m.status.Keys.Signing, trust, trust.Current().Set().Managers[target.peer])
+		stream, err := dialHedged(m.ctx, dial)
 		if reconfiguration, isReconfiguration := errors.AsType[*link.ReconfigurationError](err); isReconfiguration {
 			m.loop.postCall(func() { m.loop.node.ExtendTrust(reconfiguration.Trust) })
 		} else if err != nil {

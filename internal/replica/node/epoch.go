@@ -103,9 +103,22 @@ func (n *Node) enterNextEpoch(last *consensus.OpaqueCommitted) {
 		return
 	}
 	n.config.Logger.Info("entered an epoch", "epoch", managers.Epoch(), "height", last.Checkpoint.Height)
+	if !n.recovery.isReplaying {
+		n.recovery.firstLeaderDeadline = n.now.Add(firstLeaderGrace)
+	}
 	n.startCore(managers, consensus.Root{
 		Checkpoint: last.Checkpoint, State: n.config.Application.EnterEpoch(last.Execution.State, managers),
 	})
+}
+
+// isAwaitingFirstLeader reports whether the stream to the first leader of a new epoch may still be in its handshake.
+// That takes three round trips, so timeouts that ran meanwhile would depose an honest leader.
+func (n *Node) isAwaitingFirstLeader() bool {
+	leader, deadline := peerpb.GetLeader(n.core.View()), &n.recovery.firstLeaderDeadline
+	if leader == n.signer.Index || n.peers[leader].isConnected || n.isDue(*deadline) {
+		*deadline = time.Time{}
+	}
+	return !deadline.IsZero()
 }
 
 // eraseOldKeys runs after a commit that does not end the epoch.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,9 +18,11 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// dialLossyServer opens a stream to handler over a packet network that loses 3% of the packets.
-func dialLossyServer(t *testing.T, channel Channel, handler Handler) Stream {
-	hosts, err := packetnet.New(packetnet.Conditions{LossPercent: 3}, func(_, _ *packetnet.Host) (time.Duration, bool) { return 10 * time.Millisecond, true })
+// dialLossyServer opens a stream to handler over a packet network that loses 3% of the packets, and all of them
+// after cutNetwork.
+func dialLossyServer(t *testing.T, channel Channel, handler Handler) (_ Stream, cutNetwork func()) {
+	var isCut atomic.Bool
+	hosts, err := packetnet.New(packetnet.Conditions{LossPercent: 3}, func(_, _ *packetnet.Host) (time.Duration, bool) { return 10 * time.Millisecond, !isCut.Load() })
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, hosts.Close()) })
 	client, err := hosts.AddHost(0)
@@ -50,13 +53,19 @@ func dialLossyServer(t *testing.T, channel Channel, handler Handler) Stream {
 
 	dialed, err := n.Dial(t.Context(), listener.Addr().String(), channel, certificate.GenerateKey())
 	require.NoError(t, err)
-	t.Cleanup(dialed.Close)
-	return dialed
+	t.Cleanup(func() {
+		dialed.Close()
+		waitForValue(t, dialed.(*stream).done)
+	})
+	return dialed, func() {
+		isCut.Store(true)
+		hosts.UpdatePaths()
+	}
 }
 
 func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
 	t.Parallel()
-	dialed := dialLossyServer(t, ChannelPeer, echoMessages)
+	dialed, _ := dialLossyServer(t, ChannelPeer, echoMessages)
 	for start := time.Now(); dialed.(*stream).wire.laneWriter.Load() == nil; expectEcho(t, dialed, maxFirstMessageBytes/2) {
 		if time.Since(start) > testTimeout {
 			t.Fatalf("no lanes have opened within %v", testTimeout)
@@ -70,7 +79,7 @@ func TestPeerStreamOpensLanesWhenTheKernelReportsLoss(t *testing.T) {
 func TestSyncStreamHasLanesTowardItsDialerOnlyDuringATransfer(t *testing.T) {
 	t.Parallel()
 	streams := make(chan Stream, 1)
-	dialed := dialLossyServer(t, ChannelSync, func(ctx context.Context, _ Channel, accepted Stream) {
+	dialed, _ := dialLossyServer(t, ChannelSync, func(ctx context.Context, _ Channel, accepted Stream) {
 		streams <- accepted
 		<-ctx.Done()
 	})
@@ -99,4 +108,17 @@ func TestSyncStreamHasLanesTowardItsDialerOnlyDuringATransfer(t *testing.T) {
 		}
 		transferChunk(size)
 	}
+}
+
+func TestPeerStreamFailsWhenItsRetransmissionsBackOff(t *testing.T) {
+	t.Parallel()
+	dialed, cutNetwork := dialLossyServer(t, ChannelPeer, echoMessages)
+	expectEcho(t, dialed, 1)
+	cutNetwork()
+	// Nothing reads the stream, so its idle timeout cannot end it.
+	for start := time.Now(); dialed.(*stream).getFailure() == nil; time.Sleep(10 * time.Millisecond) {
+		require.Less(t, time.Since(start), testTimeout, "the stream is still open")
+		dialed.Send(newMessage(1, 1))
+	}
+	require.ErrorIs(t, dialed.(*stream).getFailure(), errBackedOff)
 }

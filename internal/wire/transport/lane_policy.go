@@ -58,6 +58,7 @@ func (p *lanePolicy) startPause(now time.Time) {
 
 // maintainLanes opens and closes the lanes of s until ctx ends. It has none unless isBusy returns true.
 func (s *stream) maintainLanes(ctx context.Context, isBusy func() bool, dialLane func(context.Context, laneToken) (*wire, error)) {
+	go s.watchBackoff(ctx)
 	var policy lanePolicy
 	var lanes *laneWriter
 	for wait.Sleep(ctx, laneCheckInterval) == nil {

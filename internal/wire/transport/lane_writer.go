@@ -93,6 +93,7 @@ func (w *laneWriter) readStatistics() (total pathStatistics, ok bool) {
 		total.acknowledgedBytes += path.acknowledgedBytes
 		total.sentSegments += path.sentSegments
 		total.lostSegments += path.lostSegments
+		total.backedOffCount += path.backedOffCount
 	}
 	return total, true
 }

@@ -92,6 +92,10 @@ const (
 	// A round trip of congestedQueueDelay above the minimum is congestion. Lanes close after maxCongestedLaneDuration of it.
 	congestedQueueDelay      = 60 * time.Millisecond
 	maxCongestedLaneDuration = 5 * time.Second
+	// A stream between managers fails when TCP's backoff exceeds maxRetransmissionTimeout on its connection, or on more
+	// lanes than its parity covers.
+	maxRetransmissionTimeout = 1500 * time.Millisecond
+	backoffCheckInterval     = 250 * time.Millisecond
 	// minLanePause and maxLanePause bound the time without parity after congestion, and between attempts to open lanes.
 	minLanePause = time.Second
 	maxLanePause = 30 * time.Second

@@ -28,6 +28,9 @@ func (s *socket) readStatistics() (path pathStatistics, ok bool) {
 			isStalled:         info.Unacked >= info.Snd_cwnd || info.Notsent_bytes+info.Sacked+info.Lost > 0,
 			segmentBytes:      int(info.Snd_mss),
 		}
+		if info.Retransmits > 0 && time.Duration(info.Rto)*time.Microsecond > maxRetransmissionTimeout {
+			path.backedOffCount = 1
+		}
 	})
 	return path, ok
 }

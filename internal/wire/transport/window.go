@@ -13,6 +13,8 @@ type pathStatistics struct {
 	// isStalled is set if the congestion window is full, or the receiver waits for a lost segment.
 	isStalled    bool
 	segmentBytes int
+	// backedOffCount counts the connections whose next retransmission is more than maxRetransmissionTimeout away.
+	backedOffCount int
 }
 
 // fragmentWindow bounds the outstanding bytes of a connection while it carries fragments.
