@@ -39,6 +39,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 - [wire-protocol](wire-protocol.md): gRPC or frames on TLS.
 - [bulk-data](bulk-data.md): keeping large commands off the path of small ones.
+- [catch-up-under-attack-and-loss](catch-up-under-attack-and-loss.md): a range for each peer, lanes for catch-up, and streams after heavy loss.
 - [packet-loss](packet-loss.md): parity over several connections, so that a lost packet costs milliseconds.
 
 ## The state machine
