@@ -57,8 +57,9 @@ Almost nothing commits during 30% loss, with or without the change. `TCP_RTO_MAX
 ## The gap of a replacement
 
 Every stream between managers is replaced at a reconfiguration, which takes three round trips. The followers timed the first leader meanwhile,
-deposed it, and excluded it for a minute. They now wait up to 250 ms for their stream to it. With the small preset and each manager replaced in turn, the gap
-was 233, 278, 232 and 208 ms before, and 216, 219, 225 and 154 ms after. A learner that leads the first view is still deposed. Keeping the streams across epochs would remove the rest.
+deposed it, and excluded it for a minute. Each manager now waits up to 250 ms for its streams to a quorum with that leader. With the small preset and each manager replaced in turn, the gap
+was 233, 278, 232 and 208 ms before, and 208, 259, 214 and 210 ms after. A first version, in which only the followers waited,
+gave 216, 219, 225 and 154 ms, but let the leader time out. A learner that leads the first view is still deposed. Keeping the streams across epochs would remove the rest.
 
 ## A copied data directory
 

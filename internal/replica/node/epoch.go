@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/bits"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -104,18 +105,29 @@ func (n *Node) enterNextEpoch(last *consensus.OpaqueCommitted) {
 	}
 	n.config.Logger.Info("entered an epoch", "epoch", managers.Epoch(), "height", last.Checkpoint.Height)
 	if !n.recovery.isReplaying {
-		n.recovery.firstLeaderDeadline = n.now.Add(firstLeaderGrace)
+		n.recovery.firstStreamsDeadline = n.now.Add(firstStreamsGrace)
 	}
 	n.startCore(managers, consensus.Root{
 		Checkpoint: last.Checkpoint, State: n.config.Application.EnterEpoch(last.Execution.State, managers),
 	})
 }
 
-// isAwaitingFirstLeader reports whether the stream to the first leader of a new epoch may still be in its handshake.
-// That takes three round trips, so timeouts that ran meanwhile would depose an honest leader.
-func (n *Node) isAwaitingFirstLeader() bool {
-	leader, deadline := peerpb.GetLeader(n.core.View()), &n.recovery.firstLeaderDeadline
-	if leader == n.signer.Index || n.peers[leader].isConnected || n.isDue(*deadline) {
+// isAwaitingFirstStreams reports whether the streams of a new epoch may still be in their handshakes. Those take three
+// round trips, so timeouts that ran meanwhile would depose an honest leader.
+func (n *Node) isAwaitingFirstStreams() bool {
+	const firstView = 1
+	deadline := &n.recovery.firstStreamsDeadline
+	if deadline.IsZero() {
+		return false
+	}
+	var reachable consensus.PeerSet
+	for peer := range certificate.ManagerCount {
+		if peer == n.signer.Index || n.peers[peer].isConnected {
+			reachable |= consensus.SelectPeer(peer)
+		}
+	}
+	canCommit := reachable.Contains(peerpb.GetLeader(firstView)) && bits.OnesCount8(uint8(reachable)) >= certificate.Quorum
+	if canCommit || n.isDue(*deadline) {
 		*deadline = time.Time{}
 	}
 	return !deadline.IsZero()

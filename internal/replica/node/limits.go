@@ -111,8 +111,8 @@ const (
 const (
 	// startupGrace is how long the start-up check waits for the third reply.
 	startupGrace = 250 * time.Millisecond
-	// firstLeaderGrace is how long after a reconfiguration a follower waits for its stream to the first leader.
-	firstLeaderGrace = 250 * time.Millisecond
+	// firstStreamsGrace is how long after a reconfiguration a manager waits for its streams before it signs.
+	firstStreamsGrace = 250 * time.Millisecond
 	// minResendInterval is the least time between two resends to a peer that reconnects.
 	minResendInterval = 50 * time.Millisecond
 	// maxEvidence limits the stored evidence, of which there is one item for each faulty signer and epoch.

@@ -22,8 +22,8 @@ type recoveryState struct {
 	nonce     certificate.Hash
 	// floorSequence is that of the journal record which ends the last rejoin, or 0.
 	floorSequence uint64
-	// firstLeaderDeadline is set from a reconfiguration until the stream to the first leader is open.
-	firstLeaderDeadline time.Time
+	// firstStreamsDeadline is set from a reconfiguration until the manager reaches a quorum with the first leader.
+	firstStreamsDeadline time.Time
 }
 
 // startupCheck collects the replies of the current manager set.
@@ -81,7 +81,7 @@ func (n *Node) advanceRecovery() {
 		n.recovery.isChecked = hasReplies && n.isCoreCurrent() && n.core.GetCommitted().Reaches(check.committed)
 	}
 	if n.core != nil {
-		n.core.SetVoting(n.maySign() && !n.isAwaitingFirstLeader())
+		n.core.SetVoting(n.maySign() && !n.isAwaitingFirstStreams())
 	}
 }
 
