@@ -49,6 +49,7 @@ keep the databases of that worker from restarting.
 
 - That the scale-down order could stay. Scaling 1, 2, 1 could remove the slot with the data, so pinned services lose their highest slots first.
 - That a stated order needed only the hold. The histories found a task that failed before its predecessor had stopped, and restarted elsewhere.
+  Seeds from 30,480 on also showed that an eviction must not leave both tasks assigned, because a later update waited only for the older one.
 - That a stop always helps a stop-first update. If the successor fits nowhere, it only costs the replica, so the old container now stays.
 - That a released hold needed no new timestamp. The sweep replaced it in the block that released it.
 - That every volume plugin is shared. `local-persist`, `lvm` and `zfs` are not, so a drain gave them an empty volume. A plugin is now local in doubt.

@@ -114,8 +114,8 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 	predecessor := c.store.FindTask(current.PredecessorID)
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(current), t.Slot)
 	sharesWorker := predecessor != nil && store.GetWorkerIndex(predecessor.ID) == store.GetWorkerIndex(t.ID)
-	mustStopFirst := predecessor != nil && c.tasks.mustStopFirst(s, predecessor, t.Template)
-	isMove := current.Moving && mustStopFirst && !s.Rollout.WaitsFor(current)
+	mustStopFirst := predecessor != nil && c.tasks.mustStopFirst(s, t.Template)
+	isMove := (current.Moving || statesStopFirst(s)) && mustStopFirst && !s.Rollout.WaitsFor(current)
 	if isMove {
 		cause = store.DeferCause(t.Cause)
 	}
@@ -132,7 +132,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		c.store.WriteSlot(s, t.Slot, vacant)
 	case predecessor == nil:
 		c.releaseTask(t)
-	case isMove && c.tasks.canReinstate(vacant) && (sharesWorker || s.Scan.Cause == nil):
+	case isMove && c.tasks.canReinstate(vacant) && (sharesWorker || !current.Moving || s.Scan.Cause == nil):
 		// The reason for the move has ended during the pull.
 		c.tasks.stopTask(t.ID, cause, reasonCanceled)
 		c.store.WriteSlot(s, t.Slot, c.tasks.reinstate(vacant))

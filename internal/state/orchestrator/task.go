@@ -175,7 +175,7 @@ func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, 
 	switch {
 	case predecessor.IsStopping():
 		return false
-	case c.mustStopFirst(s, predecessor, r.Template):
+	case c.mustStopFirst(s, r.Template):
 		return true
 	case !r.Template.IsContainer || s.GetRolloutPolicy().GetStartFirst():
 		return false
@@ -185,13 +185,13 @@ func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, 
 	return changesWorker || !predecessor.Template.RunsLike(r.Template)
 }
 
-// mustStopFirst reports whether a task of successor may not start before t has exited, even if t has to leave its worker.
-// A stated order gives way to an eviction, and the protection of data does not.
-func (c *taskController) mustStopFirst(s *store.Service, t *store.Task, successor *store.Template) bool {
+// mustStopFirst reports whether a task of successor starts only after its predecessor has been stopped, even if that has
+// to leave its worker. Under a stated order, an eviction ends the wait for the exit. For a writer of data it does not.
+func (c *taskController) mustStopFirst(s *store.Service, successor *store.Template) bool {
 	if isExclusive(c.store, successor) {
 		return true
 	}
-	return statesStopFirst(s) && !c.store.GetWorkerOf(t.ID).IsEvictedOrInoperable()
+	return statesStopFirst(s)
 }
 
 func statesStopFirst(s *store.Service) bool {

@@ -396,3 +396,16 @@ func TestUpdateThatFitsOnNoWorkerKeepsTheTaskUntilItFits(t *testing.T) {
 	s.runFor(30)
 	s.requireAssigned(0, "v2")
 }
+
+// An evicted task that stayed assigned would run beside its replacement when its worker returned.
+func TestStatedOrderStopsAnEvictedTaskBeforeItsReplacementStarts(t *testing.T) {
+	s, service := newContainerSimulation(t, 3), makeDatabaseSpec("v1", 1)
+	service.Update = &api.UpdatePolicy{StopFirst: true}
+	s.deployService(service)
+	s.runUntilSettled()
+	s.runBlock(func(o *Orchestrator) { o.SetWorkerDown(0) })
+	s.runFor(store.EvictionDelayMs / 1000)
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.requireAssigned(1, "v1(held)"), Prepared: true})
+	s.requireAssigned(0, "")
+	s.requireAssigned(1, "v1")
+}

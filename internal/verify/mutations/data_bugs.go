@@ -41,8 +41,8 @@ var dataBugs = []plantedBug{
 	},
 	{
 		name: "a move ignores the stated order", file: "internal/state/orchestrator/task.go",
-		original:    "return statesStopFirst(s) && ",
-		replacement: "return false && ",
+		original:    "return statesStopFirst(s)",
+		replacement: "return false",
 		test:        dataHistoryTest,
 	},
 	{
