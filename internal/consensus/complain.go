@@ -25,7 +25,9 @@ func (c *Core) complainEarly() {
 	if mustResign || current.hasFaultyLeader || c.policy.HasLeaderFailed() {
 		c.sendComplaint(current)
 	}
-	if c.policy.MayChooseSuccessor(c.now) {
+	// Once the view is ending, other managers may be in the next one, where a complaint deposes its leader.
+	isEnding := current.lastHeader.signed != nil || current.hasEnoughComplaints() || c.highestCommit.View > c.view
+	if c.policy.MayChooseSuccessor(c.now) && !isEnding {
 		c.selectSuccessor()
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -186,8 +187,8 @@ var stallProfiles = []stallProfile{
 }
 
 // runWithStalls runs two minutes of load, in which the faulty manager also delays every message by extraDelay. It
-// returns the fraction of the time for which each manager led.
-func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration) (shares [certificate.ManagerCount]float64) {
+// returns the fraction of the time for which each manager led, and the number of changes of the view.
+func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration) (shares [certificate.ManagerCount]float64, termCount int) {
 	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
 	var stalledUntil [certificate.ManagerCount]time.Time
 	c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
@@ -206,19 +207,29 @@ func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration)
 				stalledUntil[index] = c.GetTime().Add(time.Duration(random.Int64N(int64(profile.maxDuration))))
 			}
 		}
+		view := c.members[0].View()
 		c.runLoad(step)
+		if c.members[0].View() != view {
+			termCount++
+		}
 		shares[c.getLeader()] += 1 / float64(stepCount)
 	}
 	c.requireNoHonestSuspect()
-	t.Logf("%d views, shares of the time %.3f", c.members[0].View(), shares)
-	return shares
+	t.Logf("%d terms in %d views, shares of the time %.3f", termCount, c.members[0].View(), shares)
+	return shares, termCount
 }
 
 func TestHonestLeadersThatAllStallAreNotAccusedAndStillRotate(t *testing.T) {
 	for _, profile := range stallProfiles {
 		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
 			t.Parallel()
-			if shares := runWithStalls(t, profile, 0); slices.Max(shares[:]) > 0.6 {
+			shares, termCount := runWithStalls(t, profile, 0)
+			// A stall above the timeout cannot be told from a crash. But failed terms raise the timeout, so each full term
+			// allows one failed term, and one short term of the most distant manager.
+			if plannedCount := int(2 * time.Minute / leadership.FullTerm); termCount > 3*plannedCount {
+				t.Errorf("there were %d terms, expected at most three times the %d planned ones", termCount, plannedCount)
+			}
+			if slices.Max(shares[:]) > 0.6 {
 				t.Errorf("the shares of the time are %.2f, expected none above 0.6", shares)
 			}
 		})
@@ -229,7 +240,8 @@ func TestSlowLeaderLeadsLittleAmongLeadersThatStall(t *testing.T) {
 	for _, profile := range stallProfiles {
 		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
 			t.Parallel()
-			if share := runWithStalls(t, profile, 70*time.Millisecond)[faulty]; share > 0.15/certificate.ManagerCount {
+			shares, _ := runWithStalls(t, profile, 70*time.Millisecond)
+			if share := shares[faulty]; share > 0.15/certificate.ManagerCount {
 				t.Errorf("the slow manager led for %.1f%% of the time, expected at most 15%% of its quarter", 100*share)
 			}
 		})

@@ -40,7 +40,7 @@ func (p *Policy) getBlockDelay(parentCost, commitDelay time.Duration) time.Durat
 	return p.network.roundTrips[p.self][p.view.leader] + wait + p.getMargin()
 }
 
-// applyBackoff returns limit, raised for the terms that have failed in succession. A single failure raises nothing.
+// applyBackoff returns limit, raised for the terms that have failed recently. A single failure raises nothing.
 func (p *Policy) applyBackoff(limit time.Duration) time.Duration {
 	return min(doubleDuration(limit, backoffShift*(max(p.failedTermCount, 1)-1)), p.maxTimeout)
 }
@@ -65,6 +65,10 @@ func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.T
 	// The leader has waited for the commit at most one round trip longer than this manager.
 	commitDelay := p.network.roundTrips[p.self][p.view.leader] + now.Sub(respondedAt)
 	deadline := sentAt.Add(p.getBlockDelay(block.parentCost, commitDelay) + costFactor*block.cost)
+	// The timeout of a block misses this while the leader keeps the window full, or the follower busy.
+	if respondedAt.Sub(deadline)-p.measurePause(deadline, respondedAt) > p.applyBackoff(stallTimeout) {
+		p.complain("a block did not arrive in time")
+	}
 	start := getLatest(deadline, record.overdue.countedUntil)
 	if !respondedAt.After(start) {
 		return

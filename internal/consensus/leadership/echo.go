@@ -14,5 +14,5 @@ func (p *Policy) RecordBlockRequest(now time.Time, peer int) {
 // does not end a view, so a leader can starve one follower, or keep the base of the next view from its successor.
 // An echo costs messages, so it is sent only to a peer that has had to request blocks, and at the end of a term.
 func (p *Policy) NeedsEcho(now time.Time, peer int) bool {
-	return now.Sub(p.peers[peer].starvedAt) < memory || p.isTermEnding(now)
+	return now.Sub(p.peers[peer].starvedAt) < memory || p.isTermEnding(now, p.getTermLength())
 }

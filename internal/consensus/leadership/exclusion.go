@@ -10,10 +10,12 @@ import (
 // isDeposed that their complaints sufficed to end it.
 func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]bool, isDeposed bool) {
 	if !isDeposed {
-		p.failedTermCount = 0
+		if p.failedTermCount > 0 && p.isTermEnding(now, p.maxTerm) {
+			p.failedTermCount--
+		}
 		return
 	}
-	reason := p.explainDeposition(complainers)
+	reason := p.explainDeposition(now, complainers)
 	if reason == "" {
 		return
 	}
@@ -26,14 +28,16 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 
 // explainDeposition returns why the leader has lost the current view, or "" if that does not count against it. It does
 // not if the previous leader, which chooses its successor by complaining, may have had the view skipped.
-func (p *Policy) explainDeposition(complainers [certificate.ManagerCount]bool) string {
+func (p *Policy) explainDeposition(now time.Time, complainers [certificate.ManagerCount]bool) string {
 	if p.view.complaint != "" {
 		return p.view.complaint
 	}
 	if complainers[p.view.leader] {
 		return "it resigned"
 	}
-	if p.view.startedAt.IsZero() && p.view.previousLeader != NoPeer && complainers[p.view.previousLeader] {
+	// A follower that supports the choice may be a round trip behind, and the closing votes take half of another.
+	isNew := p.view.startedAt.IsZero() || now.Sub(p.view.enteredAt) <= p.network.longestRoundTrip*3/2
+	if isNew && p.view.previousLeader != NoPeer && complainers[p.view.previousLeader] {
 		return ""
 	}
 	return "two other managers complained about it"

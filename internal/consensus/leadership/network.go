@@ -11,6 +11,7 @@ import (
 
 // network is what a manager knows of the links between the managers.
 type network struct {
+	self      int
 	certified roundtrip.Matrix
 	// lowest holds each manager's lowest measurements so far, which stand in for the entries that certified lacks.
 	// They never rise, so a manager cannot be chosen for one round trip and then be held to a longer one.
@@ -22,6 +23,8 @@ type network struct {
 	// These fields are set by deriveMatrix.
 	roundTrips [certificate.ManagerCount][certificate.ManagerCount]time.Duration
 	ranking    [certificate.ManagerCount]int
+	// candidateCount is the number of managers in ranking that may be chosen to lead.
+	candidateCount int
 	// longestRoundTrip is that of all links, and commitDelay the network's part of the fastest possible commit.
 	longestRoundTrip, commitDelay time.Duration
 }
@@ -45,13 +48,21 @@ func (l *link) addSample(sample time.Duration) {
 	l.minimum, l.high = sorted[max(sampleCount-l.totalCount, 0)], sorted[sampleCount-1-outlierCount]
 }
 
+// getMeasurement returns what stands in for the round trip from one manager to another. For its own links, this manager
+// ignores the peer's claim, which may differ from what the peer has told those who choose the leader.
+func (n *network) getMeasurement(from, to int) uint32 {
+	if to == n.self {
+		return 0
+	}
+	return cmp.Or(n.lowest[from][to], uint32(unknownRoundTrip.Microseconds()))
+}
+
 func (n *network) deriveMatrix() {
 	var matrix roundtrip.Matrix
 	n.longestRoundTrip = 0
 	for index, ends := range roundtrip.Links {
 		first, second := ends[0], ends[1]
-		measured := max(n.lowest[first][second], n.lowest[second][first])
-		matrix[index] = cmp.Or(n.certified[index], measured, uint32(unknownRoundTrip.Microseconds()))
+		matrix[index] = cmp.Or(n.certified[index], max(n.getMeasurement(first, second), n.getMeasurement(second, first)))
 		roundTrip := time.Duration(matrix[index]) * time.Microsecond
 		n.roundTrips[first][second], n.roundTrips[second][first] = roundTrip, roundTrip
 		n.longestRoundTrip = max(n.longestRoundTrip, roundTrip)
@@ -68,6 +79,12 @@ func (n *network) deriveMatrix() {
 		}
 	}
 	n.commitDelay = slices.Min(triangles[:])
+	// The last manager's round trips, and so its deadlines, have no bound unless they are compared with the others'.
+	n.candidateCount = certificate.ManagerCount
+	lastDistance := time.Duration(matrix.GetDistance(n.ranking[n.candidateCount-1])) * time.Microsecond
+	if lastDistance/2 > 2*n.commitDelay {
+		n.candidateCount--
+	}
 }
 
 // SetCertifiedRoundTrips gives the policy the matrix of the last committed state.

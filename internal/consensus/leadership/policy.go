@@ -29,7 +29,7 @@ type Policy struct {
 	view    viewRecord
 	// successor is the choice of this manager as the leader, until the next term starts, and otherwise NoPeer.
 	successor int
-	// failedTermCount is the number of successive terms that ended with the deposition of an available leader.
+	// failedTermCount rises with each deposition of an available leader, and falls with each full term.
 	failedTermCount uint64
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
@@ -62,7 +62,7 @@ type viewRecord struct {
 	// previousLeader led the last view that this manager saw commit.
 	previousLeader int
 	// timedFrom is from when the leader is timed, and startedAt the time of the first commit, which starts the term.
-	timedFrom, startedAt time.Time
+	enteredAt, timedFrom, startedAt time.Time
 	// requestCounts holds the number of blocks that each peer has requested.
 	requestCounts [certificate.ManagerCount]int
 	// isTermKnown means that this manager has seen the term start, and that all managers derive the same length.
@@ -85,6 +85,7 @@ func New(self int, maxTimeout time.Duration) *Policy {
 		self: self, maxTimeout: maxTimeout, maxTerm: FullTerm, logger: slog.New(slog.DiscardHandler),
 		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer,
 	}
+	p.network.self = self
 	p.network.deriveMatrix()
 	return p
 }

@@ -18,7 +18,7 @@ func (p *Policy) EnterView(now time.Time, leader int, isViewChange bool) {
 	if !p.view.startedAt.IsZero() {
 		previousLeader = p.view.leader
 	}
-	p.view = viewRecord{leader: leader, previousLeader: previousLeader, timedFrom: timedFrom}
+	p.view = viewRecord{leader: leader, previousLeader: previousLeader, enteredAt: now, timedFrom: timedFrom}
 }
 
 // StartTerm records that a block of the current view has committed. A term starts only then, so views do not rotate,
@@ -59,20 +59,20 @@ func (p *Policy) mayShortenTerm(now time.Time) bool { return now.Sub(p.rejoinTer
 // RecordLastBlock records this manager's vote for the block that ends the current view. hasNonce says that the block
 // serves a rejoin. Each change of the leader delays some commands, so a leader that ends its term early is excluded.
 func (p *Policy) RecordLastBlock(now time.Time, hasNonce bool) {
-	if p.isTermEnding(now) {
+	if p.isTermEnding(now, p.getTermLength()) {
 		return
 	}
 	// The leader's count of shortened terms may have expired a little sooner than this one.
-	if hasNonce && p.mayShortenTerm(now.Add(termTolerance)) {
+	if hasNonce && p.mayShortenTerm(now.Add(termTolerance)) && p.isTermEnding(now, min(shortTerm, p.maxTerm)) {
 		p.rejoinTermEnds = [rejoinTermCount]time.Time(append(p.rejoinTermEnds[1:], now))
 	} else if p.view.leader != p.self && (p.view.isTermKnown || p.view.startedAt.IsZero()) {
 		p.excludeManager(now, p.view.leader, "it ended its term early")
 	}
 }
 
-// isTermEnding reports whether the leader may end its term now.
-func (p *Policy) isTermEnding(now time.Time) bool {
-	return !p.view.startedAt.IsZero() && now.Sub(p.view.startedAt) >= p.getTermLength()-termTolerance
+// isTermEnding reports whether the leader may now end a term of length.
+func (p *Policy) isTermEnding(now time.Time, length time.Duration) bool {
+	return !p.view.startedAt.IsZero() && now.Sub(p.view.startedAt) >= length-min(termTolerance, length/4)
 }
 
 // getLatestTermEnd returns from when a follower complains about further blocks of the term.
@@ -83,34 +83,32 @@ func (p *Policy) getLatestTermEnd() time.Time {
 	return p.view.startedAt.Add(p.maxTerm + termTolerance)
 }
 
-// ChooseSuccessor returns the manager to which this one, as the leader, hands over. That is the nearest one that is
+// ChooseSuccessor returns the manager to which this one, as the leader, hands over. That is the nearest candidate that is
 // available and not excluded, or else the one that was excluded first. It returns NoPeer outside of the time for that
 // choice. Without certified round trips, that time starts late, so that a new manager can measure them.
 func (p *Policy) ChooseSuccessor(now time.Time) int {
-	isMeasuring := !p.network.certified.IsComplete() && now.Sub(p.view.startedAt) < min(shortTerm, p.maxTerm)/2
+	isMeasuring := !p.network.certified.IsComplete() && now.Sub(p.view.startedAt) < min(shortTerm, p.maxTerm)/4
 	if !p.MayChooseSuccessor(now) || isMeasuring {
 		return NoPeer
 	}
 	if p.successor != NoPeer {
 		return p.successor
 	}
-	successor := NoPeer
-	for _, peer := range p.network.ranking {
+	for _, peer := range p.network.ranking[:p.network.candidateCount] {
 		if peer == p.self || !p.IsAvailable(now, peer) {
 			continue
 		}
-		isBetter := successor != NoPeer && p.IsExcluded(now, successor) &&
-			p.peers[peer].excludedAt.Before(p.peers[successor].excludedAt)
-		if successor == NoPeer || isBetter {
-			successor = peer
+		if p.successor == NoPeer {
+			p.successor = peer
+		} else if p.IsExcluded(now, p.successor) && p.peers[peer].excludedAt.Before(p.peers[p.successor].excludedAt) {
+			p.successor = peer
 		}
 	}
-	p.successor = successor
-	return successor
+	return p.successor
 }
 
-// MayChooseSuccessor reports whether the term is in its first half, in which the followers support the leader's
+// MayChooseSuccessor reports whether the term has only just started, so that the followers support the leader's
 // complaints about the next views. Later, that support could arrive when one of those views has begun, and end it.
 func (p *Policy) MayChooseSuccessor(now time.Time) bool {
-	return !p.view.startedAt.IsZero() && now.Sub(p.view.startedAt) < FullTerm/2
+	return !p.view.startedAt.IsZero() && now.Sub(p.view.startedAt) < shortTerm/2
 }

@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-var plantedBugs = slices.Concat(consensusBugs, resourceBugs, recoveryBugs, dataBugs, verificationBugs)
+var plantedBugs = slices.Concat(consensusBugs, leadershipBugs, resourceBugs, recoveryBugs, dataBugs, verificationBugs)
 
 var verificationBugs = []plantedBug{
 	// Certificates.

@@ -29,7 +29,7 @@ func TestWorstKnownStrategiesStayWithinTheDocumentedLatency(t *testing.T) {
 			result, err := virtual.Run(scenario)
 			require.NoError(t, err)
 			honest := consensus.AllManagers &^ consensus.SelectPeer(found.Faulty)
-			if result.P99 > 130*time.Millisecond || result.WorstGroupP99 > 145*time.Millisecond ||
+			if result.P99 > 110*time.Millisecond || result.WorstGroupP99 > 130*time.Millisecond ||
 				result.Max > 500*time.Millisecond || result.Accused&honest != 0 || result.CountDepositions(honest) > 0 {
 				t.Errorf("%s, with the accused managers %04b", result, result.Accused)
 			}

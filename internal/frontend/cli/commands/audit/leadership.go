@@ -78,7 +78,7 @@ type leaderRole struct {
 }
 
 var rolesByRank = [certificate.ManagerCount]string{
-	"takes turns", "takes turns", "leads if one of the first two cannot", "leads briefly if two others cannot",
+	"takes turns", "takes turns", "leads if one of the first two cannot", "leads briefly, as a last resort",
 }
 
 // listLeaderRoles returns the managers by rank, or by index while the round trips are not certified.

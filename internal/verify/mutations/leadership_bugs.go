@@ -1,0 +1,167 @@
+package main
+
+// leadershipBugs switch off each mechanism of the leader policy.
+var leadershipBugs = []plantedBug{
+	{
+		name: "policy: a peer's claim sets its deadline", file: "internal/consensus/leadership/network.go",
+		original:    "to == n.self {",
+		replacement: "false {",
+		test:        "internal/verify/lab/virtual TestClaimedRoundTripsLengthenNoDeadlineWithoutCertification",
+	},
+	{
+		name: "policy: reports raise a certified round trip", file: "internal/wire/roundtrip/roundtrip.go",
+		original:    "(m[link] == 0 || roundTrip+minDecreaseMicroseconds <= m[link])",
+		replacement: "true",
+		test:        "internal/state TestReportsSetAndLowerRoundTripsButNeverRaiseThem",
+	},
+	{
+		name: "policy: the certified round trips are ignored", file: "internal/consensus/pacemaker.go",
+		original:    "c.policy.SetCertifiedRoundTrips(c.application.GetRoundTrips(c.root.execution.State))",
+		replacement: "",
+		test:        "internal/verify/lab/virtual TestLeaderThatAvoidsItsTermsIsNotChosenAgain",
+	},
+	{
+		name: "policy: a probe accepts any nonce", file: "internal/consensus/leadership/probe.go",
+		original:    " || nonce != p.nonce",
+		replacement: "",
+		test:        "internal/consensus/leadership TestProbeAcceptsOnlyItsOutstandingNonce",
+	},
+	{
+		name: "policy: the leader's own link lengthens its margin", file: "internal/consensus/leadership/deadline.go",
+		original:    " && peer != p.view.leader",
+		replacement: "",
+		test:        "internal/consensus/leadership TestTimeoutFollowsTheCertifiedRoundTrip",
+	},
+	{
+		name: "policy: jitter lengthens no deadline", file: "internal/consensus/leadership/network.go",
+		original:    "return excess + excess/2",
+		replacement: "return 0 * excess",
+		test:        "internal/consensus/leadership TestJitterOfOtherLinksLengthensTheDeadlineButOnePauseDoesNot",
+	},
+	{
+		name: "policy: overdue time has no limit", file: "internal/consensus/leadership/deadline.go",
+		original:    "record.overdue.balance >= limit",
+		replacement: "false",
+		test:        "internal/verify/lab/virtual TestFaultyLeaderIsDeposedOnce",
+	},
+	{
+		name: "policy: overdue time never fades", file: "internal/consensus/leadership/deadline.go",
+		original:    "float64(a.balance)*decay",
+		replacement: "float64(a.balance)*max(decay, 1)",
+		test:        "internal/consensus/leadership TestOverdueTimeAddsUpAndFades",
+	},
+	{
+		name: "policy: delays of others give no credit", file: "internal/consensus/leadership/network.go",
+		original:    "leader != source && sample > expected",
+		replacement: "false",
+		test:        "internal/consensus/leadership TestDelaysOfOthersExcuseOverdueTimeButNoStall",
+	},
+	{
+		name: "policy: credit excuses a stall", file: "internal/consensus/leadership/deadline.go",
+		original:    "> p.applyBackoff(stallTimeout) {",
+		replacement: "> p.maxTimeout {",
+		test:        "internal/consensus/leadership TestDelaysOfOthersExcuseOverdueTimeButNoStall",
+	},
+	{
+		name: "policy: a follower's pause counts against the leader", file: "internal/consensus/leadership/block.go",
+		original:    "p.pausedAt, p.resumedAt = wakeAt, now",
+		replacement: "p.pausedAt = wakeAt",
+		test:        "internal/consensus/leadership TestOwnPauseIsNotChargedToTheLeader",
+	},
+	{
+		name: "policy: a leader's padding lengthens its deadline", file: "internal/consensus/leadership/block.go",
+		original:    "-execution.LeaderCost - execution.ValidationCost",
+		replacement: "0",
+		test:        "internal/consensus/leadership TestOnlyWorkThatTheLeaderCannotChooseLengthensItsDeadline",
+	},
+	{
+		name: "policy: a burst of blocks is free", file: "internal/consensus/leadership/block.go",
+		original:    "parent.chargedUntil.Add(blockCharge)",
+		replacement: "parent.chargedUntil.Add(0*blockCharge)",
+		test:        "internal/consensus/leadership TestBurstsOfBlocksAndTheLeadersOwnReportsCountAsLate",
+	},
+	{
+		name: "policy: a successor gets no time to fetch its base", file: "internal/consensus/leadership/term.go",
+		original:    "if isViewChange {",
+		replacement: "if false {",
+		test:        "internal/verify/lab/virtual TestSuccessorHasTimeToFetchItsBaseFromADistantManager",
+	},
+	{
+		name: "policy: failed terms raise no limit", file: "internal/consensus/leadership/exclusion.go",
+		original:    "p.failedTermCount++",
+		replacement: "p.failedTermCount = 0",
+		test:        "internal/consensus/leadership TestLimitsRiseFromTheSecondFailedTermUntilTermsComplete",
+	},
+	{
+		name: "policy: an unavailable leader gets its timeout", file: "internal/consensus/leadership/timeout.go",
+		original:    "p.isOnlyUnavailablePeer(now, p.view.leader)",
+		replacement: "false",
+		test:        "internal/consensus/leadership TestOnlyUnavailableLeaderFailsAtOnce",
+	},
+	{
+		name: "policy: a deposed leader is chosen again", file: "internal/consensus/leadership/term.go",
+		original:    "p.IsExcluded(now, p.successor) && p.peers[peer]",
+		replacement: "false && p.peers[peer]",
+		test:        "internal/verify/lab/virtual TestFaultyLeaderIsDeposedOnce",
+	},
+	{
+		name: "policy: a distant manager is chosen", file: "internal/consensus/leadership/network.go",
+		original:    "n.candidateCount--",
+		replacement: "_ = n.candidateCount",
+		test:        "internal/consensus/leadership TestSuccessorIsTheNearestThatIsNotExcluded",
+	},
+	{
+		name: "policy: a successor may skip its own view", file: "internal/consensus/leadership/term.go",
+		original:    "p.successor != NoPeer && p.successor != p.view.leader",
+		replacement: "false",
+		test:        "internal/consensus/leadership TestSuccessorThatSkipsItsOwnViewIsExcluded",
+	},
+	{
+		name: "policy: a late choice of a successor excludes a leader", file: "internal/consensus/leadership/exclusion.go",
+		original:    "if isNew && p.view.previousLeader",
+		replacement: "if isNew && false && p.view.previousLeader",
+		test:        "internal/consensus/leadership TestLateChoiceOfASuccessorIsNotSupportedAndExcludesNobody",
+	},
+	{
+		name: "policy: a leader may end its term early", file: "internal/consensus/leadership/term.go",
+		original:    "p.excludeManager(now, p.view.leader, \"it ended its term early\")",
+		replacement: "_ = now",
+		test:        "internal/consensus/leadership TestLeaderThatEndsItsTermEarlyIsExcluded",
+	},
+	{
+		name: "policy: a leader may overrun its term", file: "internal/consensus/leadership/timeout.go",
+		original:    "!hasOverrun ||",
+		replacement: "hasOverrun ||",
+		test:        "internal/consensus/leadership TestLeaderThatOverrunsItsTermFails",
+	},
+	{
+		name: "policy: false rejoins shorten every term", file: "internal/consensus/leadership/term.go",
+		original:    "now.Sub(p.rejoinTermEnds[0]) >= memory",
+		replacement: "true",
+		test:        "internal/verify/lab/virtual TestFalseRejoinsShortenOnlyAFewTerms",
+	},
+	{
+		name: "policy: followers echo nothing", file: "internal/consensus/echo.go",
+		original:    "for peer, complaint := range current.complaints {",
+		replacement: "for peer, complaint := range current.complaints[:0] {",
+		test:        "internal/verify/lab/virtual TestStarvedFollowerGetsAnEcho",
+	},
+	{
+		name: "policy: the end of a term is not echoed", file: "internal/consensus/leadership/echo.go",
+		original:    " || p.isTermEnding(now, p.getTermLength())",
+		replacement: "",
+		test:        "internal/verify/lab/virtual TestWithheldLastBlocksDoNotDeposeTheSuccessor",
+	},
+	{
+		name: "policy: a leader does not pause for slow followers", file: "internal/consensus/leadership/block.go",
+		original:    "p.view.leader == p.self && !executed.isSaturated",
+		replacement: "false",
+		test:        "internal/consensus/leadership TestLeaderProposesLessOftenWhileCommitsAreLate",
+	},
+	{
+		name: "policy: large commands are not timed", file: "internal/manager/pool/forwarding.go",
+		original:    "!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)",
+		replacement: "false",
+		test:        "internal/manager/pool TestLargeCommandIsTimedWithThoseBehindIt",
+	},
+}
