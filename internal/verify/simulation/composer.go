@@ -31,7 +31,9 @@ type program struct {
 	heightOffset, ancestorViewOffset uint64
 	blockCount, payloadBytes         int
 	isClosed                         bool
-	steps                            []programStep
+	// With isForked, the peers that a step leaves out get the same messages about a sibling of the chain.
+	isForked bool
+	steps    []programStep
 	// The program signs remainingCount more chains, one in each period.
 	remainingCount int
 	period         time.Duration
@@ -80,6 +82,12 @@ func (c *composer) drawProgram() *program {
 		payloadBytes:   emptyCommandBytes * drawElement(sim, 0, 0, 1, consensus.WindowBytes/window/emptyCommandBytes, consensus.WindowBytes/3/emptyCommandBytes),
 		remainingCount: drawElement(sim, 1, 1, 4, 30), period: drawElement(sim, 10*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond),
 	}
+	// Independent choices would rarely give a chain that honest managers vote for.
+	if sim.drawChance(0.3) {
+		drawn.selectView, drawn.selectParent = drawElement(sim, c.findLedView, c.findLedView, c.findNextView), c.findVotedBlock
+		drawn.heightOffset, drawn.ancestorViewOffset, drawn.blockCount = 0, 0, 1+sim.random.IntN(window)
+	}
+	drawn.isForked = sim.drawChance(0.4)
 	if drawn.blockCount*drawn.payloadBytes > 4*consensus.WindowBytes {
 		drawn.blockCount = 4 * consensus.WindowBytes / drawn.payloadBytes
 	}
@@ -115,21 +123,28 @@ func (c *composer) runProgram(running *program) {
 	if chain[0].View == c.findLedView() && sim.drawChance(0.7) {
 		c.withdrawNode()
 	}
+	var sibling []*archivedBlock
+	if running.isForked {
+		sibling = c.signChain(running)
+	}
 	for _, step := range running.steps {
-		sim.ScheduleAfter(step.delay, func() { c.runStep(step, chain) })
+		sim.ScheduleAfter(step.delay, func() {
+			c.runStep(step, step.recipients, chain)
+			c.runStep(step, consensus.AllManagers&^step.recipients, sibling)
+		})
 	}
 	running.remainingCount--
 	sim.ScheduleAfter(running.period, func() { c.runProgram(running) })
 }
 
-func (c *composer) runStep(step programStep, chain []*archivedBlock) {
-	if c.isSilent || !c.selectSender() {
+func (c *composer) runStep(step programStep, recipients consensus.PeerSet, chain []*archivedBlock) {
+	if c.isSilent || chain == nil || !c.selectSender() {
 		return
 	}
 	messages := step.build(chain)
 	for range step.copyCount {
 		for _, message := range messages {
-			c.sendEach(step.recipients, 0, func() *peerpb.PeerMessage { return message })
+			c.sendEach(recipients, 0, func() *peerpb.PeerMessage { return message })
 		}
 	}
 }

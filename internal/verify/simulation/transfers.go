@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxShortResponses limits the successive round trips for one chain that each bring less than a quarter of a window.
-	maxShortResponses = 3
+	maxShortResponses = 2
 	// Each message pays for allocatedBytesPerMessage, and allocatedBytesPerByte for each of its bytes. A peer may cause
 	// allocatedBurstBytes more than it has paid for.
 	allocatedBytesPerMessage = 1 << 10
