@@ -5,7 +5,7 @@ import "time"
 const (
 	// The heap may grow by heapHeadroomBytes between collections, within the range of GOGC from minGCPercent to
 	// maxGCPercent, in multiples of gcPercentStep.
-	heapHeadroomBytes          = 192 << 20
+	heapHeadroomBytes          = 112 << 20
 	minGCPercent, maxGCPercent = 100, 300
 	gcPercentStep              = 25
 	gcTuningInterval           = 250 * time.Millisecond

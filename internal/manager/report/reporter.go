@@ -44,6 +44,7 @@ func (r *Reporter) Run(ctx context.Context) {
 	var window reportWindow
 	// waitingSince is when the window last had space.
 	var waitingSince time.Time
+	var lastCollectedAt time.Time
 	for {
 		isDue := false
 		select {
@@ -72,7 +73,9 @@ func (r *Reporter) Run(ctx context.Context) {
 			Committed: committed.State, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
 			IsSmall:              time.Since(waitingSince) >= smallReportDelay,
 			ReducedStatusUpdates: witness.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
+			MaxExits:             getExitLimit(committed.State.Fleet().CountWorkers(), time.Since(lastCollectedAt)),
 		})
+		lastCollectedAt = time.Now()
 		if window.recordReport(sequence, len(statusUpdates)); isDue || len(statusUpdates) > 0 {
 			report := &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, Height: committed.Checkpoint.Height}
 			if !committed.State.IsBelowLevel3() {
@@ -86,6 +89,16 @@ func (r *Reporter) Run(ctx context.Context) {
 		case <-time.After(statusUpdateReportInterval):
 		}
 	}
+}
+
+// getExitLimit returns how many exits of assigned tasks a report may hold, elapsed after the previous one.
+//
+// The budget of a block bounds all other status updates, because they follow from its starts and stops. Nothing bounds
+// how many tasks crash at once, and every command would wait behind the blocks that record them.
+func getExitLimit(workerCount int, elapsed time.Duration) int {
+	perSecond := max(minExitsPerSecond, exitsPerWorkerAndSecond*workerCount)
+	interval := min(max(elapsed, statusUpdateReportInterval), maxExitInterval)
+	return perSecond * int(interval.Milliseconds()) / 1000
 }
 
 // publishReport completes and signs report, and gives it to this manager and its peers.

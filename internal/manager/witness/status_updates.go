@@ -35,6 +35,8 @@ type Draft struct {
 	IsSmall bool
 	// ReducedStatusUpdates is subtracted from MaxReportStatusUpdates.
 	ReducedStatusUpdates int
+	// MaxExits, unless 0, limits the exits of tasks that were not told to stop.
+	MaxExits int
 }
 
 // GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers.
@@ -52,6 +54,7 @@ type statusUpdateCollector struct {
 	// remainingBytes is the capacity left for status updates.
 	remainingBytes int
 	isFull         bool
+	exitCount      int
 }
 
 // HasUnsettledWorkers reports whether CollectStatusUpdates may have something to return, now or after a further commit.
@@ -131,8 +134,27 @@ func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) 
 		}
 	}
 	o.inferExits(c.Committed, c.Signer)
-	o.queuedTasks = slices.DeleteFunc(o.queuedTasks, func(taskID uint64) bool { return !c.isFull && c.examineStatusUpdate(o, taskID) })
+	// After an exit that must wait, so does the rest of the worker's queue. A report then costs one step for each worker of a
+	// storm, and not one for each task.
+	mustWait := false
+	o.queuedTasks = slices.DeleteFunc(o.queuedTasks, func(taskID uint64) bool {
+		mustWait = mustWait || c.isFull || c.exceedsExitLimit(o.statusUpdates[taskID].statusUpdate)
+		return !mustWait && c.examineStatusUpdate(o, taskID)
+	})
 	return len(o.queuedTasks) == 0 && o.changeCounter <= committedCounter
+}
+
+// isUnrequestedExit reports whether statusUpdate is the exit of a task that is still assigned.
+func (c *statusUpdateCollector) isUnrequestedExit(statusUpdate *statepb.TaskStatusUpdate) bool {
+	if !statusUpdate.Exited {
+		return false
+	}
+	progress, found := c.Committed.Fleet().GetTaskProgress(statusUpdate.TaskId)
+	return found && !progress.Stopping
+}
+
+func (c *statusUpdateCollector) exceedsExitLimit(statusUpdate *statepb.TaskStatusUpdate) bool {
+	return c.MaxExits > 0 && c.exitCount >= c.MaxExits && c.isUnrequestedExit(statusUpdate)
 }
 
 // examineStatusUpdate adds, defers or drops the queued status update of a task, and reports whether it leaves the queue.
@@ -152,7 +174,11 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 		if c.isFull = c.remainingBytes < 0 || len(c.statusUpdates) == MaxReportStatusUpdates-c.ReducedStatusUpdates; c.isFull {
 			return false
 		}
-		if c.statusUpdates = append(c.statusUpdates, pending.statusUpdate); pending.isRepeated {
+		if c.isUnrequestedExit(pending.statusUpdate) {
+			c.exitCount++
+		}
+		c.statusUpdates = append(c.statusUpdates, pending.statusUpdate)
+		if pending.isRepeated {
 			return false
 		}
 		pending.sequence, c.references = c.Sequence, append(c.references, statusUpdateReference{o, taskID})

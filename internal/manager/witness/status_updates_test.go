@@ -79,6 +79,28 @@ func TestStatusUpdateIsKeptWhileTheStateLagsAndRepeatedUntilProposed(t *testing.
 	r.expectSettled()
 }
 
+func TestStormOfExitsIsSpreadOverReportsAndDelaysNoOtherWorker(t *testing.T) {
+	const taskCount, maxExits = 10, 4
+	r := newReporter(t, taskCount)
+	otherKey := addWorker(r.chain, "north-1")
+	otherTaskID := deployService(r.chain, taskCount+1).TaskChanges[0].TaskID
+	for _, taskID := range r.taskIDs {
+		r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 1})
+	}
+	started := &statepb.TaskStatusUpdate{TaskId: otherTaskID, Started: true}
+	recordStatus(t, r.witness, otherKey, r.chain.State.Fleet().GetChangeCounter(1), started)
+	for _, expectedCount := range []int{maxExits + 1, maxExits, taskCount - 2*maxExits} {
+		r.sequence++
+		draft := Draft{Committed: r.chain.State, Sequence: r.sequence, ProposedSequence: r.proposedSequence, MaxExits: maxExits}
+		statusUpdates := r.witness.CollectStatusUpdates(draft)
+		if len(statusUpdates) != expectedCount {
+			t.Fatalf("the report has status updates %v, expected %d", statusUpdates, expectedCount)
+		}
+		r.commitReport(&statepb.Report{Sequence: r.sequence, StatusUpdates: statusUpdates})
+	}
+	r.expectSettled()
+}
+
 func TestLeaderCanDelayAStatusUpdateOnlyOnce(t *testing.T) {
 	r := newReporter(t, 1)
 	r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: r.taskIDs[0], Exited: true, ExitCode: 3})

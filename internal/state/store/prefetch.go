@@ -3,8 +3,6 @@ package store
 import (
 	"bytes"
 	"slices"
-
-	"github.com/quorate/quorate/internal/state/table"
 )
 
 // Most of the time of a decision is spent waiting for memory: a task leads to its worker, template, service and slot, and
@@ -106,53 +104,6 @@ func (st *Store) prefetchServiceBatch(services []*Service) {
 		}
 	}
 	st.Block.prefetchSum += sum
-}
-
-// prefetchPaths loads the nodes from t, a subtree of height, to the first leaves with indexes.
-func (t merkleTree) prefetchPaths(height uint32, indexes []uint32) (sum uint64) {
-	indexes = indexes[:min(len(indexes), PrefetchBatchSize)]
-	var nodes [PrefetchBatchSize]*[2]merkleTree
-	for position := range indexes {
-		nodes[position] = t.children
-	}
-	for ; height > 0; height-- {
-		for position, index := range indexes {
-			if node := nodes[position]; node != nil {
-				sum += uint64(node[0].hash[0]) + uint64(node[1].hash[len(t.hash)-1])
-				nodes[position] = node[index>>(height-1)&1].children
-			}
-		}
-	}
-	return sum
-}
-
-// prefetchAssignments loads what the encoding of the assignments of the first workers with indexes reads.
-func prefetchAssignments(all *table.Array[Worker], indexes []uint32) (sum uint64) {
-	workers := make([]*Worker, 0, PrefetchBatchSize)
-	for _, index := range indexes[:min(len(indexes), PrefetchBatchSize)] {
-		if w := all.Get(index); w != nil {
-			workers = append(workers, w)
-		}
-	}
-	for _, w := range workers {
-		sum += uint64(len(w.Spec.GetKey())) + uint64(len(w.Tasks)) + uint64(w.AssignedCount)
-	}
-	for _, w := range workers {
-		for _, t := range w.Tasks {
-			sum += t.ID + uint64(t.Address)
-		}
-	}
-	for _, w := range workers {
-		for _, t := range w.Tasks {
-			sum += uint64(len(t.Template.ServiceName)) + uint64(t.Template.Hash[len(t.Template.Hash)-1])
-		}
-	}
-	for _, w := range workers {
-		for _, t := range w.Tasks {
-			sum += uint64(readFirstByte(t.Template.ServiceName))
-		}
-	}
-	return sum
 }
 
 func readFirstByte(text string) byte {
