@@ -315,7 +315,10 @@ func TestRandomHistoriesKeepTheDataInvariants(t *testing.T) {
 	for shard := range shardCount {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
 			t.Parallel()
+			var currentSeed uint64
+			defer func() { t.Logf("last seed: %d", currentSeed) }()
 			for seed := *firstSeed + shard; seed < *firstSeed+*historyCount; seed += shardCount {
+				currentSeed = seed
 				h := newDataHistory(t, seed)
 				if h.run(); len(h.checker.violations) > 0 {
 					recorded := newDataHistory(t, seed)

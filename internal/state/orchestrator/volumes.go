@@ -140,6 +140,23 @@ func retryUnplacedSlots(st *store.Store, s *store.Service) {
 	}
 }
 
+// retrySlotOf makes the slot of the deleted task t vacant if it is unplaced. t may have restricted it although it awaits
+// another worker, and may belong to an earlier service of the same name.
+func (c *taskController) retrySlotOf(t *store.Task) {
+	if !c.store.UsesData(t) {
+		return
+	}
+	s, err := c.store.FindServiceByName(t.Template.ServiceName)
+	if err != nil || s.IsGlobal() {
+		return
+	}
+	if sl := s.GetSlot(t.Slot); sl != nil && sl.Phase == store.PhaseUnplaced {
+		s = c.store.EditService(s.GetIndex())
+		c.store.WriteSlot(s, t.Slot, sl.Vacate(sl.Cause))
+		c.store.Queues.Enqueue(s)
+	}
+}
+
 // recordVolumes pins the slot of t, which may have run, to its worker.
 func (c *taskController) recordVolumes(t *store.Task) {
 	if isPinned(c.store, t) && !t.DataDiscarded {
