@@ -24,56 +24,56 @@ type signer struct {
 // IsJoinToken reports whether key belongs to a join token. That includes a used-up or recently expired token, so
 // that its holder can resend a command for the receipt, or learn why it cannot join.
 func (s *State) IsJoinToken(key certificate.PublicKey) bool {
-	signer, found := s.findSigner(key)
+	signer, found := s.getAccess().findSigner(key)
 	return found && signer.operator == nil
 }
 
-func (s *State) findSigner(key certificate.PublicKey) (signer, bool) {
-	if operator, found := s.FindOperator(key); found {
+func (c accessController) findSigner(key certificate.PublicKey) (signer, bool) {
+	if operator, found := c.findOperator(key); found {
 		return signer{name: operator.Name, operator: operator}, true
 	}
-	if token, found := s.joinTokens.byKey.Get(string(key[:])); found && !s.isPastRetention(token) {
+	if token, found := c.joinTokens.byKey.Get(string(key[:])); found && !c.isPastRetention(token) {
 		return signer{name: token.Name}, true
 	}
 	return signer{}, false
 }
 
-func (s *State) isPastRetention(token *api.JoinToken) bool {
-	return token.ExpiresAtMs <= s.header.TimeMs-joinTokenRetentionMs
+func (c accessController) isPastRetention(token *api.JoinToken) bool {
+	return token.ExpiresAtMs <= c.header.TimeMs-joinTokenRetentionMs
 }
 
 // checkKeyUnused validates a signing key that is about to gain rights. One key never has two kinds of rights, so
 // that a stolen manager or worker key is worth nothing else.
-func (s *State) checkKeyUnused(encoded []byte) error {
+func (c accessController) checkKeyUnused(encoded []byte) error {
 	key, err := certificate.ParsePublicKey(encoded)
 	if err != nil {
 		return err
 	}
-	if holder := s.describeKeyHolder(key); holder != "" {
+	if holder := c.describeKeyHolder(key); holder != "" {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "key %s already belongs to %s", key, holder)
 	}
 	return nil
 }
 
-func (s *State) describeKeyHolder(key certificate.PublicKey) string {
-	if operator, found := s.operators.byKey.Get(string(key[:])); found {
+func (c accessController) describeKeyHolder(key certificate.PublicKey) string {
+	if operator, found := c.operators.byKey.Get(string(key[:])); found {
 		return stable.Sprintf("operator %q", operator.Name)
 	}
-	if token, found := s.joinTokens.byKey.Get(string(key[:])); found {
+	if token, found := c.joinTokens.byKey.Get(string(key[:])); found {
 		return stable.Sprintf("join token %q", token.Name)
 	}
-	if index, found := s.Fleet().FindWorkerByKey(key); found {
-		return stable.Sprintf("worker %q", s.Fleet().GetWorkerSpec(index).GetName())
+	if index, found := c.Fleet().FindWorkerByKey(key); found {
+		return stable.Sprintf("worker %q", c.Fleet().GetWorkerSpec(index).GetName())
 	}
-	if s.Fleet().IsRemovedWorker(key) {
+	if c.Fleet().IsRemovedWorker(key) {
 		return "a worker that has been removed"
 	}
-	if retired, found := s.retiredKeys.Get(string(key[:])); found {
+	if retired, found := c.retiredKeys.Get(string(key[:])); found {
 		return fmt.Sprintf("a manager of epoch %d", retired.Epoch)
 	}
-	replacement := s.membership.Replacement
+	replacement := c.membership.Replacement
 	for _, manager := range slices.Concat(
-		s.membership.Managers.GetManagers(), replacement.GetStagedManagers().GetManagers(), []*api.Manager{replacement.GetNewcomer()},
+		c.membership.Managers.GetManagers(), replacement.GetStagedManagers().GetManagers(), []*api.Manager{replacement.GetNewcomer()},
 	) {
 		if bytes.Equal(manager.GetSigningKey(), key[:]) {
 			return stable.Sprintf("manager %q", manager.Name)
@@ -92,7 +92,7 @@ func normalizeLabels(labels []*api.Label) ([]*api.Label, error) {
 	return copies, err
 }
 
-func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
+func (c accessController) createJoinToken(request *request, token *api.JoinToken) error {
 	if err := spec.ValidateName("join token", token.GetName()); err != nil {
 		return err
 	}
@@ -106,49 +106,49 @@ func (s *State) createJoinToken(request *request, token *api.JoinToken) error {
 		return err
 	}
 	// The new token displaces those that are past retention, and an expired one of the same name.
-	displaced := s.joinTokens.listMatching(func(other *api.JoinToken) bool {
-		return s.isPastRetention(other) || other.Name == token.Name && other.ExpiresAtMs <= s.header.TimeMs
+	displaced := c.joinTokens.listMatching(func(other *api.JoinToken) bool {
+		return c.isPastRetention(other) || other.Name == token.Name && other.ExpiresAtMs <= c.header.TimeMs
 	})
-	existing, exists := s.joinTokens.byName.Get(token.Name)
+	existing, exists := c.joinTokens.byName.Get(token.Name)
 	switch {
-	case token.ExpiresAtMs <= s.header.TimeMs:
-		return stable.Errorf("join token %q has expires_at_ms %d, expected more than the cluster time %d", token.Name, token.ExpiresAtMs, s.header.TimeMs)
+	case token.ExpiresAtMs <= c.header.TimeMs:
+		return stable.Errorf("join token %q has expires_at_ms %d, expected more than the cluster time %d", token.Name, token.ExpiresAtMs, c.header.TimeMs)
 	case token.RemainingUses == 0:
 		return stable.Errorf("join token %q has 0 uses, expected at least 1", token.Name)
 	case exists && !slices.Contains(displaced, existing):
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "join token %q already exists", token.Name)
-	case s.operators.byName.Has(token.Name):
+	case c.operators.byName.Has(token.Name):
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to an operator, and events name both as signers", token.Name)
-	case s.joinTokens.byName.Len()-len(displaced) >= MaxJoinTokens:
+	case c.joinTokens.byName.Len()-len(displaced) >= MaxJoinTokens:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d join tokens, which is the limit", MaxJoinTokens)
 	}
-	if err := cmp.Or(s.checkKeyUnused(token.Key), s.checkNotProposed(token.Name, token.Key)); err != nil {
+	if err := cmp.Or(c.checkKeyUnused(token.Key), c.checkNotProposed(token.Name, token.Key)); err != nil {
 		return err
 	}
 	for _, other := range displaced {
-		s.joinTokens.delete(other)
+		c.joinTokens.delete(other)
 		request.accessRevoked = true
 	}
-	s.joinTokens.set(&api.JoinToken{
+	c.joinTokens.set(&api.JoinToken{
 		Name: token.Name, Key: token.Key, ExpiresAtMs: token.ExpiresAtMs, RemainingUses: token.RemainingUses, Labels: labels, Region: token.Region,
 	})
 	return nil
 }
 
-func (s *State) revokeJoinToken(name string) error {
-	token, found := s.joinTokens.byName.Get(name)
+func (c accessController) revokeJoinToken(name string) error {
+	token, found := c.joinTokens.byName.Get(name)
 	if !found {
 		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "join token %.64q does not exist", name)
 	}
-	s.joinTokens.delete(token)
+	c.joinTokens.delete(token)
 	return nil
 }
 
-func (s *State) joinWorker(request *request, spec *api.WorkerSpec) error {
+func (c accessController) joinWorker(request *request, spec *api.WorkerSpec) error {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
-	token, _ := s.joinTokens.byName.Get(request.signer.name)
+	token, _ := c.joinTokens.byName.Get(request.signer.name)
 	switch {
-	case token.ExpiresAtMs <= s.header.TimeMs:
+	case token.ExpiresAtMs <= c.header.TimeMs:
 		return rejection.New(denied, "join token %q has expired", token.Name)
 	case token.RemainingUses == 0:
 		return rejection.New(denied, "join token %q has no uses left", token.Name)
@@ -162,20 +162,20 @@ func (s *State) joinWorker(request *request, spec *api.WorkerSpec) error {
 	if token.Region != "" {
 		spec.Region = token.Region
 	}
-	if err := s.addWorker(request.command.ID, spec); err != nil {
+	if err := c.addWorker(request.command.ID, spec); err != nil {
 		return err
 	}
 	token = token.CloneVT()
 	token.RemainingUses--
-	s.joinTokens.set(token)
+	c.joinTokens.set(token)
 	return nil
 }
 
-func (s *State) addWorker(commandID certificate.Hash, spec *api.WorkerSpec) error {
-	if err := cmp.Or(s.checkKeyUnused(spec.GetKey()), s.checkNotProposed("", spec.GetKey())); err != nil {
+func (c accessController) addWorker(commandID certificate.Hash, spec *api.WorkerSpec) error {
+	if err := cmp.Or(c.checkKeyUnused(spec.GetKey()), c.checkNotProposed("", spec.GetKey())); err != nil {
 		return stable.Errorf("worker %.64q: %w", spec.GetName(), err)
 	}
-	_, err := s.orchestrator.AddWorker(commandID, spec)
+	_, err := c.orchestrator.AddWorker(commandID, spec)
 	return err
 }
 

@@ -16,8 +16,8 @@ type authority struct {
 	scope    spec.Scope
 }
 
-func (s *State) getAuthority(operator *api.Operator) authority {
-	return authority{operator, spec.Scope{Prefix: operator.GetServicePrefix(), MatchesPartialParts: s.IsBelowLevel3()}}
+func (c *clusterContext) getAuthority(operator *api.Operator) authority {
+	return authority{operator, spec.Scope{Prefix: operator.GetServicePrefix(), MatchesPartialParts: c.IsBelowLevel3()}}
 }
 
 // checkOperation checks the role, and the names that operation uses. signerName is that of the operator or join token.

@@ -229,6 +229,6 @@ func (s *State) fitQuotasToUsage() {
 				*field = uint64(min(2*used[resource], maxQuota))
 			}
 		}
-		s.setOperator(operator)
+		s.getAccess().setOperator(operator)
 	}
 }

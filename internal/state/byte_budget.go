@@ -16,24 +16,28 @@ func (c *Command) GetChargedBytes() int {
 }
 
 // getByteRate returns how many bytes a key's budget gains in a second.
-func (s *State) getByteRate() int64 {
-	return max(MinByteRate, byteRatePerWorker*int64(s.Fleet().CountWorkers()))
+func (c *clusterContext) getByteRate() int64 {
+	return max(MinByteRate, byteRatePerWorker*int64(c.Fleet().CountWorkers()))
 }
 
 // getUsedBytes returns the part of usage, which may be nil, that has not been refilled yet.
-func (s *State) getUsedBytes(usage *statepb.ByteUsage) int64 {
-	elapsedMs := min(s.header.TimeMs-usage.GetAtMs(), maxByteRefillMs)
-	return max(usage.GetByteCount()-elapsedMs*s.getByteRate()/1000, 0)
+func (c sessionController) getUsedBytes(usage *statepb.ByteUsage) int64 {
+	elapsedMs := min(c.header.TimeMs-usage.GetAtMs(), maxByteRefillMs)
+	return max(usage.GetByteCount()-elapsedMs*c.getByteRate()/1000, 0)
 }
 
 // GetByteBudget returns what is left of the budget of signer. A block may hold a charged command as long as the budget
 // is positive after the signer's earlier commands in it, so the largest command is never starved by smaller ones.
 func (s *State) GetByteBudget(signer certificate.PublicKey) int {
-	if s.IsLevel1() {
+	return s.getSessions().getByteBudget(signer)
+}
+
+func (c sessionController) getByteBudget(signer certificate.PublicKey) int {
+	if c.IsLevel1() {
 		return math.MaxInt32
 	}
-	usage, _ := s.byteUsages.Get(string(signer[:]))
-	return int(ByteBurstSeconds*s.getByteRate() - s.getUsedBytes(usage))
+	usage, _ := c.byteUsages.Get(string(signer[:]))
+	return int(ByteBurstSeconds*c.getByteRate() - c.getUsedBytes(usage))
 }
 
 // IsByteBudgetLow reports whether commands of signer may have had to wait for the budget within the last second.
@@ -42,21 +46,21 @@ func (s *State) IsByteBudgetLow(signer certificate.PublicKey) bool {
 }
 
 // chargeBytes charges all commands of a block, also those that produced no result.
-func (s *State) chargeBytes(commands []*Command) {
+func (c sessionController) chargeBytes(commands []*Command) {
 	for _, command := range commands {
 		if charged := command.GetChargedBytes(); charged > 0 {
 			key := string(command.Signer[:])
-			usage, _ := s.byteUsages.Get(key)
-			s.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: s.getUsedBytes(usage) + int64(charged), AtMs: s.header.TimeMs})
+			usage, _ := c.byteUsages.Get(key)
+			c.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: c.getUsedBytes(usage) + int64(charged), AtMs: c.header.TimeMs})
 		}
 	}
 }
 
 // sweepByteUsages visits one row, which the height selects.
-func (s *State) sweepByteUsages() {
-	if count := uint64(s.byteUsages.Len()); count > 0 {
-		if key, usage, _ := s.byteUsages.GetAt(int(s.header.Height % count)); s.getUsedBytes(usage) == 0 {
-			s.byteUsages.Delete(key)
+func (c sessionController) sweepByteUsages() {
+	if count := uint64(c.byteUsages.Len()); count > 0 {
+		if key, usage, _ := c.byteUsages.GetAt(int(c.header.Height % count)); c.getUsedBytes(usage) == 0 {
+			c.byteUsages.Delete(key)
 		}
 	}
 }

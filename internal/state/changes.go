@@ -37,7 +37,7 @@ func (s *State) captureWorkerFields(name string) func() []field {
 }
 
 func (s *State) captureSecretFields(name string) func() []field {
-	version, _, _ := s.resolveSecret(name)
+	version, _, _ := s.getSecrets().resolveSecret(name)
 	return func() []field { return []field{{"version", formatUnlessZero(version)}} }
 }
 

@@ -10,9 +10,9 @@ import (
 )
 
 // copyConditions returns the conditions of a report that are within the limits, without unknown fields.
-func (s *State) copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
+func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
 	maxBytes := statepb.MaxConditionBytes
-	if s.IsBelowLevel3() {
+	if c.IsBelowLevel3() {
 		maxBytes = statepb.Level2MaxConditionBytes
 	}
 	for _, condition := range conditions[:min(len(conditions), statepb.MaxReportConditions)] {
@@ -35,13 +35,13 @@ func copyTunnel(tunnel *api.WorkerTunnel) *api.WorkerTunnel {
 }
 
 // applyConditions applies each condition that the recent reports of two managers hold.
-func (s *State) applyConditions(reporters [certificate.ManagerCount]*statepb.Reporter) {
+func (c witnessController) applyConditions(reporters [certificate.ManagerCount]*statepb.Reporter) {
 	for index, first := range reporters {
 		for _, condition := range first.GetWorkerConditions() {
 			if slices.ContainsFunc(reporters[index+1:], func(second *statepb.Reporter) bool {
 				return slices.ContainsFunc(second.GetWorkerConditions(), condition.EqualVT)
 			}) {
-				s.orchestrator.SetWorkerCondition(condition)
+				c.orchestrator.SetWorkerCondition(condition)
 			}
 		}
 	}

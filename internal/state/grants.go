@@ -35,16 +35,16 @@ func (r permissionRules) listUncovered(services *query.Reader, name string, gran
 	return slices.Compact(missing)
 }
 
-func (s *State) updateGrant(operation *api.UpdateGrant) error {
+func (c accessController) updateGrant(operation *api.UpdateGrant) error {
 	name := operation.GetService()
 	if err := spec.ValidateName("service", name); err != nil {
 		return err
 	}
 	rules := currentPermissionRules
-	if s.IsBelowLevel3() {
+	if c.IsBelowLevel3() {
 		rules = level2PermissionRules
 	}
-	grant, exists := s.grants.Get(name)
+	grant, exists := c.grants.Get(name)
 	permissions, addErr := rules.normalize(slices.Concat(grant.GetPermissions(), operation.AddPermissions))
 	removed, removeErr := rules.normalize(operation.RemovePermissions)
 	if err := cmp.Or(addErr, removeErr); err != nil {
@@ -56,25 +56,25 @@ func (s *State) updateGrant(operation *api.UpdateGrant) error {
 			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q has no permission %q", name, permission)
 		}
 	}
-	if missing := rules.listUncovered(s.Fleet(), name, permissions); len(missing) > 0 {
+	if missing := rules.listUncovered(c.Fleet(), name, permissions); len(missing) > 0 {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"service %q still uses %s; update or remove the service first", name, strings.Join(missing, " "))
 	}
 	switch {
 	case len(permissions) == 0:
-		s.grants.Delete(name)
-	case !exists && s.grants.Len() >= MaxGrants:
+		c.grants.Delete(name)
+	case !exists && c.grants.Len() >= MaxGrants:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d grants, which is the limit", MaxGrants)
 	default:
-		s.grants.Set(name, &api.Grant{Service: name, Permissions: permissions})
+		c.grants.Set(name, &api.Grant{Service: name, Permissions: permissions})
 	}
 	return nil
 }
 
 // queryGrants lists the grants of the services in scope.
-func (s *State) queryGrants(scope spec.Scope, query *api.Query, result *api.QueryResult) {
+func (c accessController) queryGrants(scope spec.Scope, query *api.Query, result *api.QueryResult) {
 	result.Grants, result.NextPageToken = fillPage(func(yield func(string, *api.Grant) bool) {
-		for name, grant := range s.grants.Ascend(max(string(query.PageToken), scope.Prefix, query.Service)) {
+		for name, grant := range c.grants.Ascend(max(string(query.PageToken), scope.Prefix, query.Service)) {
 			if !strings.HasPrefix(name, scope.Prefix) || (query.Service != "" && name != query.Service) {
 				return
 			}

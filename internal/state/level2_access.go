@@ -25,7 +25,7 @@ func (s *State) checkLevel2DeployGrant(commandID certificate.Hash, deploy *api.D
 	}
 	candidates := []*api.Revision{{Spec: deploy.Spec}}
 	return s.checkLevel2Grant(deploy.Spec.Name, candidates, func(trial *orchestrator.Orchestrator) (uint64, error) {
-		return trial.DeployService(commandID, deploy, s.resolveSecret)
+		return trial.DeployService(commandID, deploy, s.getSecrets().resolveSecret)
 	})
 }
 
@@ -35,7 +35,7 @@ func (s *State) checkLevel2RollbackGrant(commandID certificate.Hash, rollback *a
 	}
 	candidates := s.Fleet().ListRevisions(rollback.Name)
 	return s.checkLevel2Grant(rollback.Name, candidates, func(trial *orchestrator.Orchestrator) (uint64, error) {
-		return trial.RollbackService(commandID, rollback, s.resolveSecret)
+		return trial.RollbackService(commandID, rollback, s.getSecrets().resolveSecret)
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // IsBelowLevel3 reports whether the cluster is at a feature level that lacks the behavior of level 3.
-func (s *State) IsBelowLevel3() bool { return s.membership.FeatureLevel < 3 }
+func (c *clusterContext) IsBelowLevel3() bool { return c.membership.FeatureLevel < 3 }
 
 // typeByLevel holds the pinned schema of one message type at each feature level. Index 0 is unused.
 type typeByLevel [FeatureLevel + 1]*schema.Message
@@ -28,7 +28,7 @@ func loadTypes(name string) (types typeByLevel) {
 
 // getSchemaLevel returns the level whose schema applies to s. The cluster's level can exceed FeatureLevel, in the
 // last state that this release executes.
-func (s *State) getSchemaLevel() uint32 { return min(s.membership.FeatureLevel, FeatureLevel) }
+func (c *clusterContext) getSchemaLevel() uint32 { return min(c.membership.FeatureLevel, FeatureLevel) }
 
 // interpretAtLevel returns the command as level decodes it: a later level's field is unknown and has no content.
 func (c *Command) interpretAtLevel(level uint32) *Command {

@@ -38,7 +38,7 @@ func validateAddress(address string) error {
 
 // checkKeysFresh validates the keys of a manager of the next epoch. others are the next keys accepted so far.
 func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) error {
-	if err := s.checkKeyUnused(manager.SigningKey); err != nil {
+	if err := s.getAccess().checkKeyUnused(manager.SigningKey); err != nil {
 		return stable.Errorf("manager %q needs a fresh signing key: %w", manager.Name, err)
 	}
 	// One unusable sealing key in the set would make every secret write fail.
@@ -161,7 +161,7 @@ func (s *State) completeReplacement(setHash []byte) error {
 	if err := s.checkRemainingManagers(replacement.Index); err != nil {
 		return err
 	}
-	if err := s.checkAllShared(stagedHash); err != nil {
+	if err := s.getSecrets().checkAllShared(stagedHash); err != nil {
 		return err
 	}
 	s.membership = s.membership.CloneVT()
@@ -174,7 +174,7 @@ func (s *State) cancelReplacement() error {
 		return errNoReplacement
 	}
 	if s.membership.Replacement.StagedManagers != nil {
-		s.retainShares(s.managers.Hash())
+		s.getSecrets().retainShares(s.managers.Hash())
 	}
 	s.setReplacement(nil)
 	return nil
@@ -183,7 +183,7 @@ func (s *State) cancelReplacement() error {
 // endEpoch drops what the old managers contributed. It runs in the last block of the epoch, so that the state hash
 // covers it. An unconfirmed claim of the replaced manager could otherwise pair with one of a later faulty manager.
 func (s *State) endEpoch() {
-	s.retainShares(certificate.HashManagerSet(s.NextManagers()))
+	s.getSecrets().retainShares(certificate.HashManagerSet(s.NextManagers()))
 	s.witnesses.clearClaims()
 	s.retireManagerKeys()
 	s.forgetRoundTrips(int(s.membership.Replacement.Index))

@@ -175,7 +175,7 @@ func (s *State) admitOperation(request *request, definition *operationDefinition
 	if err := s.getAuthority(request.signer.operator).checkOperation(request.signer.name, definition, operation); err != nil {
 		return err
 	}
-	if err := s.checkApproved(request, operation); err != nil {
+	if err := s.getAccess().checkApproved(request, operation); err != nil {
 		return err
 	}
 	if err := definition.checkPrecondition(s, request); err != nil {

@@ -51,7 +51,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 				if err := cmp.Or(s.checkExpectedRevision(deploy), s.checkLevel2DeployGrant(r.command.ID, deploy)); err != nil {
 					return err
 				}
-				return r.recordVersion(s.orchestrator.DeployService(r.command.ID, deploy, s.resolveSecret))
+				return r.recordVersion(s.orchestrator.DeployService(r.command.ID, deploy, s.getSecrets().resolveSecret))
 			},
 			summarize:     func(deploy *api.DeployService) string { return "image " + deploy.GetSpec().GetTask().GetImage() },
 			captureFields: (*State).captureServiceFields,
@@ -64,7 +64,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 				if err := s.checkLevel2RollbackGrant(r.command.ID, rollback); err != nil {
 					return err
 				}
-				version, err := s.orchestrator.RollbackService(r.command.ID, rollback, s.resolveSecret)
+				version, err := s.orchestrator.RollbackService(r.command.ID, rollback, s.getSecrets().resolveSecret)
 				r.revisionCost += s.orchestrator.GetRevisionCost(rollback.GetName())
 				return r.recordVersion(version, err)
 			},
@@ -120,13 +120,15 @@ func defineWorkerOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetJoinWorker, operationDefinition[*api.JoinWorker]{
 			action: "worker.join", featureLevel: 1, role: roleJoinToken, class: eventClassWorkload,
 			getTarget:     func(join *api.JoinWorker) string { return join.GetSpec().GetName() },
-			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.joinWorker(r, join.Spec) },
+			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.getAccess().joinWorker(r, join.Spec) },
 			captureFields: (*State).captureWorkerFields,
 		}),
 		defineOperation((*api.Operation).GetAddWorker, operationDefinition[*api.AddWorker]{
 			action: "worker.add", featureLevel: 1, role: roleAdmin, class: eventClassWorkload,
-			getTarget:     func(add *api.AddWorker) string { return add.GetSpec().GetName() },
-			apply:         func(s *State, r *request, add *api.AddWorker) error { return s.addWorker(r.command.ID, add.Spec) },
+			getTarget: func(add *api.AddWorker) string { return add.GetSpec().GetName() },
+			apply: func(s *State, r *request, add *api.AddWorker) error {
+				return s.getAccess().addWorker(r.command.ID, add.Spec)
+			},
 			captureFields: (*State).captureWorkerFields,
 		}),
 		defineOperation((*api.Operation).GetRemoveWorker, operationDefinition[*api.RemoveWorker]{
@@ -148,24 +150,28 @@ func defineSecretOperations() []operationDefinition[*api.Operation] {
 			getTarget: (*api.PutSecret).GetName,
 			checkPrecondition: func(s *State, r *request) error {
 				// This code makes a client wait for the reconfiguration, and seal the secret for the next manager set.
-				return s.checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_WRONG_EPOCH)
+				return s.getSecrets().checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_WRONG_EPOCH)
 			},
-			apply:         (*State).putSecret,
+			apply:         func(s *State, r *request, put *api.PutSecret) error { return s.getSecrets().putSecret(r, put) },
 			captureFields: (*State).captureSecretFields,
 		}),
 		defineOperation((*api.Operation).GetRemoveSecret, operationDefinition[*api.RemoveSecret]{
 			action: "secret.remove", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
 			getTarget: (*api.RemoveSecret).GetName,
 			checkPrecondition: func(s *State, r *request) error {
-				return s.checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_CONFLICT)
+				return s.getSecrets().checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_CONFLICT)
 			},
-			apply:         func(s *State, _ *request, remove *api.RemoveSecret) error { return s.removeSecret(remove.Name) },
+			apply: func(s *State, _ *request, remove *api.RemoveSecret) error {
+				return s.getSecrets().removeSecret(remove.Name)
+			},
 			captureFields: (*State).captureSecretFields,
 		}),
 		defineOperation((*api.Operation).GetReshareSecret, operationDefinition[*api.ReshareSecret]{
 			action: "secret.reshare", featureLevel: 1, role: roleAdmin, class: eventClassRoutine,
 			getTarget: (*api.ReshareSecret).GetName,
-			apply:     func(s *State, _ *request, reshare *api.ReshareSecret) error { return s.reshareSecret(reshare) },
+			apply: func(s *State, _ *request, reshare *api.ReshareSecret) error {
+				return s.getSecrets().reshareSecret(reshare)
+			},
 		}),
 	}
 }
@@ -175,45 +181,55 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetAddOperator, operationDefinition[*api.Operator]{
 			action: "operator.add", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
 			getTarget:     (*api.Operator).GetName,
-			apply:         func(s *State, _ *request, operator *api.Operator) error { return s.addOperator(operator) },
+			apply:         func(s *State, _ *request, operator *api.Operator) error { return s.getAccess().addOperator(operator) },
 			summarize:     func(operator *api.Operator) string { return "role " + api.FormatRole(operator) },
 			captureFields: (*State).captureOperatorFields,
 		}),
 		defineOperation((*api.Operation).GetUpdateOperator, operationDefinition[*api.UpdateOperator]{
 			action: "operator.update", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
-			getTarget:     (*api.UpdateOperator).GetName,
-			apply:         func(s *State, _ *request, update *api.UpdateOperator) error { return s.updateOperator(update) },
+			getTarget: (*api.UpdateOperator).GetName,
+			apply: func(s *State, _ *request, update *api.UpdateOperator) error {
+				return s.getAccess().updateOperator(update)
+			},
 			captureFields: (*State).captureOperatorFields,
 		}),
 		defineOperation((*api.Operation).GetSuspendOperator, operationDefinition[*api.SuspendOperator]{
 			action: "operator.suspend", featureLevel: 2, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
-			getTarget:     (*api.SuspendOperator).GetName,
-			apply:         func(s *State, _ *request, suspend *api.SuspendOperator) error { return s.suspendOperator(suspend.Name) },
+			getTarget: (*api.SuspendOperator).GetName,
+			apply: func(s *State, _ *request, suspend *api.SuspendOperator) error {
+				return s.getAccess().suspendOperator(suspend.Name)
+			},
 			captureFields: (*State).captureOperatorFields,
 		}),
 		defineOperation((*api.Operation).GetRemoveOperator, operationDefinition[*api.RemoveOperator]{
 			action: "operator.remove", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
-			getTarget:     (*api.RemoveOperator).GetName,
-			apply:         func(s *State, _ *request, remove *api.RemoveOperator) error { return s.removeOperator(remove.Name) },
+			getTarget: (*api.RemoveOperator).GetName,
+			apply: func(s *State, _ *request, remove *api.RemoveOperator) error {
+				return s.getAccess().removeOperator(remove.Name)
+			},
 			captureFields: (*State).captureOperatorFields,
 		}),
 		defineOperation((*api.Operation).GetCreateJoinToken, operationDefinition[*api.JoinToken]{
 			action: "join-token.create", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			getTarget:     (*api.JoinToken).GetName,
-			apply:         (*State).createJoinToken,
+			getTarget: (*api.JoinToken).GetName,
+			apply: func(s *State, r *request, token *api.JoinToken) error {
+				return s.getAccess().createJoinToken(r, token)
+			},
 			summarize:     func(token *api.JoinToken) string { return "uses " + formatNumber(token.RemainingUses) },
 			captureFields: (*State).captureJoinTokenFields,
 		}),
 		defineOperation((*api.Operation).GetRevokeJoinToken, operationDefinition[*api.RevokeJoinToken]{
 			action: "join-token.revoke", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
-			getTarget:     (*api.RevokeJoinToken).GetName,
-			apply:         func(s *State, _ *request, revoke *api.RevokeJoinToken) error { return s.revokeJoinToken(revoke.Name) },
+			getTarget: (*api.RevokeJoinToken).GetName,
+			apply: func(s *State, _ *request, revoke *api.RevokeJoinToken) error {
+				return s.getAccess().revokeJoinToken(revoke.Name)
+			},
 			captureFields: (*State).captureJoinTokenFields,
 		}),
 		defineOperation((*api.Operation).GetUpdateGrant, operationDefinition[*api.UpdateGrant]{
 			action: "grant.update", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
 			getTarget:     (*api.UpdateGrant).GetService,
-			apply:         func(s *State, _ *request, update *api.UpdateGrant) error { return s.updateGrant(update) },
+			apply:         func(s *State, _ *request, update *api.UpdateGrant) error { return s.getAccess().updateGrant(update) },
 			captureFields: (*State).captureGrantFields,
 		}),
 		defineOperation((*api.Operation).GetCancelCommand, operationDefinition[*api.CancelCommand]{
@@ -222,7 +238,7 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 			// No prefix applies to a command ID. cancelCommand limits an operator to its own commands.
 			authorize: func(authority, *api.CancelCommand) error { return nil },
 			apply: func(s *State, r *request, cancel *api.CancelCommand) error {
-				return s.cancelCommand(r, cancel.CommandId)
+				return s.getSessions().cancelCommand(r, cancel.CommandId)
 			},
 		}),
 		defineOperation((*api.Operation).GetDryRun, operationDefinition[*api.DryRun]{
@@ -239,7 +255,7 @@ func defineProposalOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetSetApprovalThreshold, operationDefinition[*api.SetApprovalThreshold]{
 			action: "cluster.approval-threshold", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
 			apply: func(s *State, r *request, set *api.SetApprovalThreshold) error {
-				return s.setApprovalThreshold(r, set.Threshold)
+				return s.getAccess().setApprovalThreshold(r, set.Threshold)
 			},
 			captureFields: (*State).captureApprovalThreshold,
 		}),
@@ -261,7 +277,7 @@ func defineProposalOperations() []operationDefinition[*api.Operation] {
 			action: "proposal.withdraw", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
 			getTarget: func(withdraw *api.WithdrawProposal) string { return formatID(withdraw.Id) },
 			apply: func(s *State, r *request, withdraw *api.WithdrawProposal) error {
-				return s.withdrawProposal(r, withdraw.Id)
+				return s.getAccess().withdrawProposal(r, withdraw.Id)
 			},
 		}),
 	}

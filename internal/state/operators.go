@@ -17,7 +17,11 @@ import (
 
 // FindOperator returns the operator that has key, unless it has expired or is suspended.
 func (s *State) FindOperator(key certificate.PublicKey) (*api.Operator, bool) {
-	if operator, found := s.operators.byKey.Get(string(key[:])); found && s.isActive(operator) {
+	return s.getAccess().findOperator(key)
+}
+
+func (c accessController) findOperator(key certificate.PublicKey) (*api.Operator, bool) {
+	if operator, found := c.operators.byKey.Get(string(key[:])); found && c.isActive(operator) {
 		return operator, true
 	}
 	return nil, false
@@ -27,7 +31,7 @@ func (s *State) FindOperator(key certificate.PublicKey) (*api.Operator, bool) {
 // precede its verb. For any other key it returns "".
 func (s *State) ExplainInactiveKey(key certificate.PublicKey) string {
 	switch operator, found := s.operators.byKey.Get(string(key[:])); {
-	case !found || s.isActive(operator):
+	case !found || s.getAccess().isActive(operator):
 		return ""
 	case operator.Suspended:
 		return "is suspended, and so "
@@ -36,8 +40,8 @@ func (s *State) ExplainInactiveKey(key certificate.PublicKey) string {
 	}
 }
 
-func (s *State) isActive(operator *api.Operator) bool {
-	return !operator.Suspended && (operator.ExpiresAtMs == 0 || operator.ExpiresAtMs > s.header.TimeMs)
+func (c accessController) isActive(operator *api.Operator) bool {
+	return !operator.Suspended && (operator.ExpiresAtMs == 0 || operator.ExpiresAtMs > c.header.TimeMs)
 }
 
 func isAdministrator(operator *api.Operator) bool { return operator.GetRole() == api.Role_ROLE_ADMIN }
@@ -46,15 +50,15 @@ func isPermanentAdministrator(operator *api.Operator) bool {
 	return isAdministrator(operator) && !operator.Suspended && operator.ExpiresAtMs == 0
 }
 
-func (s *State) findOperatorByName(name string) (*api.Operator, error) {
-	operator, found := s.operators.byName.Get(name)
+func (c accessController) findOperatorByName(name string) (*api.Operator, error) {
+	operator, found := c.operators.byName.Get(name)
 	if !found {
 		return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "operator %.64q does not exist", name)
 	}
 	return operator, nil
 }
 
-func (s *State) addOperator(operator *api.Operator) error {
+func (c accessController) addOperator(operator *api.Operator) error {
 	if err := spec.ValidateName("operator", operator.GetName()); err != nil {
 		return err
 	}
@@ -70,52 +74,52 @@ func (s *State) addOperator(operator *api.Operator) error {
 		return stable.Errorf("operator %q has role %d, expected viewer, scaler, deployer or admin", operator.Name, operator.Role)
 	case isAdministrator(operator) && operator.ServicePrefix != "":
 		return stable.Errorf("operator %q cannot have both the role admin and a service prefix: an admin can add operators without one", operator.Name)
-	case s.operators.byName.Has(operator.Name):
+	case c.operators.byName.Has(operator.Name):
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q already exists", operator.Name)
-	case s.joinTokens.byName.Has(operator.Name):
+	case c.joinTokens.byName.Has(operator.Name):
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the name %q belongs to a join token, and events name both as signers", operator.Name)
-	case s.operators.byName.Len() >= MaxOperators:
+	case c.operators.byName.Len() >= MaxOperators:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d operators, which is the limit", MaxOperators)
 	}
-	if err := cmp.Or(s.checkKeyUnused(operator.Key), s.validateExpiry(operator.ExpiresAtMs), validateBounds(operator)); err != nil {
+	if err := cmp.Or(c.checkKeyUnused(operator.Key), c.validateExpiry(operator.ExpiresAtMs), validateBounds(operator)); err != nil {
 		return err
 	}
 	// A command with an unknown field is rejected before it gets here.
-	s.setOperator(operator.CloneVT())
-	s.getStore().TrackPrefix(operator.ServicePrefix, 1)
+	c.setOperator(operator.CloneVT())
+	c.getStore().TrackPrefix(operator.ServicePrefix, 1)
 	return nil
 }
 
-func (s *State) validateExpiry(expiresAtMs int64) error {
-	if expiresAtMs != 0 && expiresAtMs <= s.header.TimeMs {
-		return fmt.Errorf("expires_at_ms is %d, expected 0 or more than the cluster time %d", expiresAtMs, s.header.TimeMs)
+func (c accessController) validateExpiry(expiresAtMs int64) error {
+	if expiresAtMs != 0 && expiresAtMs <= c.header.TimeMs {
+		return fmt.Errorf("expires_at_ms is %d, expected 0 or more than the cluster time %d", expiresAtMs, c.header.TimeMs)
 	}
 	return nil
 }
 
 // setOperator stores operator, which nothing else refers to.
-func (s *State) setOperator(operator *api.Operator) {
+func (c accessController) setOperator(operator *api.Operator) {
 	if operator.Bounds.SizeVT() == 0 {
 		operator.Bounds = nil
 	}
-	s.operators.set(operator)
+	c.operators.set(operator)
 	if operator.ExpiresAtMs != 0 {
-		s.nextExpiryMs = min(s.nextExpiryMs, operator.ExpiresAtMs)
+		*c.nextExpiryMs = min(*c.nextExpiryMs, operator.ExpiresAtMs)
 	}
 }
 
-func (s *State) deleteOperator(operator *api.Operator) {
-	s.operators.delete(operator)
-	s.getStore().TrackPrefix(operator.ServicePrefix, -1)
+func (c accessController) deleteOperator(operator *api.Operator) {
+	c.operators.delete(operator)
+	c.getStore().TrackPrefix(operator.ServicePrefix, -1)
 }
 
 // checkDispensable rejects the removal, suspension or expiry of an administrator that the threshold needs.
-func (s *State) checkDispensable(operator *api.Operator) error {
+func (c accessController) checkDispensable(operator *api.Operator) error {
 	const conflict = api.ResultCode_RESULT_CODE_CONFLICT
-	switch threshold := s.getApprovalThreshold(); {
-	case !isPermanentAdministrator(operator) || len(s.operators.listMatching(isPermanentAdministrator)) > threshold:
+	switch threshold := c.getApprovalThreshold(); {
+	case !isPermanentAdministrator(operator) || len(c.operators.listMatching(isPermanentAdministrator)) > threshold:
 		return nil
-	case len(s.operators.listMatching(isAdministrator)) == 1:
+	case len(c.operators.listMatching(isAdministrator)) == 1:
 		return rejection.New(conflict, "operator %q is the last admin: add another admin first", operator.Name)
 	default:
 		return rejection.New(conflict, "without operator %q, fewer admins than the approval threshold of %d would be active and have no expiry: add another admin first",
@@ -123,32 +127,32 @@ func (s *State) checkDispensable(operator *api.Operator) error {
 	}
 }
 
-func (s *State) removeOperator(name string) error {
-	operator, err := s.findOperatorByName(name)
+func (c accessController) removeOperator(name string) error {
+	operator, err := c.findOperatorByName(name)
 	if err == nil {
-		err = s.checkDispensable(operator)
+		err = c.checkDispensable(operator)
 	}
 	if err == nil {
-		s.deleteOperator(operator)
+		c.deleteOperator(operator)
 	}
 	return err
 }
 
-func (s *State) suspendOperator(name string) error {
-	operator, err := s.findOperatorByName(name)
+func (c accessController) suspendOperator(name string) error {
+	operator, err := c.findOperatorByName(name)
 	if err == nil {
-		err = s.checkDispensable(operator)
+		err = c.checkDispensable(operator)
 	}
 	if err == nil {
 		operator = operator.CloneVT()
 		operator.Suspended = true
-		s.setOperator(operator)
+		c.setOperator(operator)
 	}
 	return err
 }
 
-func (s *State) updateOperator(update *api.UpdateOperator) error {
-	operator, err := s.findOperatorByName(update.GetName())
+func (c accessController) updateOperator(update *api.UpdateOperator) error {
+	operator, err := c.findOperatorByName(update.GetName())
 	switch {
 	case err != nil:
 		return err
@@ -158,7 +162,7 @@ func (s *State) updateOperator(update *api.UpdateOperator) error {
 		// A proposal made in advance must not undo a later suspension.
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q is not suspended", operator.Name)
 	case update.GetExpiresAtMs() != 0:
-		if err := cmp.Or(s.validateExpiry(update.GetExpiresAtMs()), s.checkDispensable(operator)); err != nil {
+		if err := cmp.Or(c.validateExpiry(update.GetExpiresAtMs()), c.checkDispensable(operator)); err != nil {
 			return err
 		}
 	}
@@ -173,23 +177,22 @@ func (s *State) updateOperator(update *api.UpdateOperator) error {
 	if err := validateBounds(operator); err != nil {
 		return err
 	}
-	s.setOperator(operator)
+	c.setOperator(operator)
 	return nil
 }
 
-// recordExpiries appends an event for each operator that has expired since previousTimeMs, and reports whether any has.
-func (s *State) recordExpiries(previousTimeMs int64) (hasAnyExpired bool) {
-	if s.header.TimeMs < s.nextExpiryMs {
-		return false
+// listExpiredOperators returns the names of the operators that have expired since previousTimeMs.
+func (c accessController) listExpiredOperators(previousTimeMs int64) (names []string) {
+	if c.header.TimeMs < *c.nextExpiryMs {
+		return nil
 	}
-	s.nextExpiryMs = math.MaxInt64
-	for name, operator := range s.operators.byName.All() {
-		if operator.ExpiresAtMs > s.header.TimeMs {
-			s.nextExpiryMs = min(s.nextExpiryMs, operator.ExpiresAtMs)
+	*c.nextExpiryMs = math.MaxInt64
+	for name, operator := range c.operators.byName.All() {
+		if operator.ExpiresAtMs > c.header.TimeMs {
+			*c.nextExpiryMs = min(*c.nextExpiryMs, operator.ExpiresAtMs)
 		} else if operator.ExpiresAtMs > previousTimeMs {
-			s.appendEvent(eventClassAccess, &api.Event{Action: "operator.expire", Target: name})
-			hasAnyExpired = true
+			names = append(names, name)
 		}
 	}
-	return hasAnyExpired
+	return names
 }

@@ -15,40 +15,42 @@ import (
 // Above a threshold of 1, an api.AccessChange applies only as part of a proposal. No single administrator can delete or
 // outdate another's proposal, because the holder of a stolen key would then prevent its removal.
 
-func (s *State) getApprovalThreshold() int { return int(max(s.membership.ApprovalThreshold, 1)) }
+func (c *clusterContext) getApprovalThreshold() int {
+	return int(max(c.membership.ApprovalThreshold, 1))
+}
 
 // checkApproved rejects an operation that needs a proposal.
-func (s *State) checkApproved(request *request, operation *api.Operation) error {
-	if s.getApprovalThreshold() == 1 || request.isApproved || operation.ToAccessChange() == nil {
+func (c accessController) checkApproved(request *request, operation *api.Operation) error {
+	if c.getApprovalThreshold() == 1 || request.isApproved || operation.ToAccessChange() == nil {
 		return nil
 	}
 	if suspend := operation.GetSuspendOperator(); suspend != nil {
-		if operator, _ := s.operators.byName.Get(suspend.Name); !isAdministrator(operator) {
+		if operator, _ := c.operators.byName.Get(suspend.Name); !isAdministrator(operator) {
 			return nil
 		}
 	}
 	return rejection.New(api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED, "%s needs the approval of %d administrators",
-		findDefinition(operation).action, s.getApprovalThreshold())
+		findDefinition(operation).action, c.getApprovalThreshold())
 }
 
-func (s *State) setApprovalThreshold(request *request, threshold uint32) error {
+func (c accessController) setApprovalThreshold(request *request, threshold uint32) error {
 	if threshold == 0 {
 		return errors.New("the approval threshold is 0, expected at least 1")
 	}
-	if count := len(s.operators.listMatching(isPermanentAdministrator)); uint64(threshold) > uint64(count) {
+	if count := len(c.operators.listMatching(isPermanentAdministrator)); uint64(threshold) > uint64(count) {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"an approval threshold of %d needs as many active admins without an expiry, and the cluster has %d", threshold, count)
 	}
-	s.membership = s.membership.CloneVT()
-	s.membership.ApprovalThreshold = threshold
-	for _, proposal := range s.listProposals(s.isOpen) {
-		s.discardProposal(request, proposal, "the approval threshold has been set")
+	c.membership = c.membership.CloneVT()
+	c.membership.ApprovalThreshold = threshold
+	for _, proposal := range c.listProposals(c.isOpen) {
+		c.discardProposal(request, proposal, "the approval threshold has been set")
 	}
 	return nil
 }
 
-func (s *State) listProposals(predicate func(*api.Proposal) bool) (proposals []*api.Proposal) {
-	for _, proposal := range s.proposals.All() {
+func (c accessController) listProposals(predicate func(*api.Proposal) bool) (proposals []*api.Proposal) {
+	for _, proposal := range c.proposals.All() {
 		if predicate(proposal) {
 			proposals = append(proposals, proposal)
 		}
@@ -56,27 +58,27 @@ func (s *State) listProposals(predicate func(*api.Proposal) bool) (proposals []*
 	return proposals
 }
 
-func (s *State) isOpen(proposal *api.Proposal) bool {
-	return proposal.GetExpiresAtMs() > s.header.TimeMs
+func (c accessController) isOpen(proposal *api.Proposal) bool {
+	return proposal.GetExpiresAtMs() > c.header.TimeMs
 }
 
-func (s *State) findProposal(id []byte) (*api.Proposal, error) {
-	if proposal, _ := s.proposals.Get(string(id)); s.isOpen(proposal) {
+func (c accessController) findProposal(id []byte) (*api.Proposal, error) {
+	if proposal, _ := c.proposals.Get(string(id)); c.isOpen(proposal) {
 		return proposal, nil
 	}
 	return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND,
 		"proposal %.32x is not open: it has applied, expired or been withdrawn, or a later change has discarded it", id)
 }
 
-func (s *State) discardProposal(request *request, proposal *api.Proposal, reason string) {
-	s.proposals.Delete(string(proposal.Id))
+func (c accessController) discardProposal(request *request, proposal *api.Proposal, reason string) {
+	c.proposals.Delete(string(proposal.Id))
 	request.addEvent(eventClassAccess, "proposal.discard", fmt.Sprintf("%x", proposal.Id), reason)
 }
 
 // checkNotProposed keeps a join token or a worker, which need no approval, from taking a key or an operator's name that an
 // open proposal needs. signerName is empty for a worker.
-func (s *State) checkNotProposed(signerName string, key []byte) error {
-	for _, proposal := range s.listProposals(s.isOpen) {
+func (c accessController) checkNotProposed(signerName string, key []byte) error {
+	for _, proposal := range c.listProposals(c.isOpen) {
 		for _, change := range proposal.Changes {
 			operator, learner := change.GetAddOperator(), change.GetBeginReplacement().GetNewcomer()
 			if operator != nil && (operator.Name == signerName || bytes.Equal(operator.Key, key)) || learner != nil && bytes.Equal(learner.SigningKey, key) {
@@ -101,7 +103,9 @@ func (s *State) createProposal(parent *request, changes []*api.AccessChange) err
 	if err := checkOnlyOperation(parent, "proposal.create"); err != nil {
 		return err
 	}
-	own := s.listProposals(func(other *api.Proposal) bool { return s.isOpen(other) && other.Approvers[0] == parent.signer.name })
+	own := s.getAccess().listProposals(func(other *api.Proposal) bool {
+		return s.getAccess().isOpen(other) && other.Approvers[0] == parent.signer.name
+	})
 	switch {
 	case len(changes) == 0 || len(changes) > maxProposalChanges || proposal.SizeVT() > maxProposalBytes:
 		return fmt.Errorf("the proposal has %d changes in %d bytes, expected 1 to %d in at most %d",
@@ -115,7 +119,7 @@ func (s *State) createProposal(parent *request, changes []*api.AccessChange) err
 	if err := s.fork().applyProposal(&request{command: parent.command, signer: parent.signer}, proposal); err != nil {
 		return err
 	}
-	for _, expired := range s.listProposals(func(other *api.Proposal) bool { return !s.isOpen(other) }) {
+	for _, expired := range s.getAccess().listProposals(func(other *api.Proposal) bool { return !s.getAccess().isOpen(other) }) {
 		s.proposals.Delete(string(expired.Id))
 	}
 	// The copy does not retain the memory of the command.
@@ -127,7 +131,7 @@ func (s *State) approveProposal(request *request, id []byte) error {
 	if err := checkOnlyOperation(request, "proposal.approve"); err != nil {
 		return err
 	}
-	proposal, err := s.findProposal(id)
+	proposal, err := s.getAccess().findProposal(id)
 	if err != nil {
 		return err
 	}
@@ -139,7 +143,7 @@ func (s *State) approveProposal(request *request, id []byte) error {
 	activeCount := 0
 	for _, name := range proposal.Approvers {
 		// Any change of an approver other than its expiry discards the proposal.
-		if approver, found := s.operators.byName.Get(name); found && s.isActive(approver) {
+		if approver, found := s.operators.byName.Get(name); found && s.getAccess().isActive(approver) {
 			activeCount++
 		}
 	}
@@ -153,7 +157,7 @@ func (s *State) approveProposal(request *request, id []byte) error {
 		return err
 	}
 	*s = *trial
-	s.discardStaleProposals(request, proposal)
+	s.getAccess().discardStaleProposals(request, proposal)
 	return nil
 }
 
@@ -172,15 +176,15 @@ func (s *State) applyProposal(request *request, proposal *api.Proposal) error {
 }
 
 // discardStaleProposals discards the proposals that concern something that applied has changed, their approvers included.
-func (s *State) discardStaleProposals(request *request, applied *api.Proposal) {
+func (c accessController) discardStaleProposals(request *request, applied *api.Proposal) {
 	changed := listSubjects(applied)
-	for _, other := range s.listProposals(s.isOpen) {
+	for _, other := range c.listProposals(c.isOpen) {
 		subjects := listSubjects(other)
 		for _, name := range other.Approvers {
 			subjects = append(subjects, "operator "+name)
 		}
 		if index := slices.IndexFunc(subjects, func(subject string) bool { return slices.Contains(changed, subject) }); index >= 0 {
-			s.discardProposal(request, other, fmt.Sprintf("proposal %x has changed the %s", applied.Id, subjects[index]))
+			c.discardProposal(request, other, fmt.Sprintf("proposal %x has changed the %s", applied.Id, subjects[index]))
 		}
 	}
 }
@@ -198,8 +202,8 @@ func listSubjects(proposal *api.Proposal) (subjects []string) {
 	return subjects
 }
 
-func (s *State) withdrawProposal(request *request, id []byte) error {
-	proposal, err := s.findProposal(id)
+func (c accessController) withdrawProposal(request *request, id []byte) error {
+	proposal, err := c.findProposal(id)
 	if err != nil {
 		return err
 	}
@@ -207,28 +211,28 @@ func (s *State) withdrawProposal(request *request, id []byte) error {
 	case -1:
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "operator %q has not approved proposal %x, so it has nothing to withdraw", request.signer.name, id)
 	case 0:
-		s.proposals.Delete(string(id))
+		c.proposals.Delete(string(id))
 	default:
 		proposal = proposal.CloneVT()
 		proposal.Approvers = slices.Delete(proposal.Approvers, index, index+1)
-		s.proposals.Set(string(id), proposal)
+		c.proposals.Set(string(id), proposal)
 	}
 	return nil
 }
 
-func (s *State) queryProposals(reader *api.Operator, query *api.Query, result *api.QueryResult) error {
+func (c accessController) queryProposals(reader *api.Operator, query *api.Query, result *api.QueryResult) error {
 	if !isAdministrator(reader) {
 		return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "listing proposals needs the role admin, and operator %q has the role %s",
 			reader.Name, api.FormatRole(reader))
 	}
 	if len(query.CommandId) > 0 {
-		proposal, err := s.findProposal(query.CommandId)
+		proposal, err := c.findProposal(query.CommandId)
 		result.Proposals = []*api.Proposal{proposal}
 		return err
 	}
 	result.Proposals, result.NextPageToken = fillPage(func(yield func(string, *api.Proposal) bool) {
-		for id, proposal := range s.proposals.Ascend(string(query.PageToken)) {
-			if s.isOpen(proposal) && !yield(id, proposal) {
+		for id, proposal := range c.proposals.Ascend(string(query.PageToken)) {
+			if c.isOpen(proposal) && !yield(id, proposal) {
 				return
 			}
 		}

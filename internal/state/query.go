@@ -57,7 +57,7 @@ func newQueryRejection(err error) *api.QueryResult {
 
 func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
-	signer, found := s.findSigner(reader)
+	signer, found := s.getAccess().findSigner(reader)
 	operator, kind := signer.operator, query.GetKind()
 	switch {
 	case !found:
@@ -85,11 +85,11 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	case api.QueryKind_QUERY_KIND_JOIN_TOKENS:
 		result.JoinTokens, result.NextPageToken = fillPage(s.joinTokens.byName.Ascend(string(query.PageToken)), query.Limit)
 	case api.QueryKind_QUERY_KIND_SECRETS:
-		return result, s.querySecrets(s.getAuthority(operator), query, result)
+		return result, s.getSecrets().querySecrets(s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_GRANTS:
-		s.queryGrants(s.getAuthority(operator).scope, query, result)
+		s.getAccess().queryGrants(s.getAuthority(operator).scope, query, result)
 	case api.QueryKind_QUERY_KIND_PROPOSALS:
-		return result, s.queryProposals(operator, query, result)
+		return result, s.getAccess().queryProposals(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:
 		if !s.IsLevel1() {
 			return result, s.queryEvents(archive, s.getAuthority(operator), query, result)
@@ -144,24 +144,24 @@ func (s *State) describeCluster() *api.ClusterInfo {
 	return info
 }
 
-func (s *State) querySecrets(reader authority, query *api.Query, result *api.QueryResult) error {
+func (c secretController) querySecrets(reader authority, query *api.Query, result *api.QueryResult) error {
 	if query.Secret != "" {
 		if err := reader.checkName(query.Secret); err != nil {
 			return err
 		}
-		stored, found := s.secrets.Get(query.Secret)
+		stored, found := c.secrets.Get(query.Secret)
 		if !found {
 			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", query.Secret)
 		}
-		result.Secrets = []*api.SecretInfo{s.describeSecret(query.Secret, stored)}
+		result.Secrets = []*api.SecretInfo{c.describeSecret(query.Secret, stored)}
 		return nil
 	}
 	result.Secrets, result.NextPageToken = fillPage(func(yield func(string, *api.SecretInfo) bool) {
-		for name, stored := range s.secrets.Ascend(max(string(query.PageToken), reader.scope.Prefix)) {
+		for name, stored := range c.secrets.Ascend(max(string(query.PageToken), reader.scope.Prefix)) {
 			if !strings.HasPrefix(name, reader.scope.Prefix) {
 				return
 			}
-			if reader.scope.Covers(name) && !yield(name, s.describeSecret(name, stored)) {
+			if reader.scope.Covers(name) && !yield(name, c.describeSecret(name, stored)) {
 				return
 			}
 		}

@@ -13,14 +13,14 @@ import (
 // than they are, and never shorter. So reports may set and lower an entry, and only an administrator may raise it.
 
 // GetRoundTrips returns the certified round trips between the managers.
-func (s *State) GetRoundTrips() roundtrip.Matrix {
-	return roundtrip.NewMatrix(s.membership.RoundTripsUs)
+func (c *clusterContext) GetRoundTrips() roundtrip.Matrix {
+	return roundtrip.NewMatrix(c.membership.RoundTripsUs)
 }
 
-func (s *State) storeRoundTrips(matrix roundtrip.Matrix) {
-	if matrix != s.GetRoundTrips() {
-		s.membership = s.membership.CloneVT()
-		s.membership.RoundTripsUs = slices.Clone(matrix[:])
+func (c *clusterContext) storeRoundTrips(matrix roundtrip.Matrix) {
+	if matrix != c.GetRoundTrips() {
+		c.membership = c.membership.CloneVT()
+		c.membership.RoundTripsUs = slices.Clone(matrix[:])
 	}
 }
 
@@ -30,12 +30,12 @@ func copyRoundTrips(report *statepb.Report) []uint32 {
 }
 
 // lowerRoundTrips sets or lowers each entry that both of its ends have reported.
-func (s *State) lowerRoundTrips() {
+func (c witnessController) lowerRoundTrips() {
 	var measurements roundtrip.Measurements
 	for index := range measurements {
-		copy(measurements[index][:], s.witnesses.findRecentReporter(index).GetRoundTripsUs())
+		copy(measurements[index][:], c.witnesses.findRecentReporter(index).GetRoundTripsUs())
 	}
-	s.storeRoundTrips(s.GetRoundTrips().Lower(measurements.Combine()))
+	c.storeRoundTrips(c.GetRoundTrips().Lower(measurements.Combine()))
 }
 
 func (s *State) setRoundTrips(roundTripsUs []uint32) error {

@@ -76,7 +76,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, time
 	storeCommandEvents := sync.OnceFunc(s.storeEvents)
 	jobs.Add(commandCostUs, func() {
 		storeCommandEvents()
-		s.finishSessions(timeAdvanced, effects)
+		s.getSessions().finishSessions(timeAdvanced, effects)
 		flushTables(tables[:earlyCount], tableWrites)
 	})
 	jobs.Add(len(effects.Results), effects.encodeResults)
@@ -116,17 +116,17 @@ func flushTables(tables []hashedTable, hasher io.Writer) {
 }
 
 // finishSessions stores the results of the block, and deletes those that have expired or exceed their signer's share.
-func (s *State) finishSessions(timeAdvanced bool, effects *Effects) {
-	s.sessions.applyResultWrites()
+func (c sessionController) finishSessions(timeAdvanced bool, effects *Effects) {
+	c.sessions.applyResultWrites()
 	sessionRows := 2 * len(effects.Results)
 	if timeAdvanced {
 		sessionRows += sessionSweepRows
 	}
-	s.sessions.sweepExpired(s.header.TimeMs, sessionRows)
-	if !s.IsLevel1() {
-		effects.EvictedResults = s.sessions.evictResults()
+	c.sessions.sweepExpired(c.header.TimeMs, sessionRows)
+	if !c.IsLevel1() {
+		effects.EvictedResults = c.sessions.evictResults()
 	}
-	s.sessions.applyIndexWrites()
+	c.sessions.applyIndexWrites()
 }
 
 // encodeResults derives EncodedResults and ResultsTree from Results.

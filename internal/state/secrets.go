@@ -42,8 +42,8 @@ func findShares(version *statepb.SecretVersion, setHash certificate.Hash) *api.S
 }
 
 // resolveSecret is the orchestrator.SecretResolver of s.
-func (s *State) resolveSecret(name string) (version uint64, digest []byte, found bool) {
-	stored, found := s.secrets.Get(name)
+func (c secretController) resolveSecret(name string) (version uint64, digest []byte, found bool) {
+	stored, found := c.secrets.Get(name)
 	newest := getNewestVersion(stored)
 	return newest.GetVersion(), newest.GetDigest(), found
 }
@@ -122,9 +122,9 @@ func normalizeShares(shares *api.SecretShares, set *api.ManagerSet) (*api.Secret
 }
 
 // partitionVersions splits versions into those that a task spec still uses and the others.
-func (s *State) partitionVersions(name string, versions []*statepb.SecretVersion) (used, unused []*statepb.SecretVersion) {
+func (c secretController) partitionVersions(name string, versions []*statepb.SecretVersion) (used, unused []*statepb.SecretVersion) {
 	for _, version := range versions {
-		if s.getStore().IsSecretVersionUsed(name, version.Version) {
+		if c.getStore().IsSecretVersionUsed(name, version.Version) {
 			used = append(used, version)
 		} else {
 			unused = append(unused, version)
@@ -140,24 +140,24 @@ func sumCiphertextBytes(versions []*statepb.SecretVersion) (total uint64) {
 	return total
 }
 
-func (s *State) deletePayloads(name string, versions []*statepb.SecretVersion) {
+func (c secretController) deletePayloads(name string, versions []*statepb.SecretVersion) {
 	for _, version := range versions {
-		s.payloads.Delete(encodePayloadKey(name, version.Version))
+		c.payloads.Delete(encodePayloadKey(name, version.Version))
 	}
-	s.header.SecretBytes -= sumCiphertextBytes(versions)
+	c.header.SecretBytes -= sumCiphertextBytes(versions)
 }
 
 // checkSecretsWritable keeps all but administrators from changing secrets while a manager set is staged. Each change
 // would make the replacement split the secrets again, so a deployer could keep a stolen manager in the set.
-func (s *State) checkSecretsWritable(signer signer, code api.ResultCode) error {
+func (c secretController) checkSecretsWritable(signer signer, code api.ResultCode) error {
 	const message = "a manager replacement is splitting the secrets afresh: try again when it has completed or been cancelled"
-	if s.membership.Replacement.GetStagedManagers() == nil || signer.operator == nil || isAdministrator(signer.operator) {
+	if c.membership.Replacement.GetStagedManagers() == nil || signer.operator == nil || isAdministrator(signer.operator) {
 		return nil
 	}
 	return rejection.New(code, message)
 }
 
-func (s *State) putSecret(request *request, operation *api.PutSecret) error {
+func (c secretController) putSecret(request *request, operation *api.PutSecret) error {
 	name := operation.GetName()
 	if err := spec.ValidateName("secret", name); err != nil {
 		return err
@@ -170,19 +170,19 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 	if err != nil {
 		return err
 	}
-	shares, err := normalizeShares(operation.Shares, s.membership.Managers)
+	shares, err := normalizeShares(operation.Shares, c.membership.Managers)
 	if err != nil {
 		return err
 	}
-	existing, exists := s.secrets.Get(name)
-	if !s.IsBelowLevel3() {
+	existing, exists := c.secrets.Get(name)
+	if !c.IsBelowLevel3() {
 		stack, previousStack := api.GetLabel(labels, api.StackLabel), api.GetLabel(existing.GetLabels(), api.StackLabel)
-		if err := s.getAuthority(request.signer.operator).checkStack(stack, previousStack); err != nil {
+		if err := c.getAuthority(request.signer.operator).checkStack(stack, previousStack); err != nil {
 			return err
 		}
 	}
-	used, unused := s.partitionVersions(name, existing.GetVersions())
-	totalBytes := s.header.SecretBytes - sumCiphertextBytes(unused) + uint64(len(payload.Ciphertext))
+	used, unused := c.partitionVersions(name, existing.GetVersions())
+	totalBytes := c.header.SecretBytes - sumCiphertextBytes(unused) + uint64(len(payload.Ciphertext))
 	switch {
 	case operation.Mode < api.WriteMode_WRITE_MODE_UPSERT || operation.Mode > api.WriteMode_WRITE_MODE_UPDATE:
 		return fmt.Errorf("write mode %d is unknown", operation.Mode)
@@ -190,7 +190,7 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q already exists", name)
 	case !exists && operation.Mode == api.WriteMode_WRITE_MODE_UPDATE:
 		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %q does not exist", name)
-	case !exists && s.secrets.Len() >= MaxSecrets:
+	case !exists && c.secrets.Len() >= MaxSecrets:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d secrets, which is the limit", MaxSecrets)
 	case len(used) >= MaxSecretVersions:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
@@ -204,44 +204,44 @@ func (s *State) putSecret(request *request, operation *api.PutSecret) error {
 		Version: getNewestVersion(existing).GetVersion() + 1, Digest: digest[:],
 		CiphertextBytes: uint32(len(payload.Ciphertext)), Shares: []*api.SecretShares{shares},
 	}
-	stored := &statepb.Secret{Labels: labels, CreatedAtMs: s.header.TimeMs, UpdatedAtMs: s.header.TimeMs, Versions: append(used, version)}
+	stored := &statepb.Secret{Labels: labels, CreatedAtMs: c.header.TimeMs, UpdatedAtMs: c.header.TimeMs, Versions: append(used, version)}
 	if exists {
 		stored.CreatedAtMs = existing.CreatedAtMs
 		if len(labels) == 0 {
 			stored.Labels = existing.Labels
 		}
 	}
-	s.deletePayloads(name, unused)
-	s.payloads.Set(encodePayloadKey(name, version.Version), payload)
-	s.header.SecretBytes = totalBytes
-	s.secrets.Set(name, stored)
-	request.revisionCost += s.orchestrator.RollSecret(request.command.ID, name, version.Version, version.Digest)
+	c.deletePayloads(name, unused)
+	c.payloads.Set(encodePayloadKey(name, version.Version), payload)
+	c.header.SecretBytes = totalBytes
+	c.secrets.Set(name, stored)
+	request.revisionCost += c.orchestrator.RollSecret(request.command.ID, name, version.Version, version.Digest)
 	return nil
 }
 
-func (s *State) removeSecret(name string) error {
-	stored, found := s.secrets.Get(name)
+func (c secretController) removeSecret(name string) error {
+	stored, found := c.secrets.Get(name)
 	if !found {
 		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
 	}
-	if service, found := s.getStore().FindSecretConsumer(name); found {
+	if service, found := c.getStore().FindSecretConsumer(name); found {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q is in use by service %q", name, service)
 	}
-	s.deletePayloads(name, stored.Versions)
-	s.secrets.Delete(name)
+	c.deletePayloads(name, stored.Versions)
+	c.secrets.Delete(name)
 	return nil
 }
 
-func (s *State) reshareSecret(operation *api.ReshareSecret) error {
-	set := s.membership.Managers
-	if staged := s.membership.Replacement.GetStagedManagers(); staged != nil && operation.GetShares().GetEpoch() != set.Epoch {
+func (c secretController) reshareSecret(operation *api.ReshareSecret) error {
+	set := c.membership.Managers
+	if staged := c.membership.Replacement.GetStagedManagers(); staged != nil && operation.GetShares().GetEpoch() != set.Epoch {
 		set = staged
 	}
 	shares, err := normalizeShares(operation.GetShares(), set)
 	if err != nil {
 		return err
 	}
-	stored, _ := s.secrets.Get(operation.Name)
+	stored, _ := c.secrets.Get(operation.Name)
 	index := findVersionIndex(stored, operation.Version)
 	switch {
 	case index < 0 && operation.Version != 0 && operation.Version < getNewestVersion(stored).GetVersion():
@@ -257,32 +257,32 @@ func (s *State) reshareSecret(operation *api.ReshareSecret) error {
 	version := stored.Versions[index]
 	version.Shares = slices.DeleteFunc(version.Shares, func(other *api.SecretShares) bool { return other.Epoch == shares.Epoch })
 	version.Shares = append(version.Shares, shares)
-	s.secrets.Set(operation.Name, stored)
+	c.secrets.Set(operation.Name, stored)
 	return nil
 }
 
 // retainShares deletes all shares but those for the manager set with setHash.
-func (s *State) retainShares(setHash certificate.Hash) {
+func (c secretController) retainShares(setHash certificate.Hash) {
 	isObsolete := func(shares *api.SecretShares) bool { return !equalsHash(shares.ManagerSetHash, setHash) }
 	var names []string
-	for name, stored := range s.secrets.All() {
+	for name, stored := range c.secrets.All() {
 		if slices.ContainsFunc(stored.Versions, func(version *statepb.SecretVersion) bool { return slices.ContainsFunc(version.Shares, isObsolete) }) {
 			names = append(names, name)
 		}
 	}
 	for _, name := range names {
-		stored, _ := s.secrets.Get(name)
+		stored, _ := c.secrets.Get(name)
 		stored = stored.CloneVT()
 		for _, version := range stored.Versions {
 			version.Shares = slices.DeleteFunc(version.Shares, isObsolete)
 		}
-		s.secrets.Set(name, stored)
+		c.secrets.Set(name, stored)
 	}
 }
 
 // checkAllShared rejects a manager set for which some stored version of a secret has no shares.
-func (s *State) checkAllShared(setHash certificate.Hash) error {
-	for name, stored := range s.secrets.All() {
+func (c secretController) checkAllShared(setHash certificate.Hash) error {
+	for name, stored := range c.secrets.All() {
 		for _, version := range stored.Versions {
 			if findShares(version, setHash) == nil {
 				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has no shares for the staged manager set", version.Version, name)
@@ -293,15 +293,15 @@ func (s *State) checkAllShared(setHash certificate.Hash) error {
 }
 
 // sweepSecrets visits the next few secrets, and deletes their superseded versions that nothing uses.
-func (s *State) sweepSecrets() {
+func (c secretController) sweepSecrets() {
 	var names []string
-	names, s.header.SecretCursor = listKeysFrom(&s.secrets, s.header.SecretCursor, secretSweepRows)
+	names, c.header.SecretCursor = listKeysFrom(c.secrets, c.header.SecretCursor, secretSweepRows)
 	for _, name := range names {
-		stored, _ := s.secrets.Get(name)
-		used, unused := s.partitionVersions(name, stored.Versions[:len(stored.Versions)-1])
+		stored, _ := c.secrets.Get(name)
+		used, unused := c.partitionVersions(name, stored.Versions[:len(stored.Versions)-1])
 		if len(unused) > 0 {
-			s.deletePayloads(name, unused)
-			s.secrets.Set(name, &statepb.Secret{
+			c.deletePayloads(name, unused)
+			c.secrets.Set(name, &statepb.Secret{
 				Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs,
 				Versions: append(used, getNewestVersion(stored)),
 			})
@@ -309,10 +309,10 @@ func (s *State) sweepSecrets() {
 	}
 }
 
-func (s *State) describeSecret(name string, stored *statepb.Secret) *api.SecretInfo {
+func (c secretController) describeSecret(name string, stored *statepb.Secret) *api.SecretInfo {
 	info := &api.SecretInfo{Name: name, Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs}
 	for _, version := range stored.Versions {
-		payload, _ := s.payloads.Get(encodePayloadKey(name, version.Version))
+		payload, _ := c.payloads.Get(encodePayloadKey(name, version.Version))
 		versionInfo := &api.SecretVersionInfo{
 			Version: version.Version, Digest: version.Digest, CiphertextBytes: version.CiphertextBytes,
 			KeyCommitment: payload.GetKeyCommitment(), RecoverySealedKey: payload.GetRecoverySealedKey(),

@@ -122,7 +122,7 @@ func TestSecretBytesAreLimited(t *testing.T) {
 	c.state = c.state.fork()
 	for index := range MaxTotalSecretBytes / secret.MaxCiphertextBytes {
 		put.Name = fmt.Sprint("secret-", index)
-		if err := c.state.putSecret(&request{command: &Command{}}, put); err != nil {
+		if err := c.state.getSecrets().putSecret(&request{command: &Command{}}, put); err != nil {
 			t.Fatal(err)
 		}
 	}

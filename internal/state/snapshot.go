@@ -54,7 +54,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	if version := reader.ReadUint(); version != snapshotVersion {
 		reader.Fail(fmt.Errorf("format version is %d, expected %d", version, snapshotVersion))
 	}
-	s := &State{header: &statepb.StateHeader{}, membership: &statepb.Membership{}}
+	s := &State{clusterContext: clusterContext{header: &statepb.StateHeader{}, membership: &statepb.Membership{}}}
 	if size := copy(s.hash[:], reader.ReadBytes()); size != len(s.hash) {
 		reader.Fail(fmt.Errorf("state hash has %d bytes, expected %d", size, len(s.hash)))
 	}
@@ -154,14 +154,14 @@ func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	s.header.Height = 0
 	s.joinTokens, s.sessions, s.witnesses = keyring[*api.JoinToken]{}, sessionStore{}, witnessStore{}
 	s.proposals = table.Table[string, *api.Proposal]{}
-	s.retainShares(certificate.Hash{})
+	s.getSecrets().retainShares(certificate.Hash{})
 	s.retireManagerKeys()
 	for _, operator := range old.operators.byName.All() {
 		isSuperseded := slices.ContainsFunc(genesis.Administrators, func(administrator *api.Administrator) bool {
 			return administrator.Name == operator.Name || bytes.Equal(administrator.Key, operator.Key)
 		})
 		if isSuperseded || isAdministrator(operator) {
-			s.deleteOperator(operator)
+			s.getAccess().deleteOperator(operator)
 		}
 	}
 	s.appendEvent(eventClassAccess, &api.Event{

@@ -67,7 +67,7 @@ func TestRestoreStartsANewClusterWithTheSameWorkload(t *testing.T) {
 	require.Equal(t, old.state.AssignmentsRoot(), c.state.AssignmentsRoot(), "assignments root")
 	require.Zero(t, c.state.sessions.sessions.Len(), "sessions")
 	for keyName, expected := range map[string]bool{"root": false, "token": false, "alice": true, "successor": true} {
-		_, found := c.state.findSigner(deriveKey(keyName).Public())
+		_, found := c.state.getAccess().findSigner(deriveKey(keyName).Public())
 		require.Equal(t, expected, found, "rights of "+keyName)
 	}
 

@@ -1,7 +1,8 @@
 // Package state is the replicated state machine: sessions, operators, join tokens, secrets, the manager set,
 // witness reports, the event history, and the fleet, which is all services, tasks and workers.
 //
-// Execute (execute.go) runs a block, and operation_table.go defines each operation of a command. The fleet has five
+// Execute (execute.go) runs a block, and operation_table.go defines each operation of a command. The rules of
+// access, sessions, secrets and witnesses belong to the types in controllers.go. The fleet has five
 // packages: store holds its records, scheduler chooses workers, orchestrator starts and stops tasks, query reads, and
 // snapshot saves and loads. The last three do not import each other.
 //
@@ -18,7 +19,6 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/orchestrator"
-	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/state/table"
@@ -32,11 +32,7 @@ const FeatureLevel = 3
 // messages that its methods return.
 type State struct {
 	hash certificate.Hash
-	// header is the only message that is modified in place: fork copies it.
-	header     *statepb.StateHeader
-	membership *statepb.Membership
-	// managers is membership.Managers, validated.
-	managers    *certificate.Managers
+	clusterContext
 	retiredKeys table.Table[string, *statepb.RetiredKey]
 
 	operators keyring[*api.Operator]
@@ -62,8 +58,6 @@ type State struct {
 	writesHash certificate.Hash
 	// newEvents is empty between blocks.
 	newEvents []queuedEvent
-	// orchestrator holds the services, tasks and workers.
-	orchestrator *orchestrator.Orchestrator
 }
 
 // New returns the state of a new cluster at height 0.
@@ -75,7 +69,9 @@ func New(trust *certificate.Trust) (*State, error) {
 	if err := checkLevelSupported(level); err != nil {
 		return nil, err
 	}
-	return (&State{header: &statepb.StateHeader{}, history: history.New(), orchestrator: orchestrator.New(store.New(level))}).applyGenesis(trust, level)
+	s := &State{history: history.New()}
+	s.header, s.orchestrator = &statepb.StateHeader{}, orchestrator.New(store.New(level))
+	return s.applyGenesis(trust, level)
 }
 
 func checkLevelSupported(level uint32) error {
@@ -94,7 +90,7 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 	}
 	s.membership = &statepb.Membership{ClusterId: clusterID[:], RecoveryKey: genesis.RecoveryKey, FeatureLevel: featureLevel}
 	for index := range certificate.ManagerCount {
-		if err := s.checkKeyUnused(genesis.Managers.Managers[index].SigningKey); err != nil {
+		if err := s.getAccess().checkKeyUnused(genesis.Managers.Managers[index].SigningKey); err != nil {
 			return nil, fmt.Errorf("genesis: manager %d: %w", index, err)
 		}
 	}
@@ -103,7 +99,7 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 		return nil, fmt.Errorf("genesis has no administrator")
 	}
 	for _, administrator := range genesis.Administrators {
-		if err := s.addOperator(&api.Operator{Name: administrator.Name, Key: administrator.Key, Role: api.Role_ROLE_ADMIN}); err != nil {
+		if err := s.getAccess().addOperator(&api.Operator{Name: administrator.Name, Key: administrator.Key, Role: api.Role_ROLE_ADMIN}); err != nil {
 			return nil, stable.Errorf("genesis: administrator %q: %w", administrator.Name, err)
 		}
 	}
@@ -121,21 +117,18 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 // fork returns a writable version of s in O(1). s must not be written while the fork is in use.
 func (s *State) fork() *State {
 	fork := &State{
-		hash:         s.hash,
-		header:       s.header.CloneVT(),
-		membership:   s.membership,
-		managers:     s.managers,
-		retiredKeys:  s.retiredKeys.Fork(),
-		operators:    s.operators.fork(),
-		joinTokens:   s.joinTokens.fork(),
-		grants:       s.grants.Fork(),
-		sessions:     s.sessions.fork(),
-		secrets:      s.secrets.Fork(),
-		payloads:     s.payloads.Fork(),
-		witnesses:    s.witnesses.fork(),
-		newEvents:    s.newEvents,
-		history:      s.history.Fork(),
-		orchestrator: s.orchestrator.Fork(),
+		hash:           s.hash,
+		clusterContext: s.clusterContext.fork(),
+		retiredKeys:    s.retiredKeys.Fork(),
+		operators:      s.operators.fork(),
+		joinTokens:     s.joinTokens.fork(),
+		grants:         s.grants.Fork(),
+		sessions:       s.sessions.fork(),
+		secrets:        s.secrets.Fork(),
+		payloads:       s.payloads.Fork(),
+		witnesses:      s.witnesses.fork(),
+		newEvents:      s.newEvents,
+		history:        s.history.Fork(),
 	}
 	fork.cancellations, fork.proposals, fork.nextExpiryMs = s.cancellations.Fork(), s.proposals.Fork(), s.nextExpiryMs
 	fork.byteUsages = s.byteUsages.Fork()
@@ -151,48 +144,11 @@ func (s *State) Hash() certificate.Hash { return s.hash }
 // AssignmentsRoot returns the root of the Merkle tree of all assignments.
 func (s *State) AssignmentsRoot() certificate.Hash { return s.getStore().Trees.AssignmentsRoot() }
 
-// Height returns the height of the last executed block.
-func (s *State) Height() uint64 { return s.header.Height }
-
-// TimeMs returns cluster time, which is 0 until two managers have reported their clocks.
-func (s *State) TimeMs() int64 { return s.header.TimeMs }
-
 // GetClockLeadMs returns by how much the clock in the last report of manager index was ahead of cluster time, or 0.
 func (s *State) GetClockLeadMs(index int) int64 {
 	reporter, _ := s.witnesses.reporters.Get(uint32(index))
 	return max(0, reporter.GetClockMs()-reporter.GetReportedAtMs())
 }
-
-// ClusterID returns the ID of the state's cluster.
-func (s *State) ClusterID() certificate.Hash { return s.managers.ClusterID() }
-
-// Managers returns the manager set of the state's epoch.
-func (s *State) Managers() *api.ManagerSet { return s.membership.Managers }
-
-// Replacement returns the manager replacement in progress, or nil. It ends with EnterEpoch.
-func (s *State) Replacement() *api.Replacement { return s.membership.Replacement }
-
-// NextManagers returns the next manager set if the last block ended the epoch, and otherwise nil.
-func (s *State) NextManagers() *api.ManagerSet {
-	if !s.membership.EpochEnded {
-		return nil
-	}
-	return s.membership.Replacement.GetStagedManagers()
-}
-
-// ActiveFeatureLevel returns the cluster's feature level. A release whose FeatureLevel is lower must not execute
-// further blocks.
-func (s *State) ActiveFeatureLevel() uint32 { return s.membership.FeatureLevel }
-
-// Fleet returns the services, tasks and workers, for reading. It is nil after ReduceToHistory.
-func (s *State) Fleet() *query.Reader {
-	if s.orchestrator == nil {
-		return nil
-	}
-	return query.NewReader(s.getStore())
-}
-
-func (s *State) getStore() *store.Store { return s.orchestrator.Store() }
 
 // HasWork reports whether an empty block would make progress.
 func (s *State) HasWork() bool { return !s.membership.EpochEnded && s.orchestrator.HasWork() }

@@ -116,44 +116,44 @@ func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *
 
 // applyStatusUpdates adds the status updates of reports to the claims, and applies those that two managers now agree
 // on. It groups them by task first, so that a status update that two reports of one block hold is never stored.
-func (s *State) applyStatusUpdates(reports []Report, timeAdvanced bool) {
+func (c witnessController) applyStatusUpdates(reports []Report, timeAdvanced bool) {
 	grouped := groupedUpdatesPool.Get().(*groupedUpdates)
 	defer groupedUpdatesPool.Put(grouped)
 	grouped.groupByTask(reports)
-	rowsBefore := s.witnesses.claims.Len()
+	rowsBefore := c.witnesses.claims.Len()
 	for taskIDs := range slices.Chunk(grouped.taskIDs, store.PrefetchBatchSize) {
-		s.getStore().PrefetchTasks(taskIDs)
+		c.getStore().PrefetchTasks(taskIDs)
 		for _, taskID := range taskIDs {
-			stored := s.witnesses.getClaims(taskID)
+			stored := c.witnesses.getClaims(taskID)
 			claims := stored
 			for update := range grouped.listUpdates(taskID) {
 				signer := reports[update.reportIndex].Signer
 				claims[signer] = claims[signer].addStatusUpdate(reports[update.reportIndex].Body.StatusUpdates[update.index])
 			}
-			s.settleClaims(taskID, &stored, &claims)
+			c.settleClaims(taskID, &stored, &claims)
 		}
 	}
 
 	// The sweep drops claims about tasks that ended without a confirmed exit, and settles those about tasks that
 	// have begun to stop since.
-	sweepRows := 2 * max(s.witnesses.claims.Len()-rowsBefore, 0)
+	sweepRows := 2 * max(c.witnesses.claims.Len()-rowsBefore, 0)
 	if timeAdvanced {
 		sweepRows += claimSweepRows
 	}
 	var taskIDs []uint64
-	taskIDs, s.header.ClaimCursor = listKeysFrom(&s.witnesses.claims, s.header.ClaimCursor, sweepRows)
+	taskIDs, c.header.ClaimCursor = listKeysFrom(&c.witnesses.claims, c.header.ClaimCursor, sweepRows)
 	for _, taskID := range taskIDs {
-		stored := s.witnesses.getClaims(taskID)
-		s.settleClaims(taskID, &stored, new(stored))
+		stored := c.witnesses.getClaims(taskID)
+		c.settleClaims(taskID, &stored, new(stored))
 	}
 }
 
 // settleClaims applies what claims confirm, and stores the rest. Claims about an unknown task are dropped, so a
 // manager holds at most one claim for each task.
-func (s *State) settleClaims(taskID uint64, stored, claims *taskClaims) {
-	progress, found := s.Fleet().GetTaskProgress(taskID)
+func (c witnessController) settleClaims(taskID uint64, stored, claims *taskClaims) {
+	progress, found := c.Fleet().GetTaskProgress(taskID)
 	if !found {
-		s.witnesses.claims.Delete(taskID)
+		c.witnesses.claims.Delete(taskID)
 		return
 	}
 	var preparedCount, startedCount, healthyCount, failingCount int
@@ -182,7 +182,7 @@ func (s *State) settleClaims(taskID uint64, stored, claims *taskClaims) {
 	}
 	exit := confirmExit(claims, progress.Stopping)
 	if confirmed != progress || exit.exited {
-		s.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
+		c.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
 			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
 			Failing: confirmed.Failing, Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message,
 		})
@@ -194,7 +194,7 @@ func (s *State) settleClaims(taskID uint64, stored, claims *taskClaims) {
 		*claims = taskClaims{}
 	}
 	if *claims != *stored {
-		s.witnesses.setClaims(taskID, claims)
+		c.witnesses.setClaims(taskID, claims)
 	}
 }
 

@@ -38,8 +38,10 @@ func clearTable[K table.Key, V api.Message](rows *table.Table[K, V]) {
 }
 
 // GetReportSequence returns the sequence number of the newest report of manager signer in this epoch, or 0.
-func (s *State) GetReportSequence(signer int) uint64 {
-	reporter, _ := s.witnesses.reporters.Get(uint32(signer))
+func (s *State) GetReportSequence(signer int) uint64 { return s.witnesses.getSequence(signer) }
+
+func (w *witnessStore) getSequence(signer int) uint64 {
+	reporter, _ := w.reporters.Get(uint32(signer))
 	return reporter.GetSequence()
 }
 
@@ -57,57 +59,57 @@ func (w *witnessStore) findRecentReporter(index int) *statepb.Reporter {
 
 // acceptReports stores the reports that are newer than their signer's last one, returns them, and advances cluster
 // time.
-func (s *State) acceptReports(reports []Report, parentHeight uint64) []Report {
+func (c witnessController) acceptReports(reports []Report, parentHeight uint64) []Report {
 	var accepted []Report
 	var reporters []*statepb.Reporter
 	for _, report := range reports {
 		body := report.Body
-		if report.Signer < 0 || report.Signer >= certificate.ManagerCount || body.GetSequence() <= s.GetReportSequence(report.Signer) {
+		if report.Signer < 0 || report.Signer >= certificate.ManagerCount || body.GetSequence() <= c.witnesses.getSequence(report.Signer) {
 			continue
 		}
 		reporter := &statepb.Reporter{
 			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
-			UnresponsiveWorkers: s.sortWorkerList(body.UnresponsiveWorkers), ResponsiveWorkers: s.sortWorkerList(body.ResponsiveWorkers),
-			FeatureLevel: body.FeatureLevel, WorkerConditions: s.copyConditions(body.WorkerConditions),
+			UnresponsiveWorkers: c.sortWorkerList(body.UnresponsiveWorkers), ResponsiveWorkers: c.sortWorkerList(body.ResponsiveWorkers),
+			FeatureLevel: body.FeatureLevel, WorkerConditions: c.copyConditions(body.WorkerConditions),
 			RoundTripsUs: copyRoundTrips(body),
 		}
-		s.witnesses.reporters.Set(uint32(report.Signer), reporter)
+		c.witnesses.reporters.Set(uint32(report.Signer), reporter)
 		accepted, reporters = append(accepted, report), append(reporters, reporter)
 	}
 	if len(accepted) > 0 {
-		s.advanceTime()
-		s.lowerRoundTrips()
+		c.advanceTime()
+		c.lowerRoundTrips()
 	}
 	// These rows belong to this block alone, and have not been hashed yet.
 	for _, reporter := range reporters {
-		reporter.ReportedAtMs = s.header.TimeMs
+		reporter.ReportedAtMs = c.header.TimeMs
 	}
 	return accepted
 }
 
 // sortWorkerList returns a sorted copy of indexes. It ignores entries beyond the size of the fleet, which an honest
 // list has only just after workers were removed.
-func (s *State) sortWorkerList(indexes []uint32) []uint32 {
-	sorted := slices.Clone(indexes[:min(len(indexes), s.Fleet().CountWorkers())])
+func (c witnessController) sortWorkerList(indexes []uint32) []uint32 {
+	sorted := slices.Clone(indexes[:min(len(indexes), c.Fleet().CountWorkers())])
 	slices.Sort(sorted)
 	return slices.Compact(sorted)
 }
 
 // advanceTime moves cluster time to the second-highest clock: an honest manager has reached it, and two honest
 // managers can raise it.
-func (s *State) advanceTime() {
+func (c witnessController) advanceTime() {
 	var highest, secondHighest int64
-	for _, reporter := range s.witnesses.reporters.All() {
+	for _, reporter := range c.witnesses.reporters.All() {
 		secondHighest = max(secondHighest, min(highest, reporter.ClockMs))
 		highest = max(highest, reporter.ClockMs)
 	}
-	if secondHighest <= s.header.TimeMs {
+	if secondHighest <= c.header.TimeMs {
 		return
 	}
-	s.header.TimeMs = secondHighest
-	samples := &s.witnesses.timeSamples
+	c.header.TimeMs = secondHighest
+	samples := &c.witnesses.timeSamples
 	if _, newest, found := samples.Max(); !found || secondHighest >= newest.TimeMs+timeSampleIntervalMs {
-		samples.Set(s.header.Height, &statepb.TimeSample{TimeMs: secondHighest})
+		samples.Set(c.header.Height, &statepb.TimeSample{TimeMs: secondHighest})
 	}
 	for height, oldest, _ := samples.Min(); oldest.TimeMs < secondHighest-reportLifetimeMs; height, oldest, _ = samples.Min() {
 		samples.Delete(height)
@@ -137,24 +139,24 @@ func containsWorker(sorted []uint32, worker uint32) bool {
 }
 
 // applyLivenessClaims marks workers up or down according to the recent reports.
-func (s *State) applyLivenessClaims() {
+func (c witnessController) applyLivenessClaims() {
 	var reporters [certificate.ManagerCount]*statepb.Reporter
 	var unresponsiveLists, responsiveLists [certificate.ManagerCount][]uint32
 	for index := range reporters {
-		reporters[index] = s.witnesses.findRecentReporter(index)
+		reporters[index] = c.witnesses.findRecentReporter(index)
 		unresponsiveLists[index], responsiveLists[index] = reporters[index].GetUnresponsiveWorkers(), reporters[index].GetResponsiveWorkers()
 	}
-	s.applyConditions(reporters)
+	c.applyConditions(reporters)
 	for _, worker := range listClaimedWorkers(responsiveLists, certificate.Witnesses) {
-		if s.Fleet().GetWorkerSpec(worker) != nil && s.Fleet().IsWorkerDown(worker) {
-			s.orchestrator.SetWorkerUp(worker)
+		if c.Fleet().GetWorkerSpec(worker) != nil && c.Fleet().IsWorkerDown(worker) {
+			c.orchestrator.SetWorkerUp(worker)
 		}
 	}
 
 	unresponsive := slices.DeleteFunc(listClaimedWorkers(unresponsiveLists, certificate.Quorum), func(worker uint32) bool {
-		return s.Fleet().GetWorkerSpec(worker) == nil || s.Fleet().IsWorkerDown(worker)
+		return c.Fleet().GetWorkerSpec(worker) == nil || c.Fleet().IsWorkerDown(worker)
 	})
-	suspects := &s.witnesses.suspects
+	suspects := &c.witnesses.suspects
 	earlierSuspects, _ := listKeysFrom(suspects, 0, suspects.Len())
 	for _, worker := range earlierSuspects {
 		if !containsWorker(unresponsive, worker) {
@@ -164,7 +166,7 @@ func (s *State) applyLivenessClaims() {
 	for _, worker := range unresponsive {
 		suspect, found := suspects.Get(worker)
 		if !found {
-			suspects.Set(worker, &statepb.SuspectWorker{Height: s.header.Height})
+			suspects.Set(worker, &statepb.SuspectWorker{Height: c.header.Height})
 			continue
 		}
 		// Only claims that were signed after the third one had committed count, so no stock of old reports,
@@ -177,7 +179,7 @@ func (s *State) applyLivenessClaims() {
 		}
 		if renewalCount >= certificate.Quorum {
 			suspects.Delete(worker)
-			s.orchestrator.SetWorkerDown(worker)
+			c.orchestrator.SetWorkerDown(worker)
 		}
 	}
 }

@@ -228,7 +228,7 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "a replayed report counts", file: "internal/state/witness.go",
-		original:    " || body.GetSequence() <= s.GetReportSequence(report.Signer)",
+		original:    " || body.GetSequence() <= c.witnesses.getSequence(report.Signer)",
 		replacement: "",
 		test:        "internal/state TestReportWithAnOldSequenceNumberIsIgnored",
 	},
@@ -274,7 +274,7 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "level 2 evicts no result", file: "internal/state/seal.go",
-		original:    "effects.EvictedResults = s.sessions.evictResults()",
+		original:    "effects.EvictedResults = c.sessions.evictResults()",
 		replacement: "",
 		test:        "internal/state TestExitedClientsDoNotLockTheirKeyOut",
 	},
