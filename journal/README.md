@@ -24,6 +24,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [pipelined-views](pipelined-views.md): many blocks in one view, and the closing votes that end it.
 - [pipelined-views-review](pipelined-views-review.md): an independent review of that protocol.
 - [leader-policy](leader-policy.md): who leads, and when a leader is skipped.
+- [certified-round-trips](certified-round-trips.md): the third leader policy, its first review, and what one manager can still falsify.
 - [expensive-blocks](expensive-blocks.md): a leader that delays commands by keeping its followers busy.
 
 ## Storage and recovery

@@ -280,3 +280,16 @@ func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
 		c.requireCommit(time.Second, 0, 2, 3)
 	})
 }
+
+// The other branch may become the base, and fetching it then would delay the next view.
+func TestFollowerKeepsTheEchoedBranchOfAFork(t *testing.T) {
+	c := newCluster(t)
+	first, second, third := c.proposeFirst(1), c.proposeFirst(2), c.proposeFirst(3)
+	c.deliverNow(faulty, 2, &peerpb.PeerMessage{Block: first.Block})
+	_, initialCount, _ := c.members[2].CountHeld()
+	c.deliverNow(faulty, 2, &peerpb.PeerMessage{Block: third.Block})
+	c.deliverNow(0, 2, &peerpb.PeerMessage{Block: second.Block})
+	if _, blockCount, _ := c.members[2].CountHeld(); blockCount != initialCount+1 {
+		t.Errorf("the follower holds %d more blocks, expected only the echoed one", blockCount-initialCount)
+	}
+}

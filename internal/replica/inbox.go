@@ -48,6 +48,9 @@ type inbox struct {
 	shares      *peerShares
 	queue       chan arrival
 	queuedBytes *semaphore.Weighted
+	// busyUntil is when the peer's earlier messages and its share would have let an idle event loop take the next one.
+	// That one counts as arriving no sooner, or a leader could delay its own blocks here without missing a deadline.
+	busyUntil time.Time
 }
 
 type arrival struct {
@@ -71,14 +74,19 @@ func (i *inbox) deliverBatch(receive func(arrival)) (resumeAt time.Time) {
 	startedAt := time.Now()
 	delay := i.shares.loopTime.GetDelay(i.key, startedAt)
 	if delay > 0 {
-		return startedAt.Add(delay)
+		i.busyUntil = startedAt.Add(delay)
+		return i.busyUntil
 	}
 	var elapsed time.Duration
 	for count := 0; len(i.queue) > 0 && count < messagesPerBatch && elapsed < batchTimeSlice; count++ {
 		next := <-i.queue
+		if next.at.Before(i.busyUntil) {
+			next.at = i.busyUntil
+		}
 		receive(next)
 		i.queuedBytes.Release(next.size)
-		elapsed = time.Since(startedAt)
+		handlingTime := time.Since(startedAt) - elapsed
+		i.busyUntil, elapsed = next.at.Add(handlingTime), elapsed+handlingTime
 	}
 	// A longer time means that the process was suspended, which must not silence an honest peer afterwards.
 	i.shares.loopTime.Charge(i.key, min(elapsed, maxLoopTimeBurst).Seconds(), startedAt.Add(elapsed))
@@ -116,7 +124,7 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		if err != nil {
 			return err
 		}
-		next := arrival{message, int64(api.EstimateMemory(size+restoredBytes, fieldCount)), time.Now()}
+		next := arrival{message: message, size: int64(api.EstimateMemory(size+restoredBytes, fieldCount))}
 		kind := classifyMessage(message)
 		replica.metrics.receivedBytes[kind].Add(float64(size))
 		switch {
@@ -149,7 +157,7 @@ func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) er
 	consensus.DropFalsePayloads(next.message)
 	for _, part := range consensus.SplitResponse(next.message) {
 		// Any part may hold nearly all of the message's memory.
-		err := target.pushArrival(ctx, arrival{part, next.size, next.at})
+		err := target.pushArrival(ctx, arrival{part, next.size, time.Now()})
 		if err != nil {
 			return err
 		}

@@ -161,3 +161,21 @@ func TestResponseIsQueuedInShortPartsWithoutFalsePayloads(t *testing.T) {
 		require.Equal(t, index == falseIndex, block.Payload == nil, "block %d", index)
 	}
 }
+
+func TestMessageArrivesNoSoonerThanItsSendersShareAllows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, start := newInbox(newPeerShares(nil), "peer"), time.Now()
+		const messageCount, handlingTime = 20, maxLoopTimeBurst / 4
+		for range messageCount {
+			require.NoError(t, source.pushArrival(t.Context(), arrival{at: start}))
+		}
+		for resumeAt := start; !resumeAt.IsZero(); {
+			time.Sleep(time.Until(resumeAt))
+			resumeAt = source.deliverBatch(func(next arrival) {
+				require.WithinDuration(t, time.Now(), next.at, 0)
+				time.Sleep(handlingTime)
+			})
+		}
+		require.Greater(t, time.Since(start), 2*messageCount*handlingTime, "the share has delayed the messages")
+	})
+}

@@ -93,8 +93,11 @@ func (p *Policy) SetCertifiedRoundTrips(certified roundtrip.Matrix) {
 		return
 	}
 	previousRanking, wasComplete := p.network.ranking, p.network.certified.IsComplete()
-	p.network.certified, p.view.isTermKnown = certified, false
+	p.network.certified = certified
 	p.network.deriveMatrix()
+	if last := len(previousRanking) - 1; p.network.ranking[last] != previousRanking[last] {
+		p.view.isTermKnown = false
+	}
 	if ranking := p.network.ranking; certified.IsComplete() && (!wasComplete || ranking != previousRanking) {
 		p.logger.Info("the certified round trips rank the managers; the first two that are not excluded lead",
 			"ranking", []string{p.names[ranking[0]], p.names[ranking[1]], p.names[ranking[2]], p.names[ranking[3]]},

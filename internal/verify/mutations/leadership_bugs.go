@@ -159,6 +159,18 @@ var leadershipBugs = []plantedBug{
 		test:        "internal/consensus/leadership TestLeaderProposesLessOftenWhileCommitsAreLate",
 	},
 	{
+		name: "policy: an echoed branch of a fork is dropped", file: "internal/consensus/receive_block.go",
+		original:    "case from != leader:",
+		replacement: "case from != leader && false:",
+		test:        "internal/consensus TestFollowerKeepsTheEchoedBranchOfAFork",
+	},
+	{
+		name: "policy: a leader delays its blocks in its own inbox", file: "internal/replica/inbox.go",
+		original:    "next.at.Before(i.busyUntil)",
+		replacement: "false",
+		test:        "internal/replica TestMessageArrivesNoSoonerThanItsSendersShareAllows",
+	},
+	{
 		name: "policy: large commands are not timed", file: "internal/manager/pool/forwarding.go",
 		original:    "!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)",
 		replacement: "false",

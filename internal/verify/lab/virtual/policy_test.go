@@ -68,9 +68,9 @@ func TestCommitsContinueWithAWrongMatrix(t *testing.T) {
 func TestStarvedFollowerGetsAnEcho(t *testing.T) {
 	t.Parallel()
 	strategy := newComplainingStrategy()
-	strategy.Peers[3].Delays.Block, strategy.Peers[3].Delays.LeaderVote = adversary.Never, adversary.Never
+	strategy.Peers[1].Delays.Block, strategy.Peers[1].Delays.LeaderVote = adversary.Never, adversary.Never
 	result := runScenario(t, func(s *Scenario) { s.Strategy, s.Faulty = strategy, 2 })
-	requireRange(t, "p99", result.P99, 80, 92)
+	requireRange(t, "p99", result.P99, 80, 89)
 }
 
 // The faulty leader withholds the end of each term from its successor, and then seconds any complaint about it.
@@ -83,7 +83,7 @@ func TestWithheldLastBlocksDoNotDeposeTheSuccessor(t *testing.T) {
 			strategy.Leader.SuccessorOffset, strategy.Peers[(faulty+offset)%4].StarvedAfter = offset, 9030
 			result := runScenario(t, func(s *Scenario) { s.Strategy, s.Faulty, s.Duration = strategy, faulty, time.Minute })
 			requireDepositions(t, result, listHonest(faulty), 0)
-			requireRange(t, "the highest latency", result.Max, 80, 170)
+			requireRange(t, "the highest latency", result.Max, 80, map[int]int64{1: 145, 2: 125}[faulty])
 		})
 	}
 }

@@ -76,7 +76,7 @@ func (c *cluster) recordCommit(final *consensus.OpaqueCommitted) {
 	c.finalBlocks, c.committedAt = append(c.finalBlocks, entry), c.Elapsed
 	terms := &c.result.Terms
 	if len(*terms) == 0 || (*terms)[len(*terms)-1].View != checkpoint.View {
-		*terms = append(*terms, Term{View: checkpoint.View, Start: c.Elapsed})
+		*terms = append(*terms, Term{View: checkpoint.View, Start: c.Elapsed, IsDeposed: checkpoint.View == c.lastDeposedView})
 	}
 	(*terms)[len(*terms)-1].End = c.Elapsed
 }
@@ -93,6 +93,7 @@ func (c *cluster) recordVote(vote *peerpb.Vote) {
 	if isViewChange := vote.GetHeader() != nil && len(vote.Checkpoint) == 0; !isViewChange {
 		return
 	}
+	c.lastDeposedView = vote.View
 	for index, term := range c.result.Terms {
 		c.result.Terms[index].IsDeposed = term.IsDeposed || term.View == vote.View
 	}
