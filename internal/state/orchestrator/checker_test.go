@@ -223,6 +223,10 @@ func (c *invariantChecker) checkAvailability(web *api.ServiceInfo, tasks []*api.
 	c.check(!c.spec.GetUpdate().GetStartFirst() && web.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_NONE &&
 		web.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_COMPLETED, availabilityBudget, "a needed ready task stopped outside a stop-first rollout")
 	for _, p := range earlier {
+		if p.isFailing && slices.ContainsFunc(c.processes, p.precedes) {
+			// Its worker is stopping it, and the rollout has taken its slot. The budget below counts it as unready.
+			continue
+		}
 		c.check(p.service != "web" || !p.assigned || p.ready || p.isDisplaced || p.image == getImage(web), unreadyFirst, "a ready task stopped before %v", p)
 	}
 	// Replicas that the restart policy has given up, or that fit on no worker, are not the orchestrator's doing.

@@ -28,34 +28,44 @@ func TestRaiseToLevel3PinsAServiceThatIsScaledToZero(t *testing.T) {
 	}
 }
 
-// renameDatabase replaces db by the service postgres with the same volume, in one block.
-func (s *simulation) renameDatabase(constraints ...string) {
-	renamed := makeDatabaseSpec("v2", 1, localMount)
-	renamed.Name, renamed.Placement = "postgres", &api.Placement{Constraints: constraints}
+// renameService replaces the service oldName by newName with mount, in one block. The image is newName too.
+func (s *simulation) renameService(oldName, newName string, mount *api.Mount, constraints ...string) {
+	renamed := makeDatabaseSpec(newName, 1, mount)
+	renamed.Name, renamed.Placement = newName, &api.Placement{Constraints: constraints}
 	s.runBlock(func(o *Orchestrator) {
 		s.submitDeploy(o, renamed)
-		s.requireNoError(o.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "db"}))
+		s.requireNoError(o.RemoveService(s.nextCommandID(), &api.RemoveService{Name: oldName}))
 	})
 }
 
 func TestRenamedServiceKeepsItsVolumeAndWaitsForTheOldWriter(t *testing.T) {
-	s := newDatabaseSimulation(t, localMount)
-	backup := makeDatabaseSpec("backup", 1, localMount)
-	backup.Name = "backup"
-	s.deployService(backup)
-	s.runUntilSettled()
-	s.requireAssigned(1, "backup")
-
-	s.renameDatabase()
-	s.require(len(s.listAssignedTasks("postgres")) == 0, "postgres starts while db is stopping")
-	s.requireContains(s.listTasks("postgres")[0].GetMessage(), "has not stopped yet on worker worker-0")
-	s.setAvailability("worker-0", pause)
-	s.runUntilSettled()
-	s.requireAssigned(0, "v2")
+	for name, mount := range map[string]*api.Mount{"local": localMount, "bind": bindMount, "shared": sharedMount} {
+		t.Run(name, func(t *testing.T) {
+			s := newDatabaseSimulation(t, mount)
+			backup := makeDatabaseSpec("backup", 1, mount)
+			backup.Name = "backup"
+			s.deployService(backup)
+			s.runUntilSettled()
+			s.requireAssigned(1, "backup")
+			// Without a location, the scheduler passes over a paused worker.
+			s.setAvailability("worker-0", pause)
+			expectedWorker := uint32(0)
+			if mount == sharedMount {
+				expectedWorker = 2
+			}
+			for _, names := range [][2]string{{"db", "postgres"}, {"postgres", "db"}} {
+				s.renameService(names[0], names[1], mount)
+				s.require(len(s.listAssignedTasks(names[1])) == 0, "%s starts while %s is stopping", names[1], names[0])
+				s.requireContains(s.listTasks(names[1])[0].GetMessage(), "has not stopped yet on worker")
+				s.runUntilSettled()
+				s.requireAssigned(expectedWorker, names[1])
+			}
+		})
+	}
 }
 
 func TestConstraintsOverrideTheVolumeOfARemovedService(t *testing.T) {
 	s := newDatabaseSimulation(t, localMount)
-	s.renameDatabase("node.hostname==worker-2")
-	s.requireAssigned(2, "v2")
+	s.renameService("db", "postgres", localMount, "node.hostname==worker-2")
+	s.requireAssigned(2, "postgres")
 }

@@ -157,9 +157,9 @@ func (c *taskController) retrySlotOf(t *store.Task) {
 	}
 }
 
-// recordVolumes pins the slot of t, which may have run, to its worker.
+// recordVolumes records where t, which may have run, has used its volumes. Local ones pin its slot to that worker.
 func (c *taskController) recordVolumes(t *store.Task) {
-	if isPinned(c.store, t) && !t.DataDiscarded {
+	if c.store.UsesData(t) && !t.DataDiscarded {
 		c.store.SetVolumeLocations(t.Template, t.Slot, c.store.GetWorkerOf(t.ID))
 	}
 }

@@ -78,7 +78,7 @@ func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) 
 	return sc.findInheritedAffinity(r, number)
 }
 
-// findInheritedAffinity returns the restriction by a named volume that a removed service has left, so that a service keeps
+// findInheritedAffinity returns the restriction by a local volume that a removed service has left, so that a service keeps
 // its data when it is renamed. Constraints that exclude the volume's worker show that another volume is meant.
 func (sc *Scheduler) findInheritedAffinity(r *store.ParsedRevision, number uint32) (affinity Affinity) {
 	for _, volume := range r.Template.Data.LocalVolumes {
@@ -88,14 +88,29 @@ func (sc *Scheduler) findInheritedAffinity(r *store.ParsedRevision, number uint3
 			continue
 		}
 		affinity.addVolume(volume.Name, w.Spec.GetName(), w)
-		// A worker orders only the tasks of one service name.
-		for _, t := range w.Tasks {
-			if t.Template.ServiceID == location.GetServiceId() && t.Template.ServiceName != r.Template.ServiceName {
-				affinity.Blocker = t
+	}
+	return affinity
+}
+
+// findRemovedWriter returns a task of a removed service with another name that may still write one of volumes in the slot
+// with number, or nil. Workers and FindAffinity order only the tasks of one service name.
+func (sc *Scheduler) findRemovedWriter(r *store.ParsedRevision, number uint32, volumes []store.Volume) *store.Task {
+	for _, volume := range volumes {
+		location := sc.store.FindOrphanedLocation(number, volume)
+		if location == nil {
+			continue
+		}
+		removed := sc.store.FindService(location.GetServiceId())
+		if removed == nil || removed.GetName() == r.Template.ServiceName {
+			continue
+		}
+		for t := range sc.store.ListVolumeUsers(removed.GetName(), number) {
+			if t.Template.ServiceID == removed.ID {
+				return t
 			}
 		}
 	}
-	return affinity
+	return nil
 }
 
 func (sc *Scheduler) findWorkerOf(location *statepb.VolumeLocationRecord) *store.Worker {
@@ -105,7 +120,7 @@ func (sc *Scheduler) findWorkerOf(location *statepb.VolumeLocationRecord) *store
 	return nil
 }
 
-func findCommonVolume(first, second *store.Template) (common store.LocalVolume, found bool) {
+func findCommonVolume(first, second *store.Template) (common store.Volume, found bool) {
 	for _, volume := range first.Data.LocalVolumes {
 		for _, other := range second.Data.LocalVolumes {
 			if volume.Name == other.Name {
@@ -113,7 +128,7 @@ func findCommonVolume(first, second *store.Template) (common store.LocalVolume, 
 			}
 		}
 	}
-	return store.LocalVolume{}, false
+	return store.Volume{}, false
 }
 
 // FindAffinity is FindVolumeAffinity, and also keeps an exclusive task from running beside an earlier task of its slot.
@@ -136,6 +151,14 @@ func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affini
 		case !canAct || !t.IsStopping() || affinity.Worker != w:
 			affinity.IsRestricted, affinity.Blocker = true, t
 		}
+	}
+	writer := sc.findRemovedWriter(r, number, r.Template.Data.SharedVolumes)
+	local := sc.findRemovedWriter(r, number, r.Template.Data.LocalVolumes)
+	if local != nil && sc.store.GetWorkerOf(local.ID) == affinity.Worker {
+		writer = local
+	}
+	if writer != nil {
+		affinity.IsRestricted, affinity.Blocker = true, writer
 	}
 	return affinity
 }
@@ -164,7 +187,7 @@ func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 func formatMoveHint(template *store.Template, number uint32) string {
 	hint := fmt.Sprintf("'service move %s.%d --without-data' starts it on another worker", template.ServiceName, number)
 	if slices.ContainsFunc(template.Data.LocalVolumes,
-		func(volume store.LocalVolume) bool { return volume.MayBeShared }) {
+		func(volume store.Volume) bool { return volume.MayBeShared }) {
 		hint += "; if all workers see the same data there, give the mount the scope shared instead"
 	}
 	return hint

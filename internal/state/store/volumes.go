@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -19,7 +20,9 @@ const NoWorker = MaxWorkers
 // DataUse says what the mounts of a template demand of the orchestrator.
 type DataUse struct {
 	// LocalVolumes holds the local mounts. They pin a slot to the worker that has their data.
-	LocalVolumes []LocalVolume
+	LocalVolumes []Volume
+	// SharedVolumes holds the writable shared mounts. They pin nothing.
+	SharedVolumes []Volume
 	// IsExclusive is set if the task writes a local or shared mount, so that no other task of its slot may run beside
 	// it.
 	IsExclusive bool
@@ -27,13 +30,13 @@ type DataUse struct {
 	WritesShared bool
 }
 
-// LocalVolume is a volume or bind mount whose data is on one worker.
-type LocalVolume struct {
+// Volume identifies a volume or a bind mount.
+type Volume struct {
 	// Name is the volume's name, or a path on the worker.
 	Name string
 	// MayBeShared is set if the mount counts as local only because the spec does not say what is behind its path.
 	MayBeShared bool
-	// isInheritable is set for a named volume, which a service of another name finds too.
+	// isInheritable is set if a service of another name finds the same data under Name.
 	isInheritable bool
 	hash          string
 }
@@ -54,29 +57,36 @@ func classifyMounts(taskSpec *api.TaskSpec) (use DataUse) {
 		scope, isWritable := mount.ResolveScope(), !mount.GetReadOnly()
 		use.IsExclusive = use.IsExclusive || (isWritable && scope != api.MountScope_MOUNT_SCOPE_DISPOSABLE)
 		use.WritesShared = use.WritesShared || (isWritable && scope == api.MountScope_MOUNT_SCOPE_SHARED)
-		if scope != api.MountScope_MOUNT_SCOPE_LOCAL || len(use.LocalVolumes) == maxTrackedVolumes {
-			continue
+		switch {
+		case scope == api.MountScope_MOUNT_SCOPE_LOCAL && len(use.LocalVolumes) < maxTrackedVolumes:
+			use.LocalVolumes = append(use.LocalVolumes, identifyVolume(mount))
+		case scope == api.MountScope_MOUNT_SCOPE_SHARED && isWritable && len(use.SharedVolumes) < maxTrackedVolumes:
+			use.SharedVolumes = append(use.SharedVolumes, identifyVolume(mount))
 		}
-		name := path.Clean(mount.GetSource())
-		if mount.GetSource() == "" {
-			name = "at " + path.Clean(mount.GetTarget())
-		}
-		hash := sha256.Sum256([]byte(name))
-		isBind := mount.GetType() == api.MountType_MOUNT_TYPE_BIND
-		isOpaque := isBind || mount.GetExternal() || mount.UsesPlugin() || len(mount.GetVolumeOptions()) > 0
-		use.LocalVolumes = append(use.LocalVolumes, LocalVolume{
-			Name: name, MayBeShared: isOpaque && mount.GetScope() == api.MountScope_MOUNT_SCOPE_AUTO,
-			hash:          string(hash[:volumeHashBytes]),
-			isInheritable: !isBind && mount.GetSource() != "" && !strings.Contains(name, ".Service."),
-		})
 	}
 	return use
+}
+
+func identifyVolume(mount *api.Mount) Volume {
+	name := path.Clean(mount.GetSource())
+	if mount.GetSource() == "" {
+		name = "at " + path.Clean(mount.GetTarget())
+	}
+	hash := sha256.Sum256([]byte(name))
+	isBind := mount.GetType() == api.MountType_MOUNT_TYPE_BIND
+	isOpaque := isBind || mount.GetExternal() || mount.UsesPlugin() || len(mount.GetVolumeOptions()) > 0
+	return Volume{
+		Name:          name,
+		MayBeShared:   isOpaque && mount.GetScope() == api.MountScope_MOUNT_SCOPE_AUTO,
+		isInheritable: mount.GetSource() != "" && !strings.Contains(name, ".Service."),
+		hash:          string(hash[:volumeHashBytes]),
+	}
 }
 
 // volumes says where the data of slots is, and who uses it. Its keys start with a service's name and not with its ID,
 // because a service that is removed and created again mounts the same volumes. All are empty without stateful tasks.
 type volumes struct {
-	// locations is keyed by makeSlotPrefix and LocalVolume.hash. Its records are immutable.
+	// locations is keyed by makeSlotPrefix and Volume.hash. Its records are immutable.
 	locations table.Map[string, *statepb.VolumeLocationRecord]
 
 	// Derived.
@@ -176,16 +186,16 @@ func (v *volumes) ListWaiters(workerIndex uint32) (slots []SlotReference) {
 }
 
 // FindLocation returns where a slot has used volume, or nil. The record must not be modified.
-func (v *volumes) FindLocation(serviceName string, number uint32, volume LocalVolume) *statepb.VolumeLocationRecord {
+func (v *volumes) FindLocation(serviceName string, number uint32, volume Volume) *statepb.VolumeLocationRecord {
 	location, _ := v.locations.Get(makeSlotPrefix(serviceName, number) + volume.hash)
 	return location
 }
 
-// anyServiceName is no valid name. Its locations say which service has used a named volume last.
+// anyServiceName is no valid name. Its locations say which service has used a volume last.
 const anyServiceName = "*"
 
 // FindOrphanedLocation returns where the slot with number of a service that has been removed has used volume, or nil.
-func (st *Store) FindOrphanedLocation(number uint32, volume LocalVolume) *statepb.VolumeLocationRecord {
+func (st *Store) FindOrphanedLocation(number uint32, volume Volume) *statepb.VolumeLocationRecord {
 	location := st.Volumes.FindLocation(anyServiceName, number, volume)
 	if location == nil || !volume.isInheritable || st.hasService(location.GetServiceId()) {
 		return nil
@@ -214,6 +224,8 @@ func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker
 	}
 	for _, volume := range template.Data.LocalVolumes {
 		st.setLocation(makeSlotPrefix(template.ServiceName, number)+volume.hash, template, w)
+	}
+	for _, volume := range slices.Concat(template.Data.LocalVolumes, template.Data.SharedVolumes) {
 		// A second service that names the volume, such as a backup job, must not hide where the first has its data.
 		ownerID := st.Volumes.FindLocation(anyServiceName, number, volume).GetServiceId()
 		if volume.isInheritable && (ownerID == template.ServiceID || !st.hasService(ownerID)) {

@@ -23,7 +23,7 @@ var dataBugs = []plantedBug{
 	},
 	{
 		name: "a started task does not pin its slot", file: "internal/state/orchestrator/volumes.go",
-		original:    "if isPinned(c.store, t) && !t.DataDiscarded {",
+		original:    "if c.store.UsesData(t) && !t.DataDiscarded {",
 		replacement: "if false {",
 		test:        dataHistoryTest,
 	},
