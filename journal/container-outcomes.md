@@ -44,6 +44,7 @@ end, and the deploy exited with 0, so that now makes a job. One with only the re
 The flag never clears, so a restarted agent must finish the stop. Labels are immutable, so the docker driver stores the cause in a file.
 A second hole appeared afterwards: an update completed while its new task was in its grace period, and the exit then counted against nothing.
 Counting the failure at the flag would let a rollback stop the task and lose the probe's output, so the rollout waits for the exit instead.
+Random histories with the flag found one more, in 1 of 10,000: an update completed while the old task of a vacant slot still ran. It now takes that slot.
 
 The engine cannot kill an exec. The agent kills a timed-out probe by its PID, after checking that the PID is in the container's control group.
 

@@ -91,12 +91,20 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 			return 0
 		}
 		r.Cursor = uint64(index)
-		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil) {
+		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || c.hasOutdatedPredecessor(s, sl) ||
+			sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil) {
 			return index + 1
 		}
 		c.store.Block.Cost += 2 * slotReadCost
 	}
 	return 0
+}
+
+// hasOutdatedPredecessor reports whether a vacant slot still runs an outdated task, which is left from a move whose reason
+// has ended. Its replacement may fit only where that task is.
+func (c *rolloutController) hasOutdatedPredecessor(s *store.Service, sl *store.Slot) bool {
+	isCandidate := sl.Phase == store.PhaseVacant && !c.store.IsBelowLevel3()
+	return isCandidate && c.tasks.canReinstate(sl) && c.tasks.isOutdated(s, sl.PredecessorID)
 }
 
 // mayHaveOutdatedSlots lets a rollout end without reading the slots that it does not change.

@@ -223,7 +223,11 @@ func (c *invariantChecker) checkAvailability(web *api.ServiceInfo, tasks []*api.
 	c.check(!c.spec.GetUpdate().GetStartFirst() && web.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_NONE &&
 		web.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_COMPLETED, availabilityBudget, "a needed ready task stopped outside a stop-first rollout")
 	for _, p := range earlier {
-		if p.isFailing && slices.ContainsFunc(c.processes, p.precedes) {
+		isSuccessor := func(info *api.TaskInfo) bool {
+			isLive := info.GetAssigned() || info.GetState() == api.TaskState_TASK_STATE_PENDING
+			return isLive && info.GetSlot() == p.slot && info.GetId() != p.id && info.GetService() == p.service
+		}
+		if p.isFailing && slices.ContainsFunc(tasks, isSuccessor) {
 			// Its worker is stopping it, and the rollout has taken its slot. The budget below counts it as unready.
 			continue
 		}

@@ -323,3 +323,11 @@ func TestFeatureLevel1ViolatesEachInvariantThatLevel2Added(t *testing.T) {
 		}
 	}
 }
+
+// In this history a move leaves a slot vacant beside its old task, on the only worker with room, and a later update
+// used to complete without replacing that task.
+func TestUpdateReplacesThePredecessorOfAVacantSlot(t *testing.T) {
+	h := newHistory(unhealthyReporter{t}, 8401)
+	h.run()
+	h.require(len(h.checker.violations) == 0, "the history violates %v", h.checker.violations)
+}
