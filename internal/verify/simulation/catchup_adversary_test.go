@@ -20,6 +20,8 @@ type servingStrategy struct {
 	// offerCount limits the snapshots that it offers, from the oldest on.
 	offerCount      int
 	claimsMaxHeight bool
+	// isSilent makes it send the requester nothing, not even pings.
+	isSilent bool
 	// honestLinkDelay is the time after the start for which the requester reaches only the faulty manager.
 	honestLinkDelay time.Duration
 }
@@ -70,6 +72,8 @@ func (s *scenario) measureCatchUp(random *rand.Rand, strategy servingStrategy) t
 		switch {
 		case peer != managerA:
 			return message
+		case strategy.isSilent:
+			return nil
 		case message.SyncResponse == nil && strategy.claimsMaxHeight:
 			return claimHugeHeight(message)
 		case message.SyncResponse == nil:
@@ -92,7 +96,7 @@ func (s *scenario) measureCatchUp(random *rand.Rand, strategy servingStrategy) t
 	return s.Elapsed - startedAt
 }
 
-// The oracle is a run in which the faulty manager serves nothing, so the test names no weakness of the requester.
+// The oracle is a run in which the faulty manager sends nothing, so the test names no weakness of the requester.
 func TestNoWayOfServingIsMuchSlowerThanSilence(t *testing.T) {
 	const strategyCount, oneWayLatency, allowedRatio = 24, 20 * time.Millisecond, 1.5
 	// The peers limit how often they serve the same data.
@@ -130,7 +134,7 @@ func TestNoWayOfServingIsMuchSlowerThanSilence(t *testing.T) {
 				}
 				return s.measureCatchUp(random, strategy)
 			}
-			silentDuration := measureStrategy(rand.New(rand.NewPCG(0, 0)), servingStrategy{dropRate: 1, honestLinkDelay: time.Second})
+			silentDuration := measureStrategy(rand.New(rand.NewPCG(0, 0)), servingStrategy{isSilent: true, honestLinkDelay: time.Second})
 			var durations []string
 			for seed := range uint64(strategyCount) {
 				random := rand.New(rand.NewPCG(seed, 1))
