@@ -98,9 +98,9 @@ var recoveryBugs = []plantedBug{
 		test:        "internal/verify/simulation TestRequestFloodsAtMostDoubleWhatAManagerSends",
 	},
 	{
-		name: "a missing block waits for the peer that was asked first", file: "internal/replica/node/ranges.go",
-		original:    "case free.start == fetchedHeight:",
-		replacement: "case true:\n\t\treturn free.start, free.end\n\tcase false:",
+		name: "a missing block waits for the peer that was asked first", file: "internal/replica/node/catchup.go",
+		original:    "if !request.NeedsSnapshot && !reader.isUnlimited {",
+		replacement: "if len(n.listTakenRanges(source)) > 0 {\n\t\treturn nil\n\t} else if !request.NeedsSnapshot {",
 		test:        "internal/verify/simulation TestNoWayOfServingIsMuchSlowerThanSilence",
 	},
 	{
