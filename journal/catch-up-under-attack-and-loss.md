@@ -66,3 +66,8 @@ gave 216, 219, 225 and 154 ms, but let the leader time out. A learner that leads
 The log repeats the journal's sequence, which exposes a journal from a backup. A peer's log had higher sequences, so intact journals looked stale. Each
 record now names its manager. A random ID of the journal would not do, because a backup from before a rejoin has another ID and is stale all the same.
 A log of 0.2.0 has no name. Ignoring its sequence could allow a second vote, and trusting it could stop the cluster, so the manager exits and asks the operator.
+
+## Still unexplained
+
+A review saw one commit gap of 3.3 s on 0.2.0, after the largest region was cut off and its manager then flooded view changes. Nine such runs with
+100 workers, on the new leader policy, had gaps of 63 to 307 ms. That neither explains nor excludes it.
