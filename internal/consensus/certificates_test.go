@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // In these tests manager 1, the leader of view 1, is the faulty manager unless they say otherwise.
@@ -260,7 +261,7 @@ func TestFloodOfVotesAndProposalsIsBounded(t *testing.T) {
 		first := c.proposeFirst(0)
 		header, _ := certificate.DecodeHeader(first.Header.Header)
 		target, faulty := c.members[0], c.members[1].signer
-		message, largePayload := &peerpb.PeerMessage{Epoch: 1}, make([]byte, peerpb.MaxPayloadBytes)
+		message, largePayload := &peerpb.PeerMessage{Epoch: 1}, make([]byte, validity.MaxPayloadBytes)
 		for view := range uint64(1_000_000) {
 			message.Vote, message.Block = faulty.SignSkipVote(view), nil
 			if view%20 == 0 {

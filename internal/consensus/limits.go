@@ -1,14 +1,16 @@
 package consensus
 
-import "time"
+import (
+	"time"
 
-// Rules of the protocol. All managers need the same values.
+	"github.com/quorate/quorate/internal/wire/validity"
+)
+
+// The rules of package validity, as this build scales them.
 const (
-	// WindowBlocks and WindowBytes are how far past its committed block a manager executes blocks that are not final.
-	WindowBlocks = 128 / blockLimitDivisor
-	WindowBytes  = (16 << 20) / byteLimitDivisor
-	// MaxEarlySkips is how many views past its current one a manager may close. The floor of a rejoin relies on it.
-	MaxEarlySkips = 3
+	WindowBlocks  = validity.WindowBlocks / blockLimitDivisor
+	WindowBytes   = validity.WindowBytes / byteLimitDivisor
+	MaxEarlySkips = validity.MaxEarlySkips
 )
 
 // Bounds on what a peer can make a Core hold or send.

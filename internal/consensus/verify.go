@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // The functions of this file return rebuilt messages, which hold nothing that a signature or a hash does not cover. An
@@ -101,7 +102,7 @@ func (c *Core) verifyHeader(from int, signed *peerpb.SignedHeader) (verifiedHead
 		return verifiedHeader{}, err
 	case header.ClusterID != c.managers.ClusterID() || header.Epoch != c.managers.Epoch():
 		return verifiedHeader{}, fmt.Errorf("header is for epoch %d of cluster %s", header.Epoch, header.ClusterID)
-	case header.View == 0 || header.Height == 0 || header.ParentView > header.View || header.PayloadSize > peerpb.MaxPayloadBytes:
+	case header.View == 0 || header.Height == 0 || header.ParentView > header.View || header.PayloadSize > validity.MaxPayloadBytes:
 		return verifiedHeader{}, fmt.Errorf("header of view %d has height %d, parent view %d and payload size %d",
 			header.View, header.Height, header.ParentView, header.PayloadSize)
 	case !c.verifySignature(from, uint32(peerpb.GetLeader(header.View)), describeProposal(signed)):

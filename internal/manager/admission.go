@@ -14,8 +14,8 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/link"
-	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // verifierCache holds the precomputed keys of signers. Only keys that a state has authorized reach it.
@@ -223,8 +223,8 @@ func (a application) ReceiveGossip(from int, encoded []byte) {
 }
 
 func (m *Manager) receiveGossip(from int, encoded []byte) (cost time.Duration, _ error) {
-	if len(encoded) > peerpb.MaxPayloadBytes {
-		return 0, fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)
+	if len(encoded) > validity.MaxPayloadBytes {
+		return 0, fmt.Errorf("gossip has %d bytes, limit %d", len(encoded), validity.MaxPayloadBytes)
 	}
 	gossip := &statepb.Gossip{}
 	fieldCount, err := api.DecodeCounted(encoded, gossip)

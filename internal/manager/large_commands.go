@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 var _ replica.PayloadShortener = application{}
@@ -48,8 +49,8 @@ func (m *Manager) receiveAnnouncements(from int, gossip *statepb.Gossip) error {
 }
 
 func parseCommandIDs(encoded [][]byte) ([]certificate.Hash, error) {
-	if len(encoded) > statepb.MaxPayloadCommands {
-		return nil, fmt.Errorf("gossip has %d command IDs, limit %d", len(encoded), statepb.MaxPayloadCommands)
+	if len(encoded) > validity.MaxPayloadCommands {
+		return nil, fmt.Errorf("gossip has %d command IDs, limit %d", len(encoded), validity.MaxPayloadCommands)
 	}
 	ids := make([]certificate.Hash, len(encoded))
 	for index, id := range encoded {

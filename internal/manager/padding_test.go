@@ -13,9 +13,9 @@ import (
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/statestore"
-	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // newDetachedManager returns a manager with a pool and a report inbox, and without a replica.
@@ -150,13 +150,13 @@ func TestReportFieldsAreCountedBeforeDecoding(t *testing.T) {
 	chain := managertest.NewChain(t)
 	fullStatusUpdate := &statepb.TaskStatusUpdate{TaskId: 1 << 60, Started: true, Healthy: true, Exited: true, ExitCode: -1, Message: "failed"}
 	largest := &statepb.Report{
-		Sequence: 2, ClockMs: 1, FeatureLevel: 1, Height: 1, StatusUpdates: slices.Repeat([]*statepb.TaskStatusUpdate{fullStatusUpdate}, witness.MaxReportStatusUpdates),
-		UnresponsiveWorkers: make([]uint32, witness.MaxReportWorkers), ResponsiveWorkers: make([]uint32, witness.MaxReportWorkers),
+		Sequence: 2, ClockMs: 1, FeatureLevel: 1, Height: 1, StatusUpdates: slices.Repeat([]*statepb.TaskStatusUpdate{fullStatusUpdate}, validity.MaxReportStatusUpdates),
+		UnresponsiveWorkers: make([]uint32, validity.MaxReportWorkers), ResponsiveWorkers: make([]uint32, validity.MaxReportWorkers),
 	}
 	if _, err := report.NewInbox().Verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(largest))); err != nil {
 		t.Errorf("the largest honest report: %v", err)
 	}
-	dense := &statepb.Report{StatusUpdates: make([]*statepb.TaskStatusUpdate, statepb.MaxReportBytes/4)}
+	dense := &statepb.Report{StatusUpdates: make([]*statepb.TaskStatusUpdate, validity.MaxReportBytes/4)}
 	if _, err := report.NewInbox().Verify(chain.Trust.Current(), signReport(chain, 1, api.Encode(dense))); err == nil || !strings.Contains(err.Error(), "fields") {
 		t.Errorf("got error %v, expected one about the number of fields", err)
 	}

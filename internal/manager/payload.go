@@ -8,19 +8,18 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // BuildPayload selects the reports and the pooled commands for a child of head.
 func (a application) BuildPayload(head *blockState) []byte {
 	parent := head.state
 	payload := &statepb.Payload{Reports: a.reports.SelectForBlock(parent)}
-	payload.Commands = a.pool.Select(parent, peerpb.MaxPayloadBytes-payload.SizeVT())
+	payload.Commands = a.pool.Select(parent, validity.MaxPayloadBytes-payload.SizeVT())
 	return api.Encode(payload)
 }
 
@@ -50,7 +49,7 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 		a.statusUpdateDeferral.RecordExecution(height, time.Since(start))
 	}
 
-	isFull := isBlockFull(block.Commands) || len(payload) > peerpb.MaxPayloadBytes-api.MaxCommandBytes
+	isFull := isBlockFull(block.Commands) || len(payload) > validity.MaxPayloadBytes-api.MaxCommandBytes
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.IsSaturated = isFull || len(saturatedSigners) > 0
@@ -71,21 +70,21 @@ func isBlockFull(commands []*state.Command) bool {
 	for _, command := range commands {
 		fieldCount += command.FieldCount
 	}
-	return len(commands) == statepb.MaxPayloadCommands || fieldCount > statepb.MaxPayloadFields-api.MaxMessageFields
+	return len(commands) == validity.MaxPayloadCommands || fieldCount > validity.MaxPayloadFields-api.MaxMessageFields
 }
 
 // validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks
 // with replayed or useless messages. The result depends on parent and encoded alone: the caches only save work.
 func (m *Manager) validatePayload(parent *state.State, managers *certificate.Managers, encoded []byte) (state.Block, []certificate.PublicKey, error) {
-	if len(encoded) > peerpb.MaxPayloadBytes {
-		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), peerpb.MaxPayloadBytes)
+	if len(encoded) > validity.MaxPayloadBytes {
+		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), validity.MaxPayloadBytes)
 	}
 	payload := &statepb.Payload{}
 	if err := api.DecodeBounded(encoded, payload); err != nil {
 		return state.Block{}, nil, fmt.Errorf("payload: %w", err)
 	}
-	if count := len(payload.Commands); count > statepb.MaxPayloadCommands {
-		return state.Block{}, nil, fmt.Errorf("payload has %d commands, limit %d", count, statepb.MaxPayloadCommands)
+	if count := len(payload.Commands); count > validity.MaxPayloadCommands {
+		return state.Block{}, nil, fmt.Errorf("payload has %d commands, limit %d", count, validity.MaxPayloadCommands)
 	}
 	var block state.Block
 	for index, signed := range payload.Reports {
@@ -116,8 +115,8 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 			}
 			block.Commands[index], unverified = command, append(unverified, command)
 		}
-		if fieldCount += parent.CountFields(block.Commands[index]); fieldCount > statepb.MaxPayloadFields {
-			return state.Block{}, nil, fmt.Errorf("the commands of the payload have more than %d fields", statepb.MaxPayloadFields)
+		if fieldCount += parent.CountFields(block.Commands[index]); fieldCount > validity.MaxPayloadFields {
+			return state.Block{}, nil, fmt.Errorf("the commands of the payload have more than %d fields", validity.MaxPayloadFields)
 		}
 	}
 	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {
@@ -158,10 +157,10 @@ func checkCommandSequences(parent *state.State, commands []*state.Command) (satu
 		}
 		lastSequences[command.Session] = command.Body.Sequence
 		commandCounts[command.Signer]++
-		if count := commandCounts[command.Signer]; count == pool.MaxSignerCommandsPerBlock {
+		if count := commandCounts[command.Signer]; count == validity.MaxSignerCommandsPerBlock {
 			saturatedSigners = append(saturatedSigners, command.Signer)
-		} else if count > pool.MaxSignerCommandsPerBlock {
-			return nil, fmt.Errorf("payload has more than %d commands of signer %s", pool.MaxSignerCommandsPerBlock, command.Signer)
+		} else if count > validity.MaxSignerCommandsPerBlock {
+			return nil, fmt.Errorf("payload has more than %d commands of signer %s", validity.MaxSignerCommandsPerBlock, command.Signer)
 		}
 	}
 	return saturatedSigners, nil

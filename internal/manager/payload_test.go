@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // A manager that holds the genuine messages must reach the same result as one that holds none.
@@ -20,7 +21,7 @@ func TestPayloadValidityDoesNotDependOnThePool(t *testing.T) {
 	managers := chain.Trust.Current()
 	var commands []*state.Command
 	var signed []*api.SignedCommand
-	for sequence := range uint64(pool.MaxSignerCommandsPerBlock + 2) {
+	for sequence := range uint64(validity.MaxSignerCommandsPerBlock + 2) {
 		commands = append(commands, chain.SignCommand(0, &api.Command{Sequence: sequence + 1}))
 		signed = append(signed, commands[sequence].Signed)
 	}

@@ -11,26 +11,27 @@ import (
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // buildUselessReport returns a report of about byteCount bytes, with status updates about unknown tasks.
 func buildUselessReport(byteCount int) *statepb.Report {
 	const statusUpdateBytes = 124
 	report := &statepb.Report{Sequence: 2}
-	for index := range uint64(min(byteCount/statusUpdateBytes, witness.MaxReportStatusUpdates)) {
+	for index := range uint64(min(byteCount/statusUpdateBytes, validity.MaxReportStatusUpdates)) {
 		report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: 1<<40 + index, Exited: true, Message: strings.Repeat("x", statusUpdateBytes-13)})
 	}
 	return report
 }
 
 func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
-	const large = statepb.MaxReportBytes / 2
+	const large = validity.MaxReportBytes / 2
 	for name, test := range map[string]struct {
 		// The leader is manager 0.
 		reportBytes     []int
 		expectedSigners []int
 	}{
-		"one padded report":  {[]int{1000, 1000, 1000, statepb.MaxReportBytes}, []int{0, 1, 2}},
+		"one padded report":  {[]int{1000, 1000, 1000, validity.MaxReportBytes}, []int{0, 1, 2}},
 		"a small report":     {[]int{0, 0, 0, witness.GetSmallReportBytes(0)}, []int{0, 1, 2, 3}},
 		"two large reports":  {[]int{0, 0, large / 2, large}, []int{0, 1, 2, 3}},
 		"the leader's large": {[]int{large, 0, 0, 0}, []int{0, 1, 2, 3}},
@@ -52,7 +53,7 @@ func TestLeaderOmitsAReportFarLargerThanAllOthers(t *testing.T) {
 }
 
 func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
-	chain, inbox, report := managertest.NewChain(t), report.NewInbox(), buildUselessReport(statepb.MaxReportBytes)
+	chain, inbox, report := managertest.NewChain(t), report.NewInbox(), buildUselessReport(validity.MaxReportBytes)
 	now := time.Now()
 	inbox.Add(1, signReport(chain, 3, api.Encode(report)), report, false)
 	if !inbox.HasWork(chain.State, now) {
@@ -66,7 +67,7 @@ func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
 // BenchmarkUselessReport measures what the largest report in a faulty manager's own block costs the consensus loop.
 func BenchmarkUselessReport(b *testing.B) {
 	chain := managertest.NewChain(b)
-	payload := api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signReport(chain, 3, api.Encode(buildUselessReport(statepb.MaxReportBytes)))}})
+	payload := api.Encode(&statepb.Payload{Reports: []*statepb.SignedReport{signReport(chain, 3, api.Encode(buildUselessReport(validity.MaxReportBytes)))}})
 	follower := newDetachedManager(chain)
 	b.SetBytes(int64(len(payload)))
 	for b.Loop() {

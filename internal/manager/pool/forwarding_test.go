@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/wire/peerpb"
-	"github.com/stretchr/testify/require"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 func isNeverThrottled(certificate.PublicKey) bool { return false }
@@ -62,7 +63,7 @@ func TestClientCannotMakeTheLeaderOmitAForwardedCommand(t *testing.T) {
 		pool.SetClock(func() time.Time { return time.UnixMilli(chain.State.TimeMs() + 200) })
 		pool.Add(buildObstacles(chain), nil, time.Now())
 		pool.AddForwarded(signCommands(chain, 0, 1, 2), time.Now())
-		if count := len(pool.Select(chain.State, peerpb.MaxPayloadBytes)); count != 2 {
+		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes)); count != 2 {
 			t.Errorf("after %s, the leader selects %d commands, expected the 2 forwarded ones", name, count)
 		}
 	}
@@ -116,11 +117,11 @@ func TestPeerReleasesOnlyAFewBytesOfASigner(t *testing.T) {
 		commands = append(commands, signLargeCommand(chain, sequence+1, size))
 	}
 	pool.Add(commands, nil, time.Now().Add(time.Hour))
-	require.Len(t, pool.Select(chain.State, peerpb.MaxPayloadBytes), 1, "without a peer")
+	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), 1, "without a peer")
 	pool.MarkAwaited(peer, commands[1:])
-	require.Len(t, pool.Select(chain.State, peerpb.MaxPayloadBytes), 3, "after the peer has forwarded all")
+	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), 3, "after the peer has forwarded all")
 	for _, holder := range []int{peer, 3} {
 		pool.RecordAnnouncements(holder, []certificate.Hash{commands[3].ID}, nil)
 	}
-	require.Len(t, pool.Select(chain.State, peerpb.MaxPayloadBytes), 4, "after two peers have announced the next")
+	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), 4, "after two peers have announced the next")
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 func signLargeCommand(chain *managertest.Chain, sequence uint64, size int) *state.Command {
@@ -45,7 +46,7 @@ func TestLeaderHoldsBackALargeCommandUntilItsPeersHoldIt(t *testing.T) {
 		if test.isSelected {
 			expectedCount = 3
 		}
-		if count := len(pool.Select(chain.State, peerpb.MaxPayloadBytes)); count != expectedCount {
+		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes)); count != expectedCount {
 			t.Errorf("%s: selected %d commands, expected %d", name, count, expectedCount)
 		}
 	}

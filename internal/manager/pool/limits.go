@@ -3,9 +3,6 @@ package pool
 import "time"
 
 const (
-	// MaxSignerCommandsPerBlock bounds the execution time that one signer can add to another's block.
-	MaxSignerCommandsPerBlock = 256
-
 	// maxCredits and minCredits bound the commands without a result that a signer may have.
 	maxCredits = 2048
 	minCredits = 16

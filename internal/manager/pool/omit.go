@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // OmitCommands returns payload without the pending commands that peer has announced, and their positions.
@@ -67,8 +68,8 @@ func (p *Pool) RestoreCommands(peer int, shortened []byte, omitted []*peerpb.Omi
 		if commands[index], previousOffset = p.useLargeCommand(peer, certificate.Hash(reference.Id)), reference.Offset; commands[index] == nil {
 			missing = append(missing, reference.Id)
 		}
-		if size += max(len(commands[index]), MinLargeCommandBytes); size > peerpb.MaxPayloadBytes {
-			return nil, nil, fmt.Errorf("the restored payload has more than %d bytes", peerpb.MaxPayloadBytes)
+		if size += max(len(commands[index]), MinLargeCommandBytes); size > validity.MaxPayloadBytes {
+			return nil, nil, fmt.Errorf("the restored payload has more than %d bytes", validity.MaxPayloadBytes)
 		}
 	}
 	if missing != nil {

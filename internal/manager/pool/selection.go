@@ -6,7 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // findHead returns the pending command that the session can execute next on parent, or nil.
@@ -58,7 +58,7 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 	var queues [][]*entry
 	p.mutex.Lock()
 	for _, signer := range p.backlogs {
-		if runnable := p.listRunnable(parent, signer, MaxSignerCommandsPerBlock); len(runnable) > 0 {
+		if runnable := p.listRunnable(parent, signer, validity.MaxSignerCommandsPerBlock); len(runnable) > 0 {
 			queues = append(queues, runnable)
 		}
 	}
@@ -66,13 +66,13 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 	slices.SortFunc(queues, func(left, right []*entry) int { return compareArrival(left[0], right[0]) })
 
 	var selected []*api.SignedCommand
-	fieldBudget := statepb.MaxPayloadFields
+	fieldBudget := validity.MaxPayloadFields
 	for len(queues) > 0 {
 		remaining := queues[:0]
 		for _, queue := range queues {
 			signed, fieldCount := queue[0].command.Signed, queue[0].command.FieldCount
 			size := len(signed.Command) + commandOverheadBytes
-			if len(selected) == statepb.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
+			if len(selected) == validity.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
 				continue
 			}
 			selected, byteBudget, fieldBudget = append(selected, signed), byteBudget-size, fieldBudget-fieldCount

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // Deferral gives commands priority over status updates while a quorum falls behind in execution.
@@ -62,5 +62,5 @@ func (d *Deferral) updateLimit(committedHeight uint64, now time.Time) int {
 	case now.Sub(d.deferredAt) < statusUpdateRecoveryDuration:
 		return maxRecoveryStatusUpdates
 	}
-	return witness.MaxReportStatusUpdates
+	return validity.MaxReportStatusUpdates
 }

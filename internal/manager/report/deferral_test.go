@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 func TestStatusUpdatesWaitOnlyWhileUncommittedBlocksAreExpensive(t *testing.T) {
@@ -18,17 +18,17 @@ func TestStatusUpdatesWaitOnlyWhileUncommittedBlocksAreExpensive(t *testing.T) {
 		}
 	}
 	deferral.RecordExecution(1, maxUncommittedExecution)
-	expectLimit(0, 0, witness.MaxReportStatusUpdates)
+	expectLimit(0, 0, validity.MaxReportStatusUpdates)
 	deferral.RecordExecution(2, time.Millisecond)
 	expectLimit(0, time.Millisecond, 0)
 	expectLimit(1, time.Millisecond, maxRecoveryStatusUpdates)
-	expectLimit(1, statusUpdateRecoveryDuration, witness.MaxReportStatusUpdates)
+	expectLimit(1, statusUpdateRecoveryDuration, validity.MaxReportStatusUpdates)
 
 	deferral.RecordExecution(3, time.Second)
 	expectLimit(1, time.Millisecond, 0)
 	// A block of a later view replaces the uncommitted ones.
 	deferral.RecordExecution(2, time.Millisecond)
-	expectLimit(1, statusUpdateRecoveryDuration, witness.MaxReportStatusUpdates)
+	expectLimit(1, statusUpdateRecoveryDuration, validity.MaxReportStatusUpdates)
 }
 
 func TestStatusUpdatesWaitAtMostHalfOfTheTimeUnderLastingOverload(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 type verifiedReport struct {
@@ -40,18 +41,18 @@ func (r *Inbox) Verify(managers *certificate.Managers, signed *statepb.SignedRep
 	if body := r.findVerified(managers.Epoch(), signed); body != nil {
 		return body, nil
 	}
-	if size := signed.SizeVT(); size > statepb.MaxReportBytes {
-		return nil, fmt.Errorf("report of manager %d has %d bytes, limit %d", signed.Signer, size, statepb.MaxReportBytes)
+	if size := signed.SizeVT(); size > validity.MaxReportBytes {
+		return nil, fmt.Errorf("report of manager %d has %d bytes, limit %d", signed.Signer, size, validity.MaxReportBytes)
 	}
 	if !managers.VerifySignature(signed.Signer, certificate.DomainReport, signed.Report, signed.Signature) {
 		return nil, fmt.Errorf("report is not signed by manager %d of epoch %d", signed.Signer, managers.Epoch())
 	}
-	body, err := state.DecodeReport(signed.Report, maxReportFields)
+	body, err := state.DecodeReport(signed.Report, validity.MaxReportFields)
 	if err != nil {
 		return nil, fmt.Errorf("report of manager %d: %w", signed.Signer, err)
 	}
-	if len(body.StatusUpdates) > witness.MaxReportStatusUpdates || max(len(body.UnresponsiveWorkers), len(body.ResponsiveWorkers)) > witness.MaxReportWorkers {
-		return nil, fmt.Errorf("report of manager %d has more than %d status updates or %d workers", signed.Signer, witness.MaxReportStatusUpdates, witness.MaxReportWorkers)
+	if len(body.StatusUpdates) > validity.MaxReportStatusUpdates || max(len(body.UnresponsiveWorkers), len(body.ResponsiveWorkers)) > validity.MaxReportWorkers {
+		return nil, fmt.Errorf("report of manager %d has more than %d status updates or %d workers", signed.Signer, validity.MaxReportStatusUpdates, validity.MaxReportWorkers)
 	}
 	return body, nil
 }

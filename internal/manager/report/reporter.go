@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // Reporter signs this manager's reports. All fields but EditReport are required.
@@ -72,7 +73,7 @@ func (r *Reporter) Run(ctx context.Context) {
 		statusUpdates := r.Witness.CollectStatusUpdates(witness.Draft{
 			Committed: committed.State, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
 			IsSmall:              time.Since(waitingSince) >= smallReportDelay,
-			ReducedStatusUpdates: witness.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
+			ReducedStatusUpdates: validity.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
 			MaxExits:             getExitLimit(committed.State.Fleet().CountWorkers(), time.Since(lastCollectedAt)),
 		})
 		lastCollectedAt = time.Now()

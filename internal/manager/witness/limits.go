@@ -5,16 +5,12 @@ import (
 
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 const (
-	// MaxReportStatusUpdates bounds the execution time of one report.
-	MaxReportStatusUpdates = 4096
-	// MaxReportWorkers bounds each list of workers in a report. The lowest indexes come first, so that the
-	// truncated lists of different managers agree.
-	MaxReportWorkers = 16384
-	// maxReportStatusUpdateBytes leaves room in statepb.MaxReportBytes for both lists of workers.
-	maxReportStatusUpdateBytes = statepb.MaxReportBytes / 2
+	// maxReportStatusUpdateBytes leaves room in validity.MaxReportBytes for both lists of workers.
+	maxReportStatusUpdateBytes = validity.MaxReportBytes / 2
 	// smallReportStatusUpdateBytes replaces maxReportStatusUpdateBytes in a small report, which every honest leader
 	// proposes.
 	smallReportStatusUpdateBytes = 16 << 10

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // Liveness is what a report says about workers.
@@ -54,10 +55,10 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 		timeout := w.overload.getHeartbeatTimeout(observed, now)
 		if workers.IsWorkerDown(index) {
-			if lastSeenAge <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < MaxReportWorkers {
+			if lastSeenAge <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < validity.MaxReportWorkers {
 				result.ResponsiveWorkers = append(result.ResponsiveWorkers, index)
 			}
-		} else if min(observedAge, max(lastSeenAge, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < MaxReportWorkers {
+		} else if min(observedAge, max(lastSeenAge, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < validity.MaxReportWorkers {
 			result.UnresponsiveWorkers = append(result.UnresponsiveWorkers, index)
 		}
 		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {

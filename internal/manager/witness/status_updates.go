@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // A block holds only a manager's newest report, so the next report repeats a status update
@@ -33,7 +34,7 @@ type Draft struct {
 	ProposedSequence uint64
 	// IsSmall keeps the report within GetSmallReportBytes.
 	IsSmall bool
-	// ReducedStatusUpdates is subtracted from MaxReportStatusUpdates.
+	// ReducedStatusUpdates is subtracted from validity.MaxReportStatusUpdates.
 	ReducedStatusUpdates int
 	// MaxExits, unless 0, limits the exits of tasks that were not told to stop.
 	MaxExits int
@@ -42,7 +43,7 @@ type Draft struct {
 // GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers.
 func GetSmallReportBytes(workerCount int) int {
 	const maxIndexBytes, maxScalarBytes = 3, 64
-	return smallReportStatusUpdateBytes + maxIndexBytes*min(workerCount, 2*MaxReportWorkers) + maxScalarBytes +
+	return smallReportStatusUpdateBytes + maxIndexBytes*min(workerCount, 2*validity.MaxReportWorkers) + maxScalarBytes +
 		statepb.MaxConditionBytes*min(workerCount, statepb.MaxReportConditions)
 }
 
@@ -171,7 +172,7 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 	}
 	if c.Committed.NeedsStatusUpdate(c.Signer, o.index, pending.statusUpdate) {
 		c.remainingBytes -= pending.statusUpdate.SizeVT() + statusUpdateFramingBytes
-		if c.isFull = c.remainingBytes < 0 || len(c.statusUpdates) == MaxReportStatusUpdates-c.ReducedStatusUpdates; c.isFull {
+		if c.isFull = c.remainingBytes < 0 || len(c.statusUpdates) == validity.MaxReportStatusUpdates-c.ReducedStatusUpdates; c.isFull {
 			return false
 		}
 		if c.isUnrequestedExit(pending.statusUpdate) {

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -211,7 +212,7 @@ func TestReducedReportsLoseNoStatusUpdate(t *testing.T) {
 	}
 	for _, limit := range []int{0, 2} {
 		r.sequence++
-		statusUpdates := r.witness.CollectStatusUpdates(Draft{Committed: r.chain.State, Sequence: r.sequence, ReducedStatusUpdates: MaxReportStatusUpdates - limit})
+		statusUpdates := r.witness.CollectStatusUpdates(Draft{Committed: r.chain.State, Sequence: r.sequence, ReducedStatusUpdates: validity.MaxReportStatusUpdates - limit})
 		if len(statusUpdates) != limit {
 			t.Fatalf("the report has %d status updates, expected %d", len(statusUpdates), limit)
 		}

@@ -24,7 +24,7 @@ import (
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/store"
-	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // Orchestrator is the only writer of one version of the store. It validates operations, applies status updates, and
@@ -135,6 +135,6 @@ func (o *Orchestrator) BeginCommand(signer string) {
 // acceptCommand adds a command's allowance to the budget, and returns the cause of its direct effects.
 func (o *Orchestrator) acceptCommand(commandID certificate.Hash) *api.Cause {
 	// One command may hold many operations, and each arrives here.
-	o.work.commandCount = min(o.work.commandCount+1, statepb.MaxPayloadCommands)
+	o.work.commandCount = min(o.work.commandCount+1, validity.MaxPayloadCommands)
 	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:], Signer: o.signer}
 }

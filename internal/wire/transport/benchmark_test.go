@@ -13,7 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // Both ends of every stream run in the benchmark's process, so CPU time, memory and goroutines are sums of the two.
@@ -179,7 +179,7 @@ func BenchmarkLongLink(b *testing.B) {
 			}
 			defer stream.Close()
 			expectEcho(b, stream, 1)
-			expectEcho(b, stream, peerpb.MaxPayloadBytes)
+			expectEcho(b, stream, validity.MaxPayloadBytes)
 		})
 	})
 }

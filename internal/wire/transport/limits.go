@@ -26,7 +26,7 @@ const (
 	framePacingInterval = 100 * time.Millisecond
 	maxOverheadFrames   = 16
 	maxLaneShards       = 1024
-	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of peerpb.MaxPayloadBytes.
+	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of validity.MaxPayloadBytes.
 	maxPooledBufferBytes = 8 << 20
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.
 	maxPendingConnections = 1024

@@ -15,8 +15,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/roundtrip"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // A payload is a list of commands: number (8) | flag that the body is the next manager set (1) | size (4) | body.
@@ -108,7 +108,7 @@ func (l *Ledger) BuildPayload(parent *State) []byte {
 	var payload []byte
 	for number := parent.Applied + 1; ; number++ {
 		command, found := l.pool[number]
-		if !found || len(payload)+len(command.encoded) > peerpb.MaxPayloadBytes {
+		if !found || len(payload)+len(command.encoded) > validity.MaxPayloadBytes {
 			return payload
 		}
 		payload = append(payload, command.encoded...)

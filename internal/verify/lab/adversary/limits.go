@@ -2,7 +2,7 @@ package adversary
 
 import (
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // The ranges of a Strategy's fields.
@@ -18,4 +18,4 @@ const (
 )
 
 // maxClientBacklogBytes is how much a colluding client sends before it waits for receipts.
-const maxClientBacklogBytes = peerpb.MaxPayloadBytes
+const maxClientBacklogBytes = validity.MaxPayloadBytes

@@ -7,9 +7,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -44,8 +44,8 @@ func (f *statusForger) forgeReport(genuine *statepb.Report) *statepb.Report {
 		}
 	}
 	genuine.StatusUpdates, genuine.ResponsiveWorkers = nil, nil
-	genuine.UnresponsiveWorkers = f.workerIndexes[:min(len(f.workerIndexes), witness.MaxReportWorkers)]
-	for range min(len(f.taskIDs), witness.MaxReportStatusUpdates) {
+	genuine.UnresponsiveWorkers = f.workerIndexes[:min(len(f.workerIndexes), validity.MaxReportWorkers)]
+	for range min(len(f.taskIDs), validity.MaxReportStatusUpdates) {
 		f.cursor = (f.cursor + 1) % len(f.taskIDs)
 		genuine.StatusUpdates = append(genuine.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: f.taskIDs[f.cursor], Started: true, Exited: true, ExitCode: 137})
 	}

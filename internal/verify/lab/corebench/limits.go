@@ -3,14 +3,14 @@ package corebench
 import (
 	"time"
 
-	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 const (
 	// payloadBytes is the size of one payload: its origin, its sequence number at that origin, and random bytes.
 	payloadBytes = 200
 	// maxClients lets one block hold all outstanding payloads.
-	maxClients = peerpb.MaxPayloadBytes / payloadBytes
+	maxClients = validity.MaxPayloadBytes / payloadBytes
 	// maxBatchPayloads is the number of payloads in one gossip message.
 	maxBatchPayloads = 256
 	// maxRate limits the open loop, which sends each payload in a gossip message of its own.

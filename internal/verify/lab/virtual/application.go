@@ -12,8 +12,8 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
-	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/roundtrip"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 // commandCounts holds a number of commands for each session. As the replicated state, it counts the executed ones.
@@ -77,7 +77,7 @@ func (a *application) BuildPayload(parent *commandCounts) (payload []byte) {
 	for operator := range a.iteratePendingSessions {
 		for sequence := parent[operator]; sequence < a.received[operator]; sequence++ {
 			size := a.sessions[operator][sequence].size
-			if len(payload)+1+size > peerpb.MaxPayloadBytes {
+			if len(payload)+1+size > validity.MaxPayloadBytes {
 				break
 			}
 			payload = append(append(payload, byte(operator)), make([]byte, size)...)
