@@ -27,7 +27,7 @@ import (
 const (
 	faultyManagerIndex = 3
 	// The large service and the workers without agents make pages and directory updates expensive.
-	largeServiceReplicas = 3000
+	largeServiceReplicas = 5100
 	absentWorkerCount    = 200
 	// ownPrefix is that of the limited operators. No service of the honest traffic has it.
 	ownPrefix = "own-"
@@ -69,7 +69,7 @@ func newDeployOperation(name string, replicas uint32) *api.Operation {
 
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, keys: map[string]*certificate.PrivateKey{"unknown": certificate.GenerateKey()}}
-	f.Cluster = testcluster.Start(t, testcluster.Options{Workers: 1, WrapNetwork: func(index int, network transport.Network) transport.Network {
+	f.Cluster = testcluster.Start(t, testcluster.Options{Workers: 2, WrapNetwork: func(index int, network transport.Network) transport.Network {
 		if index == faultyManagerIndex {
 			return recordingNetwork{network, &f.acceptedStreams}
 		}

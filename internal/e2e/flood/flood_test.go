@@ -21,6 +21,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -28,17 +29,16 @@ import (
 )
 
 var (
-	seed          = flag.Uint64("seed", 1, "seed of the generated messages")
-	floodDuration = flag.Duration("flood-duration", 2*time.Second, "length of each flood")
-	variantCount  = flag.Int("variants", 12, "messages to try for each field of a request")
-	isExhaustive  = flag.Bool("exhaustive", false, "flood with each field by itself, instead of all fields at once")
+	seed           = flag.Uint64("seed", 1, "seed of the generated messages")
+	floodDuration  = flag.Duration("flood-duration", 2*time.Second, "length of each flood")
+	variantCount   = flag.Int("variants", 12, "messages to try for each field of a request")
+	responseWindow = flag.Duration("response-window", 20*time.Millisecond, "how long the trial of a message waits for responses")
+	isExhaustive   = flag.Bool("exhaustive", false, "flood with each field by itself, instead of all fields at once")
 )
 
 const (
 	// keptVariantCount is the number of messages of each field that a flood repeats, for each way to rank them.
 	keptVariantCount = 2
-	// responseWindow is how long a trial of one message waits for further responses.
-	responseWindow = 20 * time.Millisecond
 	// A message may cause allocations of allocationFactor times its size, and allocationAllowanceBytes.
 	allocationFactor         = 16
 	allocationAllowanceBytes = 128 << 20
@@ -107,14 +107,14 @@ func (f *flooder) tryMessage(index int, message rawMessage) (tried variant) {
 	tried.message = message
 	var stream transport.Stream
 	// A key that has exceeded its share is refused for a while.
-	_ = wait.UntilNil(f.t.Context(), responseWindow, func() (err error) {
+	testcluster.WaitUntil(f.t, func() (err error) {
 		stream, err = f.dialManager(f.t.Context(), index, f.channel, f.key)
 		return err
 	})
 	allocatedBefore := readMetric("/gc/heap/allocs:bytes")
 	stream.Send(&message)
 	// A large message needs time to arrive.
-	closeTimer := time.AfterFunc(responseWindow*time.Duration(1+len(message)>>20), stream.Close)
+	closeTimer := time.AfterFunc(*responseWindow*time.Duration(1+len(message)>>20), stream.Close)
 	for response := (rawMessage{}); stream.Receive(&response) == nil; {
 		tried.responseBytes += len(response)
 	}

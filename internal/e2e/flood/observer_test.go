@@ -127,14 +127,16 @@ func (o *observer) executeCommand(ctx context.Context) error {
 
 // changeTasks starts or stops one task, and waits for the worker's driver.
 func (o *observer) changeTasks(ctx context.Context) error {
-	countTasks := func() int { return len(o.Workers[0].Driver.ListRunning()) - largeServiceReplicas }
+	countTasks := func() int {
+		return len(o.Workers[0].Driver.ListRunning()) + len(o.Workers[1].Driver.ListRunning()) - largeServiceReplicas
+	}
 	replicas := 1 - countTasks()
 	err := o.Client.Execute(ctx, newDeployOperation("small", uint32(replicas))).Err
 	if err != nil {
 		return err
 	}
 	return wait.UntilNil(ctx, probeInterval, func() error {
-		return lo.Validate(countTasks() == replicas, "the worker runs %d tasks, expected %d", countTasks(), replicas)
+		return lo.Validate(countTasks() == replicas, "the workers run %d tasks, expected %d", countTasks(), replicas)
 	})
 }
 
