@@ -46,8 +46,24 @@ One key sent 6,000 scale commands a second without being throttled.
 
 ## What the generic tests find in 4e8f58e
 
-`FuzzReadFrames` finds the crash with its seeds, which enumerate the frame header. Package `flood` (`-exhaustive -variants
-40 -flood-duration 6s`, seed 1) finds the relay flood, as failing log requests, the frozen directory and the unbounded
-streams. It missed the replayed commands and the filled query queue, which raised latencies to 2.2 and 1.6 s but stayed
-below a limit that the machine's load had raised. It also missed the pinned states and the query's allocation. It does
-not try large secrets. `key_isolation_test.go` has the pins, the commands and the allocation as counts.
+`FuzzReadFrames` finds the crash with its seeds, which enumerate the frame header. Package `flood` ran three times with
+`-exhaustive`, seed 1 and 40 to 500 variants, on a machine with a load average of 100 to 200:
+
+| fault | result |
+| --- | --- |
+| relay flood | found in two runs, as failing log requests |
+| frozen directory, unbounded streams | found in the one run with a worker key |
+| a query of 12 MiB allocates 464 MiB | found once a trial waited 100 ms instead of 20 |
+| replayed commands, filled query queue | missed: latencies of up to 3.6 and 1.8 s stayed below a limit that the load had raised |
+| all pins taken | missed |
+| large secrets | not generated |
+
+The latency limit follows the delay of the process's timers, so the test passes on a loaded machine and sees less there.
+`key_isolation_test.go` states the pins and the commands as counts.
+
+## Not done: fewer reports and heartbeats
+
+In a profile at peak load, signing, receiving and verifying 75 reports a second from each manager took 4.3% of a
+manager's processor time, a part of it for each status update. Each step of a rollout waits for a report, and rollouts
+run at peak load too, so an interval that follows the load would slow them for about 2%. Handling heartbeats took 0.7%
+beside their system calls, and a lease needs a reply whichever message asks for it. The charges of `Rate` took 0.8%.

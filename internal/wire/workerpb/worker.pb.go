@@ -342,7 +342,7 @@ type WorkerRequest struct {
 	Status    *WorkerStatus          `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Secret    *SecretRequest         `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
 	Relay     *api.RelayMessage      `protobuf:"bytes,4,opt,name=relay,proto3" json:"relay,omitempty"`
-	// Set in the first request of a stream by a worker that handles assignment_delta and probe.
+	// Set in the first request of a stream. Only managers of the previous release read it.
 	SupportsDeltasAndProbes bool `protobuf:"varint,5,opt,name=supports_deltas_and_probes,json=supportsDeltasAndProbes,proto3" json:"supports_deltas_and_probes,omitempty"`
 	// Echoes WorkerResponse.probe.
 	ProbeReply uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
@@ -653,8 +653,7 @@ func (x *WorkerResponse) GetDirectory() *DirectoryUpdate {
 type Heartbeat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Asks for the read wait, and for an assignment update in the same response as the reply. Only a worker without
-	// supports_deltas_and_probes gets all specs again.
+	// Asks for the read wait, and for an assignment update in the same response as the reply.
 	Read bool `protobuf:"varint,2,opt,name=read,proto3" json:"read,omitempty"`
 	// How long the last reply on this stream took, or how long the worker has been waiting for one if that is longer.
 	ReplyDelayMs uint32 `protobuf:"varint,3,opt,name=reply_delay_ms,json=replyDelayMs,proto3" json:"reply_delay_ms,omitempty"`
