@@ -136,7 +136,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 ## Old terms and paths
 
-Entries from before the [reorganization](code-layout.md) use these terms. The [glossary](../docs/glossary.md) defines the current ones.
+Entries from before the [reorganization](code-layout.md) use these terms. The [glossary](../docs/internals/glossary.md) defines the current ones.
 
 | in older entries | today |
 | --- | --- |

@@ -13,7 +13,7 @@ tests were not allowed to change with it. [The index](README.md#old-terms-and-pa
 ## Two levels
 
 The first level of `internal/` now names the parts of the design, and `verify` and `e2e` hold all that only tests it. The table in
-[Architecture](../docs/architecture.md#packages) had one row for each layer, with full paths in import order, so the packages of one directory were
+[Architecture](../docs/internals/architecture.md#packages) had one row for each layer, with full paths in import order, so the packages of one directory were
 spread over it. It now has one row for each directory. That is possible only if the directories themselves have no import cycle, and writing the table
 found one: `client/export` imported `apijson` from `frontend`, which imports the client.
 

@@ -79,7 +79,7 @@ At ten times the fleet on separate machines, pipelining was **twice as slow as t
 
 ### Runs at ten times the fleet
 
-Each row is one run of 25 s on seed 600, without a fault. A and B are the two sets of [machines](../docs/machines.md#ten-times-the-fleet), and B was the slower one in every comparison.
+Each row is one run of 25 s on seed 600, without a fault. A and B are the two sets of [machines](../docs/internals/machines.md#ten-times-the-fleet), and B was the slower one in every comparison.
 The "first build" has huge pages, the coroutines, the client's batching, the snapshot pauses and the smaller allocations. The "second build" adds the
 congestion pause, half the snapshot rate and rarer scans.
 

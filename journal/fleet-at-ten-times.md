@@ -4,7 +4,7 @@
 
 At 19,600 workers with a slow manager, effect p99 was 484 to 882 ms (goal 160), the setup of 300,000 tasks took 16.6 to 19.5 s (goal 8), and a restart of
 all four managers 9.8 s (goal 3). [execution-at-scale.md](execution-at-scale.md) blamed serial execution for the first two, and had not taken the third apart.
-The current figures are in [docs/machines.md](../docs/machines.md#ten-times-the-fleet).
+The current figures are in [docs/internals/machines.md](../docs/internals/machines.md#ten-times-the-fleet).
 
 ## Method
 

@@ -6,7 +6,7 @@ At 400 commands a second for 60 s, a p99 target leaves 240 commands, or 0.6 s of
 on the reference network is about 150 ms, so a liar may be waited for about three times a minute. It must be skipped without waiting
 the rest of the time, and it must not be able to cost much while staying unsuspected. Honest managers stall too.
 
-[docs/protocol.md](../docs/protocol.md#replacing-leaders) has the rules. These are the reasons.
+[docs/internals/protocol.md](../docs/internals/protocol.md#replacing-leaders) has the rules. These are the reasons.
 
 ## Decisions
 

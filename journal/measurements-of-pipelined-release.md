@@ -151,7 +151,7 @@ ran on a machine with a lower share of its host.
 | List 30,000 tasks through the CLI, slowest of 54 ‡ | `list` | 500 ms | 276 ms |
 | Consensus core alone, 16,384 payloads outstanding, 10 s ‡ | `quorate-lab core` | 150,000/s | 414,000/s, p99 74 ms |
 
-At five times peak load, starting all tasks takes 8.7 s. [Ten times the fleet](../docs/machines.md#ten-times-the-fleet) misses its target.
+At five times peak load, starting all tasks takes 8.7 s. [Ten times the fleet](../docs/internals/machines.md#ten-times-the-fleet) misses its target.
 [One hour at peak load](release-0.1.0-figures.md#one-hour) shows no growth.
 
 The runs at 15,000 commands/s last 60 s, and the others ‡ 15 s.
@@ -211,7 +211,7 @@ of the same seed, and its target is 70%. Every command was applied. Three lies w
 `forge-status` and 18% for `drop-status`, against less than 2% in all other runs. That is the likely cause of both misses, not a proven one.
 Three further runs of each at commit `03ebdb4`, on the same seeds, kept 88 to 90%.
 
-At peak load, the target is that all commands are applied, and [the matrix](../docs/faults.md) meets it for every lie. These runs ‡ have seed 504 and last 20 s, once each,
+At peak load, the target is that all commands are applied, and [the matrix](../docs/internals/faults.md) meets it for every lie. These runs ‡ have seed 504 and last 20 s, once each,
 with `byzantine:manager:2:LIE@0s`:
 
 | lie | applied at peak | effect p99 | p99 of the busiest operator | views (skipped) | task changes/s |

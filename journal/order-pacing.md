@@ -1,6 +1,6 @@
 # Orders on a saturated link
 
-The mechanism is in [docs/workers.md](../docs/workers.md#how-assignment-updates-travel), and the current figures in [docs/machines.md](../docs/machines.md#ten-times-the-fleet).
+The mechanism is in [docs/internals/workers.md](../docs/internals/workers.md#how-assignment-updates-travel), and the current figures in [docs/internals/machines.md](../docs/internals/machines.md#ten-times-the-fleet).
 "Ten times" below is 19,600 workers, 300,000 tasks and 4,000 commands/s on separate machines. Each number is one run unless it says otherwise.
 Runs of nearly the same code differed by 30% at p50, so only large or repeated differences mean anything.
 

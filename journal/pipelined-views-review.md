@@ -69,5 +69,5 @@ for a full term. Over 360 s at 50 commands/s, on one seed, effect p99 was 129 ms
   message delays instead of four, because a vote for an open header closes no view.
 - The fetch of a long uncommitted chain had no test. A returning manager now has to get 160 blocks with at most 10 requests.
 - Honest leaders that all stall used to lose at most 8% of their views. The new policy replaces a stalled leader on purpose, so its test
-  checks only that none is accused and that they still rotate. That is weaker, and `docs/leadership.md` states it.
+  checks only that none is accused and that they still rotate. That is weaker, and `docs/internals/leadership.md` states it.
 - The other changes in the simulator, the manager, the worker, the lab and the takeover tests are as strict as before.

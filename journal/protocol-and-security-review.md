@@ -2,7 +2,7 @@
 
 A model that had written none of the code read `certificate`, `api`, `client` and, under `internal`, `consensus`, `replica`,
 `manager`, `state`, `link`, `transport`, `storage`, `keystore`, `secret`, `tasklog`, `gateway`, `localhttp` and the worker's agent,
-against `docs/protocol.md` and `docs/security.md`. Of the scheduler it read the operations and queries, and not placement or
+against `docs/internals/protocol.md` and `docs/security.md`. Of the scheduler it read the operations and queries, and not placement or
 rollouts. Of the process driver it read only the secret files, and of the dashboard only the server.
 
 The question was what one lying manager, or one key of any role, can make the honest managers do. Reading found no execution

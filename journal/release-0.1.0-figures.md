@@ -4,7 +4,7 @@ These figures describe release 0.1.0 (`741d9ee`) and the commits that led to it,
 [pipelined views](pipelined-views.md) replaced that protocol. They are kept because most of these runs have not been repeated, and because later
 work was compared with them. [separate-machines.md](separate-machines.md) tells what the runs exposed.
 
-The runs on separate machines used [this test network](../docs/machines.md#the-test-network), with the layouts below. Each is a single run of the peak
+The runs on separate machines used [this test network](../docs/internals/machines.md#the-test-network), with the layouts below. Each is a single run of the peak
 trace with the `process` driver, unless a table says otherwise. The checker found no violation in any of them, and each converged. Times are in
 milliseconds, and "effect" is p50 / p99 / maximum. Cores and MiB are the mean CPU and the peak resident memory of the costliest manager, with the
 lab's recording and, in a faulty manager, its faulty behavior.
@@ -127,7 +127,7 @@ The effect column covers the time of the fault: the median of each second's p50,
 
 ## Ten times the fleet, beside its successor
 
-Commit `4547b92` and the release took turns on the same machines. [The manual](../docs/machines.md#ten-times-the-fleet) has the method. On seed 712 the
+Commit `4547b92` and the release took turns on the same machines. [The manual](../docs/internals/machines.md#ten-times-the-fleet) has the method. On seed 712 the
 release had the lower p99. Reads became slower: their p99 is 379 to 515 ms, against 287 to 349 in the release. On another set of machines, where the host
 withheld up to two cores, a build before `4547b92` had a p99 of 1,155 ms.
 
@@ -160,7 +160,7 @@ commands/s then had an effect of 131 / 194 / 215 (seed 303, 10 s, `cc90b47`).
 
 ## Lossy and slow links, beside its successor
 
-The cells are the effect p99 of each run in ms, by [the manual's method](../docs/network.md#figures). The loss runs of "this release" are of commit `8157bd2`,
+The cells are the effect p99 of each run in ms, by [the manual's method](../docs/internals/network.md#figures). The loss runs of "this release" are of commit `8157bd2`,
 and so is the manual's comparison with the lab's packet network. Its matrix under loss passed at `f2ad8a9`.
 
 | loss | this release | 0.1.0 |
@@ -183,7 +183,7 @@ and so is the manual's comparison with the lab's packet network. Its matrix unde
 
 ## Feature timings
 
-The command and the cluster sizes are in [the manual](../docs/feature-timings.md). Times are in ms, for the usual size / ten times that size, and each is
+The command and the cluster sizes are in [the manual](../docs/internals/feature-timings.md). Times are in ms, for the usual size / ten times that size, and each is
 the mean of three calls with `GOMAXPROCS=8`. The machine was a 32-core AMD EPYC virtual machine that was shared with other work, at a load average above
 100. Between three runs, most figures varied by up to a third, and a few by a factor of two.
 

@@ -85,7 +85,7 @@ on the cluster. Ranges cover three runs.
 
 ## Restarts, backup and restore at peak load
 
-One run with 2,000 workers, 30,000 tasks and 400 commands/s on the [reference network](../docs/lab.md#traces), on a 32-core AMD EPYC
+One run with 2,000 workers, 30,000 tasks and 400 commands/s on the [reference network](../docs/internals/lab.md#traces), on a 32-core AMD EPYC
 virtual machine that was busy with other jobs:
 
 | Procedure | Result |

@@ -1,13 +1,13 @@
 # The starting design
 
 Many entries say that "the starting design" assumed something, or had a hole. This entry records that design: the plan on paper before any code
-existed. It is not a description of the product, for which see [Architecture](../docs/architecture.md). It uses today's terms, and
+existed. It is not a description of the product, for which see [Architecture](../docs/internals/architecture.md). It uses today's terms, and
 [the index](README.md#old-terms-and-paths) lists the old ones.
 
 ## Problem
 
 A cluster manager that replicates with Raft trusts every manager, so an attacker on one of them controls the fleet. The aim was a control plane that
-keeps [six promises](../docs/architecture.md#promises) while one manager is Byzantine, and whose commands still reach workers in four regions about as
+keeps [six promises](../docs/internals/architecture.md#promises) while one manager is Byzantine, and whose commands still reach workers in four regions about as
 fast as the network allows.
 
 The parts that carry the safety argument were declared fixed: the voting rules, the read rule, the workers' checks, the change of the manager set and,

@@ -1,5 +1,5 @@
 // Package consensus is the core of Quorate's replication: four managers, a chain of blocks in each view, and a commit
-// two message delays after each proposal. docs/protocol.md states the rules and why they are safe.
+// two message delays after each proposal. docs/internals/protocol.md states the rules and why they are safe.
 //
 // A Core is a pure state machine for one epoch. It has no goroutine, clock, disk or socket: messages and the time go
 // in, and an Output says what to store, send and deliver. It verifies everything that it receives, so there is no

@@ -25,7 +25,7 @@ func (s voucherSet) isFinal() bool { return s&commitVoucher != 0 }
 
 // pendingBlocks decides which of the blocks that wait for execution stay in memory. Each voucher has a budget, and a
 // block stays while the budget of any of its vouchers pins it. Whoever has delivered it plays no other role, so no
-// manager can spend another's budget. docs/resources.md has the argument.
+// manager can spend another's budget. docs/internals/resources.md has the argument.
 //
 // The pins are not released one by one. Each search for a block to execute starts from empty budgets, pins what it
 // needs in the order of urgency, and drops the rest.

@@ -19,7 +19,7 @@ type Worker struct {
 	Labels    map[string]string `json:"labels"`
 }
 
-// Event is a command of a trace. docs/lab.md defines the fields.
+// Event is a command of a trace. docs/internals/lab.md defines the fields.
 type Event struct {
 	Type        string            `json:"type"`
 	Phase       string            `json:"phase"`

@@ -8,5 +8,5 @@
 //   - Quota divides what is held and later released, such as memory, streams or requests in progress.
 //
 // A Monitor names the keys that they throttle. No decision reads a clock: the time is a parameter, so Rate, Queue and
-// Quota work in virtual time. docs/resources.md lists the resources.
+// Quota work in virtual time. docs/internals/resources.md lists the resources.
 package fairshare

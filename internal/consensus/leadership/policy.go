@@ -3,7 +3,7 @@
 //
 // Everything follows from a matrix of round trips that the replicated state certifies. The two nearest managers take
 // turns, and work that a follower forwards must come back in a block within the round trip of their link. A leader whose
-// blocks are overdue for too long is deposed, and excluded for a minute. docs/leadership.md states the rules.
+// blocks are overdue for too long is deposed, and excluded for a minute. docs/internals/leadership.md states the rules.
 package leadership
 
 import (

@@ -17,7 +17,7 @@ var (
 )
 
 func TestContributorGuideNamesExistingCode(t *testing.T) {
-	guide, err := fs.ReadFile(moduleFiles, "docs/contributing.md")
+	guide, err := fs.ReadFile(moduleFiles, "docs/internals/contributing.md")
 	require.NoError(t, err)
 	for _, match := range quotedPath.FindAllStringSubmatch(string(guide), -1) {
 		_, err := fs.Stat(moduleFiles, match[1])

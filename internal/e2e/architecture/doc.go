@@ -1,2 +1,2 @@
-// Package architecture has only tests. They check the imports of the module against docs/architecture.md.
+// Package architecture has only tests. They check the imports of the module against docs/internals/architecture.md.
 package architecture

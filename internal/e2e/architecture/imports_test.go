@@ -50,7 +50,7 @@ func readImports(t *testing.T) map[string][]string {
 	return imports
 }
 
-// layer is one entry in the package tables of docs/architecture.md.
+// layer is one entry in the package tables of docs/internals/architecture.md.
 type layer struct {
 	directory string
 	// includesSubpackages is false for the package at the root of a row's directory, whose subpackages have entries.
@@ -61,11 +61,11 @@ var packageTableRow = regexp.MustCompile("(?m)^\\| `([^`]+)` \\| `([^|]+)` \\|")
 
 // readLayers returns the entries of the package tables. A package may import only its own entry and later ones.
 func readLayers(t *testing.T) (layers []layer) {
-	document, err := fs.ReadFile(moduleFiles, "docs/architecture.md")
+	document, err := fs.ReadFile(moduleFiles, "docs/internals/architecture.md")
 	require.NoError(t, err)
 	for _, heading := range []string{"Verification", "The product"} {
 		_, section, isFound := strings.Cut(string(document), "\n### "+heading+"\n")
-		require.True(t, isFound, "docs/architecture.md has no section %q", heading)
+		require.True(t, isFound, "docs/internals/architecture.md has no section %q", heading)
 		section, _, _ = strings.Cut(section, "\n#")
 		for _, row := range packageTableRow.FindAllStringSubmatch(section, -1) {
 			for name := range strings.SplitSeq(row[2], "`, `") {
@@ -93,17 +93,17 @@ func TestImportsPointDownTheDocumentedTable(t *testing.T) {
 	imports, layers := readImports(t), readLayers(t)
 	for _, layer := range layers {
 		if _, err := fs.Stat(moduleFiles, layer.directory); err != nil {
-			t.Errorf("the tables in docs/architecture.md list %s: %v", layer.directory, err)
+			t.Errorf("the tables in docs/internals/architecture.md list %s: %v", layer.directory, err)
 		}
 	}
 	for importer, paths := range imports {
 		importerIndex := findLayer(layers, importer)
 		if importerIndex < 0 {
-			t.Errorf("the tables in docs/architecture.md lack %s", importer)
+			t.Errorf("the tables in docs/internals/architecture.md lack %s", importer)
 		}
 		for _, imported := range paths {
 			if index := findLayer(layers, imported); 0 <= index && index < importerIndex {
-				t.Errorf("%s imports %s, which precedes it in docs/architecture.md", importer, imported)
+				t.Errorf("%s imports %s, which precedes it in docs/internals/architecture.md", importer, imported)
 			}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// invariant names a rule of docs/orchestration.md.
+// invariant names a rule of docs/internals/orchestration.md.
 type invariant string
 
 const (

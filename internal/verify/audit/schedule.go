@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// behaviors lists the behaviors of docs/byzantine.md.
+// behaviors lists the behaviors of docs/internals/byzantine.md.
 var behaviors = []string{
 	"slow", "slow-unsuspected", behaviorCensor, "equivocate", "view-change-flood", "frame-peers", "withhold-block",
 	"forge-commands", "forge-orders", "replay-orders", "forge-status", "drop-status", "stale-read", "forge-receipts",

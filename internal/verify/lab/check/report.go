@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
-// Report is the verdict and the figures of a run. docs/lab.md defines each key.
+// Report is the verdict and the figures of a run. docs/internals/lab.md defines each key.
 type Report struct {
 	Violations []string `json:"violations"`
 	Converged  bool     `json:"converged"`
