@@ -220,7 +220,7 @@ func (o *observer) readPage(pinnedHeight uint64) (height uint64, _ error) {
 }
 
 func (o *observer) repeatPagedReads() {
-	// docs/limits.md allows this time between pages.
+	// docs/internals/protocol-limits.md allows this time between pages.
 	const maxPageInterval = 10 * time.Second
 	for ctx := o.t.Context(); ctx.Err() == nil; {
 		startedAt := time.Now()

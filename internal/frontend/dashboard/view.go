@@ -36,7 +36,7 @@ type view struct {
 	queries        map[source]*api.Query
 }
 
-// parseView reads the parameters that docs/dashboard.md lists.
+// parseView reads the parameters that docs/internals/dashboard.md lists.
 func parseView(queryString string) (view, error) {
 	parameters, err := url.ParseQuery(queryString)
 	if err != nil {

@@ -170,7 +170,7 @@ func (c *cluster) startWorker(name string) error {
 	return err
 }
 
-// startLearner follows docs/cli.md up to the administrator's command.
+// startLearner follows docs/operations.md up to the administrator's command.
 func (c *cluster) startLearner(ctx context.Context, learner *manager) error {
 	identityPath, trustPath := c.GetPath(learner.name+".identity"), c.GetPath("cluster.trust")
 	identity, err := runProgram(ctx, c.quorate, "manager", "keygen", "--name", learner.name, "--address", learner.proxy.listener.Addr().String(),
