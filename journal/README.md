@@ -91,6 +91,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [pull-before-stop](pull-before-stop.md): pulling the new image before an update stops the old task.
 - [stop-delay](stop-delay.md): the delay before the stop signal.
 - [service-data-path](service-data-path.md): an overlay network, or translation to host ports.
+- [task-network](task-network.md): a router, a gate and WireGuard in place of the engine's bridge.
 - [endpoint-distribution](endpoint-distribution.md): certified endpoints that do not slow assignment updates.
 
 ## Clients and tools

@@ -1,6 +1,6 @@
 # An overlay, or translation to host ports
 
-The mechanism is in [docs/service-networks.md](../docs/service-networks.md).
+[task-network](task-network.md) has since replaced the bridge that this entry chose.
 
 ## Problem
 

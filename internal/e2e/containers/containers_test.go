@@ -44,7 +44,7 @@ func TestDeployWithoutARegistryNeedsADigestOrAFlag(t *testing.T) {
 	f.expectFailure("service create REGISTRY/web:missing", `MANIFEST_UNKNOWN`)
 	f.expectFailure("service create --no-resolve-image REGISTRY/Web", `must be lowercase`)
 	f.expectSuccess("service create --detach --name missing --no-resolve-image REGISTRY/web:missing", "")
-	f.waitForOutput("service ls", `0/1 .*manifest unknown`)
+	f.waitForOutput("service ls", `0/1 .*(manifest unknown|web:missing: not found)`)
 	f.expectSuccess("service create --name first --no-resolve-image REGISTRY/web:1", "")
 
 	f.registry.Close()
@@ -130,7 +130,7 @@ func TestUpdatePullsBeforeItStopsTheOldContainer(t *testing.T) {
 	f.pushImage("web:1", "first")
 	f.expectSuccess("service create --name web --update-monitor 1s --publish published=8081,target=80,mode=host REGISTRY/web:1", "")
 	containers := f.listContainerIDs()
-	f.expectFailure("service update --no-resolve-image --image REGISTRY/web:missing web", `manifest unknown`)
+	f.expectFailure("service update --no-resolve-image --image REGISTRY/web:missing web", `manifest unknown|web:missing: not found`)
 	f.expectSuccess("service ls", ` 1/1 `)
 	f.expectContainers(containers)
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -108,6 +109,11 @@ func TestWorkerReportsWhatItCannotRepair(t *testing.T) {
 	f.waitForOutput("node ls", `worker3 +impaired .* firewall .* quorate0`)
 	f.expectScript(broken.namespace, "nft delete table ip other")
 	f.waitForOutput("node ls", `worker3 +ready`)
+
+	directory := filepath.Join(broken.nodes.GetPath(broken.name), "containers")
+	require.NoError(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=1m"))
+	f.waitForOutput("node ls", `worker3 +impaired .* the disk of \S+ is full`)
+	require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH))
 	broken.killAgent()
 	broken.startAgent("--address", "worker3.invalid")
 	f.waitForOutput("node ls", `worker3 +impaired .* "worker3.invalid" does not resolve`)

@@ -168,6 +168,8 @@ func (m *machine) describeDataPath() []string {
 	router, _ := runScript(m.getRuntimePath(overlay.RouterFileName), `nft list table ip quorate | sed '/set active_subnets/,/^\t}/d'
 		ip rule; ip -4 route show table all; ip -4 neighbor show nud permanent; cat /proc/sys/net/ipv4/ip_forward`)
 	host, _ := runScript(m.namespace, `nft list table ip quorate0; iptables --list-rules FORWARD | grep quorate; ip -4 route show dev quorate0`)
+	// Each agent numbers the networks anew.
+	router = regexp.MustCompile(`0x0000000[1-9]`).ReplaceAllString(router, "number")
 	words := strings.FieldsFunc(router+host, func(character rune) bool { return strings.ContainsRune(" \t\n,", character) })
 	slices.Sort(words)
 	return words
@@ -222,6 +224,14 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 	expectedNames := []string{"permitted between workers", "permitted to the outside"}
 	n.waitUntil("the permitted datagrams", func() bool { return len(d.listArrived()) >= len(expectedNames) })
 	removals, intact, agent := first.listRemovals(), first.describeDataPath(), first.nodes.GetProcess(first.name)
+	expectRepair := func(cause string) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := wait.Until(ctx, 50*time.Millisecond, func() bool { return slices.Equal(first.describeDataPath(), intact) && isWorking() })
+		require.Equal(t, intact, first.describeDataPath(), "after %s", cause)
+		require.NoError(t, err, "traffic has not returned after %s", cause)
+		require.Equal(t, expectedNames, d.listArrived(), "after %s", cause)
+	}
 	var repairTimes []time.Duration
 	for _, r := range removals {
 		// The pause keeps the object away for several datagrams of each stream.
@@ -230,12 +240,7 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 		time.Sleep(50 * time.Millisecond)
 		agent.Signal(syscall.SIGCONT)
 		removedAt := time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		err := wait.Until(ctx, 50*time.Millisecond, func() bool { return slices.Equal(first.describeDataPath(), intact) && isWorking() })
-		cancel()
-		missing, added := lo.Difference(intact, first.describeDataPath())
-		require.NoError(t, err, "after %s, %v is missing and %v is new", r.script, missing, added)
-		require.Equal(t, expectedNames, d.listArrived(), "after %s", r.script)
+		expectRepair(r.script)
 		repairTimes = append(repairTimes, time.Since(removedAt))
 	}
 	slowest := slices.Index(repairTimes, slices.Max(repairTimes))
@@ -246,7 +251,6 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 	require.NoError(t, syscall.Unmount(first.getRuntimePath(""), syscall.MNT_DETACH))
 	require.NoError(t, os.RemoveAll(filepath.Clean(first.getRuntimePath(""))))
 	first.startAgent()
-	n.waitUntil("a new router", func() bool { return slices.Equal(first.describeDataPath(), intact) && isWorking() })
-	require.Equal(t, expectedNames, d.listArrived())
+	expectRepair("the loss of the router")
 	require.Equal(t, server, listContainerNetworks(first.engine, "server")[0])
 }

@@ -25,7 +25,7 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
-// nameFilesDirectory holds each task's /etc/hosts and /etc/resolv.conf. They are on disk, because a task may write them.
+// nameFilesDirectory holds each task's hosts, hostname and resolv.conf. They are on disk, because a task may write them.
 const nameFilesDirectory = "name-files"
 
 const standardHosts = `127.0.0.1	localhost
@@ -69,7 +69,9 @@ func (d *Driver) mountNameFiles(ctx context.Context, t *task, hostname string, h
 	if err != nil {
 		return err
 	}
-	contents := map[string]string{"/etc/resolv.conf": formatResolverConfig(listedServers, search, options), "/etc/hosts": hosts}
+	contents := map[string]string{
+		"/etc/resolv.conf": formatResolverConfig(listedServers, search, options), "/etc/hosts": hosts, "/etc/hostname": hostname + "\n",
+	}
 	host.DNS, host.DNSSearch, host.DNSOptions, host.ExtraHosts = nil, nil, nil, nil
 
 	if err := os.MkdirAll(d.getNameFilesDirectory(t), 0o700); err != nil {

@@ -38,6 +38,8 @@ const (
 	// doubles from minLookupInterval to maxLookupInterval.
 	minLookupInterval = 2 * time.Second
 	maxLookupInterval = 2 * time.Minute
+	// minSuspectLookupInterval applies to a name that has an address. Most unreachable workers have not moved.
+	minSuspectLookupInterval = 30 * time.Second
 	// vxlanLookupInterval applies to all peers on VXLAN, whose packets are accepted by their source address.
 	vxlanLookupInterval  = time.Hour
 	maxConcurrentLookups = 16

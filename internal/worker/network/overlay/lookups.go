@@ -108,7 +108,8 @@ func (l *hostLookups) listDueHosts(now time.Time) (hosts []string) {
 	defer l.mutex.Unlock()
 	for host, state := range l.hosts {
 		age := now.Sub(state.attemptedAt)
-		needsRetry := (state.isSuspect || !state.Address.IsValid()) && age >= state.retryInterval
+		needsRetry := (!state.Address.IsValid() && age >= state.retryInterval) ||
+			(state.isSuspect && age >= max(state.retryInterval, minSuspectLookupInterval))
 		if !needsRetry && (!state.isPeriodic || age < vxlanLookupInterval) {
 			continue
 		}
