@@ -129,7 +129,8 @@ func (f *fixture) waitForTunnel(tunnel string, machines []*machine) {
 	for _, m := range machines {
 		f.waitUntil(tunnel+" on "+m.name, func() bool {
 			links, _ := runScript(m.getRuntimePath(overlay.RouterFileName), "ip -brief link")
-			return strings.Contains(links, "vxlan") == (tunnel == "vxlan") && strings.Contains(links, "quorate") == (tunnel == "wireguard")
+			return strings.Contains(links, "vxlan") == (tunnel == "vxlan") &&
+				strings.Contains(links, "quorate") == (tunnel == "wireguard")
 		})
 	}
 }
@@ -140,9 +141,20 @@ func TestLargeTransferNeedsNoFragmentsOnEitherTunnel(t *testing.T) {
 	n.mtu = 1350
 	machines := n.addMachines(2, executablePath)
 	n.pushImage("web:1", "1")
-	server, caller := machines[0].createService("server", "--network a --publish 8080:9000"), machines[1].createService("caller", "--network a")
+	server, caller := machines[0].createService(
+		"server",
+		"--network a --publish 8080:9000",
+	), machines[1].createService(
+		"caller",
+		"--network a",
+	)
 	const length = 4 << 20
-	serveInNamespace(t, server.namespace, ":9000", func(connection net.Conn) { _, _ = connection.Write(make([]byte, length)) })
+	serveInNamespace(
+		t,
+		server.namespace,
+		":9000",
+		func(connection net.Conn) { _, _ = connection.Write(make([]byte, length)) },
+	)
 	n.waitForConnection(caller, "server")
 	n.waitUntil("the ingress port", func() bool { return canConnect(outsideNamespace, machines[1].address+":8080") })
 	for _, tunnel := range []string{"wireguard", "vxlan"} {

@@ -60,7 +60,13 @@ func (d *datagrams) observe(namespace, host string) {
 }
 
 func (d *datagrams) sendPayload(namespace, sourceHost, destination string, payload []byte) {
-	socket, target := listenUDP(d.t, namespace, sourceHost+":0"), net.UDPAddrFromAddrPort(netip.MustParseAddrPort(destination))
+	socket, target := listenUDP(
+		d.t,
+		namespace,
+		sourceHost+":0",
+	), net.UDPAddrFromAddrPort(
+		netip.MustParseAddrPort(destination),
+	)
 	go func() {
 		for wait.Sleep(d.t.Context(), 10*time.Millisecond) == nil {
 			// A forbidden datagram may fail already here.
@@ -84,15 +90,25 @@ func (d *datagrams) listArrived() (names []string) {
 // encapsulateInVXLAN returns what the release of feature level 2 sends for a datagram between two tasks.
 func encapsulateInVXLAN(name, source, destination string) []byte {
 	from, to := netip.MustParseAddr(source).AsSlice(), netip.MustParseAddr(destination).AsSlice()
-	header := slices.Concat([]byte{0x45, 0, 0, byte(28 + len(name)), 0, 0, 0, 0, 64, syscall.IPPROTO_UDP, 0, 0}, from, to)
+	header := slices.Concat(
+		[]byte{0x45, 0, 0, byte(28 + len(name)), 0, 0, 0, 0, 64, syscall.IPPROTO_UDP, 0, 0},
+		from,
+		to,
+	)
 	sum := uint32(0)
 	for word := range slices.Chunk(header, 2) {
 		sum += uint32(binary.BigEndian.Uint16(word))
 	}
 	binary.BigEndian.PutUint16(header[10:], ^uint16(sum+sum>>16))
 	ports := binary.BigEndian.AppendUint32(nil, observedPort<<16|observedPort)
-	return slices.Concat([]byte{8, 0, 0, 0, 0, 0, 1, 0}, []byte{2, 0x71, to[0], to[1], to[2] &^ 3, 0, 2, 0, 0, 0, 0, 1, 8, 0},
-		header, ports, []byte{0, byte(8 + len(name)), 0, 0}, []byte(name))
+	return slices.Concat(
+		[]byte{8, 0, 0, 0, 0, 0, 1, 0},
+		[]byte{2, 0x71, to[0], to[1], to[2] &^ 3, 0, 2, 0, 0, 0, 0, 1, 8, 0},
+		header,
+		ports,
+		[]byte{0, byte(8 + len(name)), 0, 0},
+		[]byte(name),
+	)
 }
 
 // removal is a script that removes one object of the data path.
@@ -124,8 +140,12 @@ func (m *machine) listTableRemovals(namespace, table string) (removals []removal
 		// The rules for a task's further networks differ only in an index, and the flush has covered a single rule.
 		ruleCount -= max(strings.Count(body, "@memberships")-1, 0)
 		for position := 1; position <= ruleCount && ruleCount > 1; position++ {
-			add(`nft delete rule ip %[1]s %[2]s handle $(nft -a list chain ip %[1]s %[2]s | sed -n 's/^\t\t.*# handle //p' | sed -n %[3]dp)`,
-				table, name, position)
+			add(
+				`nft delete rule ip %[1]s %[2]s handle $(nft -a list chain ip %[1]s %[2]s | sed -n 's/^\t\t.*# handle //p' | sed -n %[3]dp)`,
+				table,
+				name,
+				position,
+			)
 		}
 	}
 	return removals
@@ -149,14 +169,19 @@ func (m *machine) listRemovals() []removal {
 	}
 	directory := m.getRuntimePath("")
 	killHelper := func(name string) string {
-		return fmt.Sprintf(`for path in /proc/[0-9]*; do [ "$(tr '\0' ' ' <$path/cmdline)" != "%s %s " ] || kill -9 ${path#/proc/}; done 2>/dev/null`,
-			name, directory)
+		return fmt.Sprintf(
+			`for path in /proc/[0-9]*; do [ "$(tr '\0' ' ' <$path/cmdline)" != "%s %s " ] || kill -9 ${path#/proc/}; done 2>/dev/null`,
+			name,
+			directory,
+		)
 	}
 	for _, script := range []string{
 		"iptables --policy FORWARD DROP; iptables --flush", "ip link set quorate0 down", "ip link del quorate0",
 		"ip address flush dev quorate0", "ip route flush dev quorate0", "echo 0 >/proc/sys/net/ipv4/ip_forward",
-		"echo 0 >/proc/sys/net/ipv4/conf/quorate0/route_localnet", killHelper("quorate-resolver-v2"), killHelper("quorate-wireguard"),
-		"rm " + directory + "/records-v1/*", "rm " + directory + "/*.log", "umount --lazy " + router, "umount --lazy " + directory,
+		"echo 0 >/proc/sys/net/ipv4/conf/quorate0/route_localnet", killHelper("quorate-resolver-v2"),
+		killHelper("quorate-wireguard"),
+		"rm " + directory + "/records-v1/*", "rm " + directory + "/*.log", "umount --lazy " + router,
+		"umount --lazy " + directory,
 	} {
 		removals = append(removals, removal{m.namespace, script})
 	}
@@ -165,12 +190,21 @@ func (m *machine) listRemovals() []removal {
 
 // describeDataPath returns the words of all of its objects, without what differs between equal data paths.
 func (m *machine) describeDataPath() []string {
-	router, _ := runScript(m.getRuntimePath(overlay.RouterFileName), `nft list table ip quorate | sed '/set active_subnets/,/^\t}/d'
-		ip rule; ip -4 route show table all; ip -4 neighbor show nud permanent; cat /proc/sys/net/ipv4/ip_forward`)
-	host, _ := runScript(m.namespace, `nft list table ip quorate0; iptables --list-rules FORWARD | grep quorate; ip -4 route show dev quorate0`)
+	router, _ := runScript(
+		m.getRuntimePath(overlay.RouterFileName),
+		`nft list table ip quorate | sed '/set active_subnets/,/^\t}/d'
+		ip rule; ip -4 route show table all; ip -4 neighbor show nud permanent; cat /proc/sys/net/ipv4/ip_forward`,
+	)
+	host, _ := runScript(
+		m.namespace,
+		`nft list table ip quorate0; iptables --list-rules FORWARD | grep quorate; ip -4 route show dev quorate0`,
+	)
 	// Each agent numbers the networks anew.
 	router = regexp.MustCompile(`0x0000000[1-9]`).ReplaceAllString(router, "number")
-	words := strings.FieldsFunc(router+host, func(character rune) bool { return strings.ContainsRune(" \t\n,", character) })
+	words := strings.FieldsFunc(
+		router+host,
+		func(character rune) bool { return strings.ContainsRune(" \t\n,", character) },
+	)
 	slices.Sort(words)
 	return words
 }
@@ -181,12 +215,21 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 	machines := n.addMachines(2, executablePath)
 	first, second, outside := machines[0], machines[1], n.getOutsideAddress()
 	n.pushImage("web:1", "1")
-	server := first.createService("server", "--network a --publish 8080:80 --publish mode=host,published=8081,target=80")
+	server := first.createService(
+		"server",
+		"--network a --publish 8080:80 --publish mode=host,published=8081,target=80",
+	)
 	client := second.createService("client", "--network a --publish 8082:80")
-	n.writeFile("stack.yml", "services: {task: {image: REGISTRY/web:1, deploy: {placement: {constraints: [node.hostname==worker1]}}}}\n"+
-		"networks: {default: {internal: true}}\n")
+	n.writeFile(
+		"stack.yml",
+		"services: {task: {image: REGISTRY/web:1, deploy: {placement: {constraints: [node.hostname==worker1]}}}}\n"+
+			"networks: {default: {internal: true}}\n",
+	)
 	n.expectSuccess("stack deploy -c stack.yml internal", "")
-	internal, remote := listContainerNetworks(first.engine, "internal_task")[0], second.createService("remote", "--network b")
+	internal, remote := listContainerNetworks(first.engine, "internal_task")[0], second.createService(
+		"remote",
+		"--network b",
+	)
 	local := first.createService("local", "--network b")
 	n.waitForConnection(client, "server")
 	n.waitForConnection(server, "client")
@@ -205,8 +248,17 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 	}
 	d.send("with a forged source in a task", local.namespace, server.address, client.address)
 	d.send("from an internal task to the outside", internal.namespace, "", outside)
-	n.expectScript(outsideNamespace, fmt.Sprintf("ip route add %s via %s table %[3]d; ip rule add from %s table %[3]d; ip rule add from %[5]s table %[3]d",
-		server.address, first.address, 100+n.number, outside, second.address))
+	n.expectScript(
+		outsideNamespace,
+		fmt.Sprintf(
+			"ip route add %s via %s table %[3]d; ip rule add from %s table %[3]d; ip rule add from %[5]s table %[3]d",
+			server.address,
+			first.address,
+			100+n.number,
+			outside,
+			second.address,
+		),
+	)
 	d.send("from the managers' host", outsideNamespace, outside, server.address)
 	d.send("from the managers' host as a worker", outsideNamespace, second.address, server.address)
 	for _, port := range []int{overlay.VXLANPort, overlay.FirstWireGuardPort} {
@@ -217,8 +269,10 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 	isWorking := func() bool {
 		addresses, _ := server.queryDNS("client", dns.TypeA, 200*time.Millisecond)
 		return len(addresses) == 1 && canConnect(server.namespace, addresses[0]+":80") && canConnect(client.namespace, server.address+":80") &&
-			canConnect(server.namespace, outside+":9000") && canConnect(first.namespace, "127.0.0.1:8080") &&
-			canConnect(outsideNamespace, first.address+":8081") && canConnect(outsideNamespace, first.address+":8082")
+			canConnect(server.namespace, outside+":9000") &&
+			canConnect(first.namespace, "127.0.0.1:8080") &&
+			canConnect(outsideNamespace, first.address+":8081") &&
+			canConnect(outsideNamespace, first.address+":8082")
 	}
 	n.waitUntil("all permitted traffic", isWorking)
 	expectedNames := []string{"permitted between workers", "permitted to the outside"}
@@ -227,7 +281,11 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 	expectRepair := func(cause string) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		err := wait.Until(ctx, 50*time.Millisecond, func() bool { return slices.Equal(first.describeDataPath(), intact) && isWorking() })
+		err := wait.Until(
+			ctx,
+			50*time.Millisecond,
+			func() bool { return slices.Equal(first.describeDataPath(), intact) && isWorking() },
+		)
 		require.Equal(t, intact, first.describeDataPath(), "after %s", cause)
 		require.NoError(t, err, "traffic has not returned after %s", cause)
 		require.Equal(t, expectedNames, d.listArrived(), "after %s", cause)
@@ -244,7 +302,12 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 		repairTimes = append(repairTimes, time.Since(removedAt))
 	}
 	slowest := slices.Index(repairTimes, slices.Max(repairTimes))
-	t.Logf("%d removals; the slowest repair took %v, after %s", len(removals), repairTimes[slowest], removals[slowest].script)
+	t.Logf(
+		"%d removals; the slowest repair took %v, after %s",
+		len(removals),
+		repairTimes[slowest],
+		removals[slowest].script,
+	)
 
 	// Without the agent, nothing can keep the router.
 	first.killAgent()

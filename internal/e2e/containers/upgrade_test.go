@@ -32,15 +32,38 @@ func startLevel2Network(t *testing.T, previousExecutable string) *network {
 	}
 	var addresses, identityPaths []string
 	for index := range certificate.ManagerCount {
-		addresses, identityPaths = append(addresses, fmt.Sprint("127.0.0.1:", 7500+index)), append(identityPaths, getPath("identity", index))
-		identity := runPrevious("manager", "keygen", "--name", fmt.Sprint("manager", index), "--address", addresses[index], "--key-dir", getPath("keys", index))
+		addresses, identityPaths = append(
+			addresses,
+			fmt.Sprint("127.0.0.1:", 7500+index),
+		), append(
+			identityPaths,
+			getPath("identity", index),
+		)
+		identity := runPrevious(
+			"manager",
+			"keygen",
+			"--name",
+			fmt.Sprint("manager", index),
+			"--address",
+			addresses[index],
+			"--key-dir",
+			getPath("keys", index),
+		)
 		require.NoError(t, os.WriteFile(identityPaths[index], identity, 0o600))
 	}
 	clusterDirectory := getPath("cluster", 0)
 	runPrevious("init", "--manager", strings.Join(identityPaths, ","), "--output-dir", clusterDirectory)
 	managers := launcher.New(launcher.Config{Directory: directory})
 	for index := range certificate.ManagerCount {
-		name, flags := fmt.Sprint("manager", index), []string{"--key-dir", getPath("keys", index), "--data-dir", getPath("data", index)}
+		name, flags := fmt.Sprint(
+			"manager",
+			index,
+		), []string{
+			"--key-dir",
+			getPath("keys", index),
+			"--data-dir",
+			getPath("data", index),
+		}
 		runPrevious(append([]string{"manager", "init", filepath.Join(clusterDirectory, "cluster.trust")}, flags...)...)
 		require.NoError(t, managers.StartProgram(name, executablePath, append([]string{"manager"}, flags...)...))
 		t.Cleanup(func() { child.Kill(managers.GetProcess(name)) })
@@ -59,14 +82,24 @@ func TestUpgradedWorkersKeepTheirContainersRunningAndReachable(t *testing.T) {
 	serveInNamespace(t, outsideNamespace, outside+":9000", func(net.Conn) {})
 	n.pushImage("web:1", "1")
 	tasks := map[string]containerNetwork{
-		"server": machines[0].createService("server", "--network a --publish 8080:80 --publish mode=host,published=8081,target=80 --health-tcp 80 --health-interval 1s"),
+		"server": machines[0].createService(
+			"server",
+			"--network a --publish 8080:80 --publish mode=host,published=8081,target=80 --health-tcp 80 --health-interval 1s",
+		),
 		"local":  machines[0].createService("local", "--network a"),
 		"remote": machines[1].createService("remote", "--network a"),
 	}
 	other := machines[0].createService("other", "--network b")
 	n.waitForConnection(tasks["remote"], "server")
-	serveInNamespace(t, tasks["server"].namespace, ":9001", func(connection net.Conn) { _, _ = io.Copy(connection, connection) })
-	open := lo.Must(dialInNamespace(tasks["remote"].namespace, tasks["remote"].resolveName("server")[0]+":9001", time.Minute))
+	serveInNamespace(
+		t,
+		tasks["server"].namespace,
+		":9001",
+		func(connection net.Conn) { _, _ = io.Copy(connection, connection) },
+	)
+	open := lo.Must(
+		dialInNamespace(tasks["remote"].namespace, tasks["remote"].resolveName("server")[0]+":9001", time.Minute),
+	)
 	defer open.Close()
 	expectTraffic := func() {
 		t.Helper()
@@ -74,10 +107,16 @@ func TestUpgradedWorkersKeepTheirContainersRunningAndReachable(t *testing.T) {
 			for name := range tasks {
 				n.waitForConnection(task, name)
 			}
-			n.waitUntil("a connection to the outside", func() bool { return canConnect(task.namespace, outside+":9000") })
+			n.waitUntil(
+				"a connection to the outside",
+				func() bool { return canConnect(task.namespace, outside+":9000") },
+			)
 		}
 		for _, address := range []string{machines[0].address + ":8080", machines[1].address + ":8080", machines[0].address + ":8081"} {
-			n.waitUntil("a response at "+address, func() bool { return fetchTaskID(outsideNamespace, address, time.Second) != "" })
+			n.waitUntil(
+				"a response at "+address,
+				func() bool { return fetchTaskID(outsideNamespace, address, time.Second) != "" },
+			)
 		}
 		require.False(t, canConnect(other.namespace, tasks["server"].address+":80"))
 		require.Equal(t, tasks["server"], listContainerNetworks(machines[0].engine, "server")[0])

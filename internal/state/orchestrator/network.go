@@ -24,8 +24,10 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 			return err
 		}
 		if next.Tunnel == api.TunnelKind_TUNNEL_KIND_UNSPECIFIED {
-			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
-				"a container worker has no WireGuard key, so it may be of a release that knows no other address range; upgrade it first")
+			return rejection.New(
+				api.ResultCode_RESULT_CODE_CONFLICT,
+				"a container worker has no WireGuard key, so it may be of a release that knows no other address range; upgrade it first",
+			)
 		}
 		isInUse := o.store.WorkerSets.CountContainerWorkers() > 0
 		if isInUse {
@@ -37,7 +39,10 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 		if isInUse {
 			next.PreviousAddressRange = next.AddressRange
 		}
-		next.AddressRange = &api.AddressRange{Address: update.AddressRange.Address, PrefixLength: update.AddressRange.PrefixLength}
+		next.AddressRange = &api.AddressRange{
+			Address:      update.AddressRange.Address,
+			PrefixLength: update.AddressRange.PrefixLength,
+		}
 	}
 	o.store.SetNetwork(next)
 	return nil

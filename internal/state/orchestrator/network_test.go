@@ -76,9 +76,13 @@ func TestHostnameExpandsAsOnTheWorker(t *testing.T) {
 	s := newSimulation(t)
 	for _, slot := range []uint32{0, 3} {
 		for _, hostname := range []string{
-			"db", "{{.Service.Name}}-{{ .Task.Slot }}.{{.Node.Hostname}}", "{{.Task.Name}}", "{{.Service.ID}}{{.Node.ID}}{{.Task.ID}}",
+			"db", "{{.Service.Name}}-{{ .Task.Slot }}.{{.Node.Hostname}}", "{{.Task.Name}}",
+			"{{.Service.ID}}{{.Node.ID}}{{.Task.ID}}",
 		} {
-			expected, err := taskspec.ExpandText(hostname, taskspec.Identity{Service: "web", Worker: "w1", TaskID: 70, Slot: slot})
+			expected, err := taskspec.ExpandText(
+				hostname,
+				taskspec.Identity{Service: "web", Worker: "w1", TaskID: 70, Slot: slot},
+			)
 			s.requireNoError(err)
 			actual := spec.ExpandHostname(hostname, "web", "w1", 70, slot)
 			s.require(actual == expected, "%s in slot %d expands to %q, expected %q", hostname, slot, actual, expected)
@@ -92,21 +96,35 @@ func TestUpgradedClusterUsesVXLANUntilEveryWorkerHasAKey(t *testing.T) {
 	s.addWorkers(0, 2, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
 	s.deployService(makeHostnameSpec("v1"))
 	subnet := s.readRoutes().Routes[0].Subnet
-	s.require(s.readRoutes().Settings == nil && len(s.listEndpoints("web")) == 0, "level 2 publishes more than its release")
+	s.require(
+		s.readRoutes().Settings == nil && len(s.listEndpoints("web")) == 0,
+		"level 2 publishes more than its release",
+	)
 
 	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(3) })
 	s.requireDirectoryOfServingTasks()
 	s.require(len(s.listEndpoints("node-1")) == 1, "the host name of an existing task is missing")
-	s.require(s.fleet.store.Trees.Directory.FindNested("backend").FindNested(directory.InternalName) != nil, "the network is not internal")
+	s.require(
+		s.fleet.store.Trees.Directory.FindNested("backend").FindNested(directory.InternalName) != nil,
+		"the network is not internal",
+	)
 	s.setWorkerCondition(0, &statepb.WorkerCondition{Tunnel: makeTunnel(1)})
 	s.setWorkerCondition(1, &statepb.WorkerCondition{Tunnel: makeTunnel(1)})
 	routes := s.readRoutes()
 	s.require(routes.Routes[1].Tunnel == nil, "a worker has taken the key of another one")
-	s.require(routes.Settings.GetTunnel() == api.TunnelKind_TUNNEL_KIND_UNSPECIFIED && routes.Routes[0].Subnet == subnet, "routes: %v", routes)
+	s.require(
+		routes.Settings.GetTunnel() == api.TunnelKind_TUNNEL_KIND_UNSPECIFIED && routes.Routes[0].Subnet == subnet,
+		"routes: %v",
+		routes,
+	)
 
 	s.setWorkerCondition(1, &statepb.WorkerCondition{Tunnel: makeTunnel(2)})
 	s.addWorkers(2, 1, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
-	s.require(s.readRoutes().Settings.GetTunnel() == api.TunnelKind_TUNNEL_KIND_WIREGUARD && s.hasEvent("network.encrypted"), "routes: %v", s.readRoutes())
+	s.require(
+		s.readRoutes().Settings.GetTunnel() == api.TunnelKind_TUNNEL_KIND_WIREGUARD && s.hasEvent("network.encrypted"),
+		"routes: %v",
+		s.readRoutes(),
+	)
 	s.requireDirectoryOfServingTasks()
 }
 
@@ -116,7 +134,9 @@ func TestAddressRangeChangesWhileTasksKeepTheirAddresses(t *testing.T) {
 	firstSubnet := s.readRoutes().Routes[0].Subnet
 	updateRange := func(address, prefixLength uint32) (err error) {
 		s.runBlock(func(o *Orchestrator) {
-			err = o.UpdateNetwork(&api.UpdateNetwork{AddressRange: &api.AddressRange{Address: address, PrefixLength: prefixLength}})
+			err = o.UpdateNetwork(
+				&api.UpdateNetwork{AddressRange: &api.AddressRange{Address: address, PrefixLength: prefixLength}},
+			)
 		})
 		return err
 	}
@@ -144,18 +164,47 @@ func TestProblemBlocksOnlyTheTasksInItsScope(t *testing.T) {
 	} {
 		s := newContainerSimulation(t, 1)
 		s.checked = false
-		s.setWorkerCondition(0, &statepb.WorkerCondition{Problem: &api.WorkerProblem{Scope: scope, Message: "port 7406 is blocked"}})
-		networked, plain, host := makeNetworkedSpec("networked", "v1", 1, 0), makeServiceSpec("plain", "v1", 1), makeServiceSpec("host", "v1", 1)
-		plain.Task.UnresolvedImage, host.Task.UnresolvedImage, host.Task.Container = true, true, &api.ContainerSpec{HostNetwork: true}
+		s.setWorkerCondition(
+			0,
+			&statepb.WorkerCondition{Problem: &api.WorkerProblem{Scope: scope, Message: "port 7406 is blocked"}},
+		)
+		networked, plain, host := makeNetworkedSpec(
+			"networked",
+			"v1",
+			1,
+			0,
+		), makeServiceSpec(
+			"plain",
+			"v1",
+			1,
+		), makeServiceSpec(
+			"host",
+			"v1",
+			1,
+		)
+		plain.Task.UnresolvedImage, host.Task.UnresolvedImage, host.Task.Container = true, true, &api.ContainerSpec{
+			HostNetwork: true,
+		}
 		for _, service := range []*api.ServiceSpec{networked, plain, host} {
 			s.deployService(service)
 		}
 		worker := s.getWorker("worker-0")
-		s.require(worker.TaskCount == expectedCount && worker.Message == "port 7406 is blocked" && s.hasEvent("worker.problem"), "scope %v: %v", scope, worker)
+		s.require(
+			worker.TaskCount == expectedCount && worker.Message == "port 7406 is blocked" &&
+				s.hasEvent("worker.problem"),
+			"scope %v: %v",
+			scope,
+			worker,
+		)
 
 		s.setWorkerCondition(0, &statepb.WorkerCondition{})
 		s.runUntilSettled()
-		s.require(s.getWorker("worker-0").TaskCount == 3 && s.hasEvent("worker.problem-resolved"), "after scope %v: %v", scope, s.getWorker("worker-0"))
+		s.require(
+			s.getWorker("worker-0").TaskCount == 3 && s.hasEvent("worker.problem-resolved"),
+			"after scope %v: %v",
+			scope,
+			s.getWorker("worker-0"),
+		)
 	}
 }
 
@@ -168,7 +217,11 @@ func TestFullSubnetLeavesTasksPending(t *testing.T) {
 	s.runSteps(5)
 	tasks := s.fleet.store.Workers.Get(0).Tasks
 	hasNoAddress := func(t *store.Task) bool { return t.Address == 0 }
-	s.require(len(tasks) == store.HostNumberCount && !slices.ContainsFunc(tasks, hasNoAddress), "the worker has %d tasks", len(tasks))
+	s.require(
+		len(tasks) == store.HostNumberCount && !slices.ContainsFunc(tasks, hasNoAddress),
+		"the worker has %d tasks",
+		len(tasks),
+	)
 }
 
 func TestHostPortAndIngressPortExcludeEachOther(t *testing.T) {
@@ -181,9 +234,17 @@ func TestHostPortAndIngressPortExcludeEachOther(t *testing.T) {
 	s.deployService(makeNetworkedSpec("web", "v1", 1, 8080))
 	s.deployService(makeHostPortSpec("proxy", 8081))
 	s.runBlock(func(o *Orchestrator) {
-		_, err := o.DeployService(s.nextCommandID(), &api.DeployService{Spec: makeHostPortSpec("other", 8080)}, s.resolveSecret)
+		_, err := o.DeployService(
+			s.nextCommandID(),
+			&api.DeployService{Spec: makeHostPortSpec("other", 8080)},
+			s.resolveSecret,
+		)
 		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `8080/tcp is the ingress port of service "web"`)
-		_, err = o.DeployService(s.nextCommandID(), &api.DeployService{Spec: makeNetworkedSpec("other", "v1", 1, 8081)}, s.resolveSecret)
+		_, err = o.DeployService(
+			s.nextCommandID(),
+			&api.DeployService{Spec: makeNetworkedSpec("other", "v1", 1, 8081)},
+			s.resolveSecret,
+		)
 		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `8081/tcp is a host port of service "proxy"`)
 		s.submitDeploy(o, makeNetworkedSpec("proxy", "v1", 1, 8081))
 	})

@@ -29,7 +29,11 @@ func GetDefaultNetworkSettings() *api.NetworkSettings {
 // ValidateAddressRange accepts a sufficiently large part of a range of RFC 1918 or RFC 6598.
 func ValidateAddressRange(r *api.AddressRange) error {
 	if r.PrefixLength > maxRangePrefixLength {
-		return fmt.Errorf("address range %s is too small; the longest prefix is /%d", r.FormatPrefix(), maxRangePrefixLength)
+		return fmt.Errorf(
+			"address range %s is too small; the longest prefix is /%d",
+			r.FormatPrefix(),
+			maxRangePrefixLength,
+		)
 	}
 	if r.Address<<r.PrefixLength != 0 {
 		return fmt.Errorf("address range %s has bits set after its prefix", r.FormatPrefix())
@@ -64,7 +68,10 @@ func NormalizeProblem(problem *api.WorkerProblem) *api.WorkerProblem {
 	if problem == nil {
 		return nil
 	}
-	scope := min(max(problem.Scope, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED), api.ProblemScope_PROBLEM_SCOPE_CONTAINERS)
+	scope := min(
+		max(problem.Scope, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED),
+		api.ProblemScope_PROBLEM_SCOPE_CONTAINERS,
+	)
 	if problem.Message == "" || checkLine("the message", problem.Message, api.MaxProblemMessageBytes) != nil {
 		return &api.WorkerProblem{Scope: scope, Message: "the agent reports a problem without a valid description"}
 	}
@@ -89,8 +96,8 @@ func GetBlockingScope(task *api.TaskSpec) api.ProblemScope {
 	return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS
 }
 
-// ExpandHostname returns the lowercase DNS name of a task whose spec has hostname, or "" if it has none. slot is 0 for a
-// task of a global service. It agrees with taskspec.ExpandText, which the state machine cannot use, because the
+// ExpandHostname returns the lowercase DNS name of a task whose spec has hostname, or "" if it has none. slot is 0 for
+// a task of a global service. It agrees with taskspec.ExpandText, which the state machine cannot use, because the
 // template parser may change between Go releases. A host name with any other template action gets no DNS name.
 func ExpandHostname(hostname, service, worker string, taskID uint64, slot uint32) string {
 	slotText, idText := worker, strconv.FormatUint(taskID, 10)

@@ -3,7 +3,8 @@ package directory
 import "github.com/quorate/quorate/api"
 
 // An api.AddressRange starts with the virtual addresses of services, and continues with one subnet for each worker
-// index. A nil range stands for the layout of feature level 2, which also holds the subnets that a range has no room for.
+// index. A nil range stands for the layout of feature level 2, which also holds the subnets that a range has no room
+// for.
 
 const (
 	// SubnetBits is the prefix length of a worker's subnet.

@@ -6,7 +6,8 @@ func VisitChanges(previous, next *Node, visit func(key string, leaf *Node)) {
 	if previous.GetHash() == next.GetHash() {
 		return
 	}
-	if previous != nil && next != nil && previous.kind == kindBranch && next.kind == kindBranch && previous.bit == next.bit {
+	if previous != nil && next != nil && previous.kind == kindBranch && next.kind == kindBranch &&
+		previous.bit == next.bit {
 		for side := range next.children {
 			VisitChanges(previous.children[side], next.children[side], visit)
 		}

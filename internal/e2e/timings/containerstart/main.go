@@ -1,5 +1,5 @@
-// Command containerstart measures how soon the containers of a scale command run and are reachable, for Quorate and Swarm,
-// in turns on one private engine that has the image. bench/README.md describes the method.
+// Command containerstart measures how soon the containers of a scale command run and are reachable, for Quorate and
+// Swarm, in turns on one private engine that has the image. bench/README.md describes the method.
 package main
 
 import (
@@ -25,10 +25,19 @@ const maxSampleCount = 200
 func main() {
 	executable := flag.String("quorate", "bin/quorate", "`path` of the quorate executable")
 	sampleCount := flag.Int("samples", 30, "measured single starts of each system")
-	scaleOutCount := flag.Int("scale-outs", 3, fmt.Sprintf("measured changes from %d to %d replicas of each system", smallReplicaCount, largeReplicaCount))
+	scaleOutCount := flag.Int(
+		"scale-outs",
+		3,
+		fmt.Sprintf("measured changes from %d to %d replicas of each system", smallReplicaCount, largeReplicaCount),
+	)
 	flag.Parse()
 	if min(*sampleCount, *scaleOutCount) < 1 || max(*sampleCount, *scaleOutCount) > maxSampleCount {
-		log.Fatalf("--samples is %d and --scale-outs is %d, expected 1 to %d", *sampleCount, *scaleOutCount, maxSampleCount)
+		log.Fatalf(
+			"--samples is %d and --scale-outs is %d, expected 1 to %d",
+			*sampleCount,
+			*scaleOutCount,
+			maxSampleCount,
+		)
 	}
 	// The outer process outlasts a signal too, so that the inner one can remove its containers.
 	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGINT)
@@ -94,10 +103,25 @@ func (m *measurement) printTable(ctx context.Context) error {
 		return err
 	}
 	info := result.Info
-	fmt.Printf("Milliseconds from a scale command; Docker Engine %s with %s on %d cores:\n\n", info.ServerVersion, info.Driver, info.NCPU)
-	fmt.Printf("| | one more runs, p50 | p90 | %d to %d replicas, all reachable |\n| --- | ---: | ---: | ---: |\n", smallReplicaCount, largeReplicaCount)
+	fmt.Printf(
+		"Milliseconds from a scale command; Docker Engine %s with %s on %d cores:\n\n",
+		info.ServerVersion,
+		info.Driver,
+		info.NCPU,
+	)
+	fmt.Printf(
+		"| | one more runs, p50 | p90 | %d to %d replicas, all reachable |\n| --- | ---: | ---: | ---: |\n",
+		smallReplicaCount,
+		largeReplicaCount,
+	)
 	for _, s := range m.systems {
-		fmt.Printf("| %s | %d | %d | %v |\n", s.name, getPercentileMs(s.startLatencies, 50), getPercentileMs(s.startLatencies, 90), s.scaleOutMs)
+		fmt.Printf(
+			"| %s | %d | %d | %v |\n",
+			s.name,
+			getPercentileMs(s.startLatencies, 50),
+			getPercentileMs(s.startLatencies, 90),
+			s.scaleOutMs,
+		)
 	}
 	return nil
 }

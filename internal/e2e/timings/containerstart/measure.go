@@ -47,7 +47,10 @@ func receiveAnnouncements() (_ <-chan time.Time, url string, _ error) {
 	announcements := make(chan time.Time, largeReplicaCount)
 	go func() {
 		// The listener lasts as long as the process.
-		_ = http.Serve(listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { announcements <- time.Now() }))
+		_ = http.Serve(
+			listener,
+			http.HandlerFunc(func(http.ResponseWriter, *http.Request) { announcements <- time.Now() }),
+		)
 	}()
 	return announcements, "http://" + listener.Addr().String(), nil
 }
@@ -68,7 +71,10 @@ func (m *measurement) measureStarts(ctx context.Context, sampleCount int) error 
 	for replicaCount := 1; replicaCount <= smallReplicaCount+sampleCount; replicaCount++ {
 		for _, index := range rand.Perm(len(m.systems)) {
 			// The jitter keeps the requests out of phase with the systems' timers.
-			if err := wait.Sleep(ctx, max(900*time.Millisecond-time.Since(requestedAt), 0)+rand.N(200*time.Millisecond)); err != nil {
+			if err := wait.Sleep(
+				ctx,
+				max(900*time.Millisecond-time.Since(requestedAt), 0)+rand.N(200*time.Millisecond),
+			); err != nil {
 				return err
 			}
 			s := m.systems[index]
@@ -155,7 +161,10 @@ func (m *measurement) measureScaleOut(ctx context.Context, s *system) error {
 
 // findCaller returns the network namespace of a replica of s.
 func (m *measurement) findCaller(ctx context.Context, s *system) (string, error) {
-	listed, err := m.engine.ContainerList(ctx, client.ContainerListOptions{Filters: client.Filters{}.Add("label", systemLabel+"="+s.name)})
+	listed, err := m.engine.ContainerList(
+		ctx,
+		client.ContainerListOptions{Filters: client.Filters{}.Add("label", systemLabel+"="+s.name)},
+	)
 	if err != nil || len(listed.Items) == 0 {
 		return "", errors.Join(errors.New("no replica is listed"), err)
 	}

@@ -41,7 +41,8 @@ func startQuorate(ctx context.Context, executable, image string) (_ *system, sto
 		return nil, nil, err
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
-		Directory: directory, Executable: executable, Workers: 1, Driver: bootstrap.DockerDriver, Notify: func(message string) { log.Print(message) },
+		Directory: directory, Executable: executable, Workers: 1, Driver: bootstrap.DockerDriver,
+		Notify: func(message string) { log.Print(message) },
 	})
 	if err != nil {
 		return nil, nil, err
@@ -52,19 +53,28 @@ func startQuorate(ctx context.Context, executable, image string) (_ *system, sto
 		Container: &api.ContainerSpec{Labels: []*api.Label{{Key: systemLabel, Value: name}}},
 	}
 	deploy := &api.DeployService{Spec: &api.ServiceSpec{Name: serviceName, Replicas: new(uint32(0)), Task: task}}
-	if err := cluster.Client.Execute(ctx, &api.Operation{Kind: &api.Operation_DeployService{DeployService: deploy}}).Err; err != nil {
+	if err := cluster.Client.Execute(
+		ctx,
+		&api.Operation{Kind: &api.Operation_DeployService{DeployService: deploy}},
+	).Err; err != nil {
 		return nil, nil, errors.Join(err, stop())
 	}
 	return &system{name: name, scale: func(ctx context.Context, replicaCount int) (time.Time, error) {
 		scale, sentAt := &api.ScaleService{Name: serviceName, Replicas: uint32(replicaCount)}, time.Now()
-		return sentAt, cluster.Client.Execute(ctx, &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: scale}}).Err
+		return sentAt, cluster.Client.Execute(
+			ctx,
+			&api.Operation{Kind: &api.Operation_ScaleService{ScaleService: scale}},
+		).Err
 	}}, stop, nil
 }
 
 // startSwarm makes the engine a Swarm of one node.
 func startSwarm(ctx context.Context, engine *dockertest.Engine, image string) (*system, error) {
 	const name = "Swarm, 1 manager"
-	if _, err := engine.SwarmInit(ctx, client.SwarmInitOptions{ListenAddr: "127.0.0.1:2377", AdvertiseAddr: "127.0.0.1"}); err != nil {
+	if _, err := engine.SwarmInit(
+		ctx,
+		client.SwarmInitOptions{ListenAddr: "127.0.0.1:2377", AdvertiseAddr: "127.0.0.1"},
+	); err != nil {
 		return nil, err
 	}
 	if _, err := engine.NetworkCreate(ctx, networkName, client.NetworkCreateOptions{Driver: "overlay"}); err != nil {
@@ -76,7 +86,10 @@ func startSwarm(ctx context.Context, engine *dockertest.Engine, image string) (*
 		Mode:        swarm.ServiceMode{Replicated: &swarm.ReplicatedService{Replicas: new(uint64(0))}},
 		// A virtual address would need IPVS, and cost Swarm more time.
 		EndpointSpec: &swarm.EndpointSpec{Mode: swarm.ResolutionModeDNSRR},
-		TaskTemplate: swarm.TaskSpec{ContainerSpec: container, Networks: []swarm.NetworkAttachmentConfig{{Target: networkName}}},
+		TaskTemplate: swarm.TaskSpec{
+			ContainerSpec: container,
+			Networks:      []swarm.NetworkAttachmentConfig{{Target: networkName}},
+		},
 	}})
 	return &system{name: name, scale: func(ctx context.Context, replicaCount int) (time.Time, error) {
 		inspected, err := engine.ServiceInspect(ctx, serviceName, client.ServiceInspectOptions{})
@@ -85,7 +98,11 @@ func startSwarm(ctx context.Context, engine *dockertest.Engine, image string) (*
 		}
 		service, sentAt := inspected.Service, time.Now()
 		service.Spec.Mode.Replicated.Replicas = new(uint64(replicaCount))
-		_, err = engine.ServiceUpdate(ctx, service.ID, client.ServiceUpdateOptions{Version: service.Version, Spec: service.Spec})
+		_, err = engine.ServiceUpdate(
+			ctx,
+			service.ID,
+			client.ServiceUpdateOptions{Version: service.Version, Spec: service.Spec},
+		)
 		return sentAt, err
 	}}, err
 }

@@ -20,7 +20,10 @@ func completeLevel2Record(r *record, summary container.Summary) {
 	r.Attachment.IsOfEngine = true
 	for _, port := range summary.Ports {
 		if port.PublicPort != 0 {
-			hostPort := overlay.HostPort{Port: overlay.NewPort(port.Type, uint32(port.PublicPort)), Target: port.PrivatePort}
+			hostPort := overlay.HostPort{
+				Port:   overlay.NewPort(port.Type, uint32(port.PublicPort)),
+				Target: port.PrivatePort,
+			}
 			r.Attachment.HostPorts = append(r.Attachment.HostPorts, hostPort)
 		}
 	}
@@ -30,7 +33,10 @@ func completeLevel2Record(r *record, summary container.Summary) {
 func (d *Driver) removeLevel2Bridge(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	listed, _ := d.getEngine().NetworkList(ctx, client.NetworkListOptions{Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)})
+	listed, _ := d.getEngine().NetworkList(
+		ctx,
+		client.NetworkListOptions{Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)},
+	)
 	for _, bridge := range listed.Items {
 		_, _ = d.getEngine().NetworkRemove(ctx, bridge.ID, client.NetworkRemoveOptions{})
 	}

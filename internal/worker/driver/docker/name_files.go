@@ -25,7 +25,8 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
-// nameFilesDirectory holds each task's hosts, hostname and resolv.conf. They are on disk, because a task may write them.
+// nameFilesDirectory holds each task's hosts, hostname and resolv.conf. They are on disk, because a task may write
+// them.
 const nameFilesDirectory = "name-files"
 
 const standardHosts = `127.0.0.1	localhost
@@ -70,7 +71,8 @@ func (d *Driver) mountNameFiles(ctx context.Context, t *task, hostname string, h
 		return err
 	}
 	contents := map[string]string{
-		"/etc/resolv.conf": formatResolverConfig(listedServers, search, options), "/etc/hosts": hosts, "/etc/hostname": hostname + "\n",
+		"/etc/resolv.conf": formatResolverConfig(listedServers, search, options), "/etc/hosts": hosts,
+		"/etc/hostname": hostname + "\n",
 	}
 	host.DNS, host.DNSSearch, host.DNSOptions, host.ExtraHosts = nil, nil, nil, nil
 
@@ -78,14 +80,20 @@ func (d *Driver) mountNameFiles(ctx context.Context, t *task, hostname string, h
 		return err
 	}
 	for target, content := range contents {
-		if slices.ContainsFunc(host.Mounts, func(other mount.Mount) bool { return path.Clean(other.Target) == target }) {
+		if slices.ContainsFunc(
+			host.Mounts,
+			func(other mount.Mount) bool { return path.Clean(other.Target) == target },
+		) {
 			continue
 		}
 		source := filepath.Join(d.getNameFilesDirectory(t), path.Base(target))
 		if err := errors.Join(os.WriteFile(source, []byte(content), 0o600), os.Chmod(source, 0o644)); err != nil {
 			return err
 		}
-		host.Mounts = append(host.Mounts, mount.Mount{Type: mount.TypeBind, Source: source, Target: target, ReadOnly: host.ReadonlyRootfs})
+		host.Mounts = append(
+			host.Mounts,
+			mount.Mount{Type: mount.TypeBind, Source: source, Target: target, ReadOnly: host.ReadonlyRootfs},
+		)
 	}
 	return nil
 }

@@ -41,7 +41,9 @@ type gatedCommand struct {
 func (d *Driver) openRouter() {
 	d.routerError = overlay.CheckRequirements()
 	if d.routerError == nil {
-		d.router, d.routerError = overlay.Open(overlay.Config{Owner: d.owner, Directory: d.config.Directory, Logger: d.config.Logger})
+		d.router, d.routerError = overlay.Open(
+			overlay.Config{Owner: d.owner, Directory: d.config.Directory, Logger: d.config.Logger},
+		)
 	}
 	if d.routerError == nil {
 		d.background.Go(func() { d.router.Run(d.ctx) })
@@ -51,8 +53,11 @@ func (d *Driver) openRouter() {
 // GetEndpointConsumer returns the router of the containers, or nil if this worker cannot have one.
 func (d *Driver) GetEndpointConsumer() discovery.Consumer {
 	if d.router == nil {
-		d.config.Logger.Warn("service networks are unavailable; containers without networks share the engine's default bridge",
-			"error", d.routerError)
+		d.config.Logger.Warn(
+			"service networks are unavailable; containers without networks share the engine's default bridge",
+			"error",
+			d.routerError,
+		)
 		return nil
 	}
 	return d.router
@@ -65,19 +70,26 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 		err = errors.New("the worker's subnet has no free address")
 	}
 	if err != nil {
-		if len(spec.Networks) == 0 && !slices.ContainsFunc(spec.Ports, func(port *api.Port) bool { return port.Ingress != 0 }) {
+		if len(spec.Networks) == 0 &&
+			!slices.ContainsFunc(spec.Ports, func(port *api.Port) bool { return port.Ingress != 0 }) {
 			err = nil
 		}
 		return nil, err
 	}
-	attachment := &overlay.Attachment{Address: overlay.ConvertAddress(request.Address), IsInternal: len(spec.Networks) > 0}
+	attachment := &overlay.Attachment{
+		Address:    overlay.ConvertAddress(request.Address),
+		IsInternal: len(spec.Networks) > 0,
+	}
 	for _, attached := range spec.Networks {
 		attachment.Networks = append(attachment.Networks, attached.Name)
 		attachment.IsInternal = attachment.IsInternal && attached.Internal
 	}
 	for _, port := range spec.Ports {
 		if port.Published != 0 {
-			hostPort := overlay.HostPort{Port: overlay.NewPort(port.Protocol, port.Published), Target: uint16(port.Target)}
+			hostPort := overlay.HostPort{
+				Port:   overlay.NewPort(port.Protocol, port.Published),
+				Target: uint16(port.Target),
+			}
 			attachment.HostPorts = append(attachment.HostPorts, hostPort)
 		}
 	}
@@ -89,7 +101,12 @@ var interfaceSysctlPattern = regexp.MustCompile(`^net\.ipv[46]\.(conf|neigh)\.` 
 
 // attachTask takes the network of the container in options away from the engine. The router adds t to its table and its
 // resolver while the engine creates the container.
-func (d *Driver) attachTask(ctx context.Context, t *task, image *localImage, options *client.ContainerCreateOptions) error {
+func (d *Driver) attachTask(
+	ctx context.Context,
+	t *task,
+	image *localImage,
+	options *client.ContainerCreateOptions,
+) error {
 	config, host := options.Config, options.HostConfig
 	command := resolveCommand(config, image)
 	if len(command) == 0 {
@@ -214,7 +231,8 @@ func (d *Driver) releaseNetwork(t *task) {
 	}
 }
 
-// removeOrphanedNetworkFiles removes the files of containers that were never created, or were removed while no agent ran.
+// removeOrphanedNetworkFiles removes the files of containers that were never created, or were removed while no agent
+// ran.
 func (d *Driver) removeOrphanedNetworkFiles() (err error) {
 	if d.router == nil {
 		return nil

@@ -14,7 +14,10 @@ import (
 func (d *Driver) findProblem(engineDirectory string) *api.WorkerProblem {
 	for _, directory := range []string{engineDirectory, d.config.Directory} {
 		if isDiskFull(directory) {
-			return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_CONTAINERS, fmt.Errorf("the disk of %s is full", directory))
+			return overlay.NewProblem(
+				api.ProblemScope_PROBLEM_SCOPE_CONTAINERS,
+				fmt.Errorf("the disk of %s is full", directory),
+			)
 		}
 	}
 	if d.router == nil {

@@ -25,8 +25,15 @@ func runGate(t *testing.T, prepareErr error, arguments ...string) (output string
 	defer os.RemoveAll(root)
 	shell := lo.Must(os.ReadFile(lo.Must(exec.LookPath("busybox"))))
 	require.NoError(t, errors.Join(
-		Install(filepath.Join(root, MountPath)), os.Mkdir(filepath.Join(root, "bin"), 0o755),
-		os.WriteFile(filepath.Join(root, "bin/sh"), shell, 0o755), os.WriteFile(filepath.Join(root, "bin/data"), nil, 0o644)))
+		Install(filepath.Join(root, MountPath)),
+		os.Mkdir(filepath.Join(root, "bin"), 0o755),
+		os.WriteFile(
+			filepath.Join(root, "bin/sh"),
+			shell,
+			0o755,
+		),
+		os.WriteFile(filepath.Join(root, "bin/data"), nil, 0o644),
+	))
 	listener := lo.Must(Listen(filepath.Join(root, MountPath)))
 	var written strings.Builder
 	command := &exec.Cmd{

@@ -11,7 +11,8 @@ import (
 
 // The gate runs under the task's limits and environment, in an image that may have no C library. Go's runtime crashes
 // under a small PID limit or an invalid $GOMEMLIMIT, and an ordinary build is linked dynamically. The gate is therefore
-// the few instructions of program_GOARCH.s, which buildProgram copies from this process into an executable of their own.
+// the few instructions of program_GOARCH.s, which buildProgram copies from this process into an executable of their
+// own.
 
 // The assembly reads these constants.
 const (
@@ -45,17 +46,25 @@ func buildProgram() ([]byte, error) {
 		{Type: uint32(elf.PT_GNU_STACK), Flags: uint32(elf.PF_R | elf.PF_W)},
 	}
 	header := elf.Header64{
-		Type: uint16(elf.ET_EXEC), Machine: uint16(machine), Version: uint32(elf.EV_CURRENT), Entry: loadAddress + codeOffset,
-		Ehsize: uint16(binary.Size(elf.Header64{})), Phentsize: uint16(binary.Size(elf.Prog64{})), Phnum: uint16(len(segments)),
+		Type: uint16(elf.ET_EXEC), Machine: uint16(machine), Version: uint32(elf.EV_CURRENT),
+		Entry:  loadAddress + codeOffset,
+		Ehsize: uint16(binary.Size(elf.Header64{})), Phentsize: uint16(binary.Size(elf.Prog64{})),
+		Phnum: uint16(len(segments)),
 	}
 	header.Phoff = uint64(header.Ehsize)
 	copy(header.Ident[:], elf.ELFMAG+string([]byte{byte(elf.ELFCLASS64), byte(elf.ELFDATA2LSB), byte(elf.EV_CURRENT)}))
 	var headers bytes.Buffer
-	err := errors.Join(binary.Write(&headers, binary.LittleEndian, header), binary.Write(&headers, binary.LittleEndian, segments))
+	err := errors.Join(
+		binary.Write(&headers, binary.LittleEndian, header),
+		binary.Write(&headers, binary.LittleEndian, segments),
+	)
 
 	program := make([]byte, fileSize)
 	copy(program, headers.Bytes())
-	copy(program[socketOffset:], append(binary.LittleEndian.AppendUint16(nil, socketFamily), MountPath+"/"+socketName...))
+	copy(
+		program[socketOffset:],
+		append(binary.LittleEndian.AppendUint16(nil, socketFamily), MountPath+"/"+socketName...),
+	)
 	copy(program[codeOffset:], code[:])
 	return program, err
 }

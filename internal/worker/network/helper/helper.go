@@ -33,7 +33,8 @@ type Process struct {
 	Name, Directory string
 }
 
-// RunIfSelected must be called from an init function. If this process is the helper with name, it calls serve and exits.
+// RunIfSelected must be called from an init function. If this process is the helper with name, it calls serve and
+// exits.
 func RunIfSelected(name string, serve func(directory string) error) {
 	if len(os.Args) != 2 || os.Args[0] != name {
 		return

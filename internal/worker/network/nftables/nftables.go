@@ -1,5 +1,5 @@
-// Package nftables keeps one nftables table in the kernel. The table has fixed rules, and sets whose elements change, so
-// an update costs in proportion to the elements that differ.
+// Package nftables keeps one nftables table in the kernel. The table has fixed rules, and sets whose elements change,
+// so an update costs in proportion to the elements that differ.
 package nftables
 
 import (
@@ -87,7 +87,13 @@ func (t *Table) Write(ctx context.Context) (isReplaced bool, err error) {
 	for element, value := range t.elements {
 		additions[element.Set] = append(additions[element.Set], formatElement(element, value))
 	}
-	script := fmt.Sprintf("%stable ip %s {\n%s}\n%s", formatDeletion(t.name), t.name, t.rules, t.formatCommands("add", additions))
+	script := fmt.Sprintf(
+		"%stable ip %s {\n%s}\n%s",
+		formatDeletion(t.name),
+		t.name,
+		t.rules,
+		t.formatCommands("add", additions),
+	)
 	return true, t.runTransaction(ctx, script)
 }
 

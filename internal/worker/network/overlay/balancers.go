@@ -40,7 +40,8 @@ type balancers struct {
 	elements *entries[nftables.Element]
 	// addressRanges is never empty.
 	addressRanges []*api.AddressRange
-	// isDead reports whether the task at address, which has been ready since readyAt, is known to be gone or unreachable.
+	// isDead reports whether the task at address, which has been ready since readyAt, is known to be gone or
+	// unreachable.
 	isDead func(address netip.Addr, readyAt time.Time) bool
 
 	byKey  map[balancerKey]*balancer
@@ -56,9 +57,11 @@ type balancers struct {
 
 func newBalancers(elements *entries[nftables.Element]) *balancers {
 	return &balancers{
-		elements: elements, addressRanges: directory.ListAddressRanges(nil), isDead: func(netip.Addr, time.Time) bool { return false },
-		byKey: map[balancerKey]*balancer{}, byName: map[directory.Selection][]balancerKey{},
-		subnets: map[netip.Prefix]map[netip.Addr]*addressState{}, ingressPorts: map[Port]bool{}, staleAddresses: map[netip.Addr]bool{},
+		elements: elements, addressRanges: directory.ListAddressRanges(nil),
+		isDead: func(netip.Addr, time.Time) bool { return false },
+		byKey:  map[balancerKey]*balancer{}, byName: map[directory.Selection][]balancerKey{},
+		subnets: map[netip.Prefix]map[netip.Addr]*addressState{}, ingressPorts: map[Port]bool{},
+		staleAddresses: map[netip.Addr]bool{},
 	}
 }
 

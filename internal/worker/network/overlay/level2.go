@@ -13,9 +13,9 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
-// The release of feature level 2 put its containers on a bridge of the engine, and had its VXLAN device, its table and its
-// resolver on the host. Its containers lack a route in the router, so the repair of routes moves them there. This file
-// removes the rest.
+// The release of feature level 2 put its containers on a bridge of the engine, and had its VXLAN device, its table and
+// its resolver on the host. Its containers lack a route in the router, so the repair of routes moves them there. This
+// file removes the rest.
 
 func getLevel2Directory(s *site) string { return filepath.Join(s.Directory, "network") }
 

@@ -22,7 +22,8 @@ const (
 	maxMissedProbes = 3
 	// isolationProbes without a response outlast the 10 s after which the cluster marks a failed worker as down.
 	isolationProbes = int(13 * time.Second / checkInterval)
-	// maxIdleProbedPeers is the number of peers with endpoints above which only those with recent connections are probed.
+	// maxIdleProbedPeers is the number of peers with endpoints above which only those with recent connections are
+	// probed.
 	maxIdleProbedPeers = 64
 	// samplePeerCount is the number of peers that are probed in any case, so that a worker notices its own isolation.
 	samplePeerCount = 3
@@ -44,8 +45,8 @@ const (
 	vxlanLookupInterval  = time.Hour
 	maxConcurrentLookups = 16
 
-	// listenerHoldTime is how long a port stays with a process of the machine that has stopped listening, so that no task
-	// gets its connections during a restart.
+	// listenerHoldTime is how long a port stays with a process of the machine that has stopped listening, so that no
+	// task gets its connections during a restart.
 	listenerHoldTime = 30 * time.Second
 	// maxRequestedNames bounds the names that a worker follows on large networks.
 	maxRequestedNames = 1024

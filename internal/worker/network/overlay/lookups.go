@@ -116,7 +116,10 @@ func (l *hostLookups) listDueHosts(now time.Time) (hosts []string) {
 		if age > 2*maxLookupInterval {
 			state.retryInterval = 0
 		}
-		state.attemptedAt, state.retryInterval = now, min(max(2*state.retryInterval, minLookupInterval), maxLookupInterval)
+		state.attemptedAt, state.retryInterval = now, min(
+			max(2*state.retryInterval, minLookupInterval),
+			maxLookupInterval,
+		)
 		state.isSuspect, hosts = false, append(hosts, host)
 	}
 	return hosts

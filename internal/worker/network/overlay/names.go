@@ -16,8 +16,8 @@ type endpoint struct {
 	address netip.Addr
 }
 
-// listEndpoints returns the containers of a service's leaf. Being certified, an endpoint fails to decode only if a later
-// release changes its type.
+// listEndpoints returns the containers of a service's leaf. Being certified, an endpoint fails to decode only if a
+// later release changes its type.
 func listEndpoints(service *directory.Node) (endpoints []endpoint) {
 	for leaf := range service.Nested.ListLeaves() {
 		value := &workerpb.DirectoryEndpoint{}
@@ -74,7 +74,9 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 			taskName := resolver.FormatTaskName(e.taskID)
 			pointer := resolver.Name{Pointer: cmp.Or(e.Hostname, taskName)}
 			elements[p.getPeerElement(name.Scope, e.address)] = ""
-			records[resolver.GetTaskKey(name.Scope, taskName)] = encodeRecord(resolver.Name{Hosts: []netip.Addr{e.address}})
+			records[resolver.GetTaskKey(name.Scope, taskName)] = encodeRecord(
+				resolver.Name{Hosts: []netip.Addr{e.address}},
+			)
 			records[resolver.GetTaskKey(name.Scope, resolver.FormatPointerName(e.address))] = encodeRecord(pointer)
 		}
 		if serviceID == directory.HostsID {
@@ -82,7 +84,10 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 			continue
 		}
 		balanced[balancerKey{serviceID: serviceID}] = endpoints
-		record.Services = append(record.Services, ConvertAddress(directory.GetServiceAddress(p.balancers.addressRanges[0], serviceID)))
+		record.Services = append(
+			record.Services,
+			ConvertAddress(directory.GetServiceAddress(p.balancers.addressRanges[0], serviceID)),
+		)
 		record.Tasks = appendAddresses(record.Tasks, selectEndpoints(endpoints, isServing, isReady))
 		record.Peers = appendAddresses(record.Peers, selectEndpoints(endpoints, isStaying))
 	}

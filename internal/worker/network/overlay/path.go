@@ -143,8 +143,11 @@ func (d *dataPath) planSubnets() {
 
 func (d *dataPath) probePeers(ctx context.Context) {
 	balancers := d.planner.balancers
-	changedSubnets, err := d.prober.probePeers(d.peers, func(subnet netip.Prefix) bool { return balancers.subnets[subnet] != nil },
-		func() (string, error) { return d.table.ListSet(ctx, "active_subnets") })
+	changedSubnets, err := d.prober.probePeers(
+		d.peers,
+		func(subnet netip.Prefix) bool { return balancers.subnets[subnet] != nil },
+		func() (string, error) { return d.table.ListSet(ctx, "active_subnets") },
+	)
 	for _, subnet := range changedSubnets {
 		balancers.refreshSubnet(subnet)
 	}
@@ -185,7 +188,11 @@ func (d *dataPath) writeRouter(ctx context.Context, isCheck bool) error {
 	}
 	d.writeHost(ctx, isCheck)
 	if isCheck || hasNewPeers {
-		d.problems.set(tunnelProblem, api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS, d.tunnels.update(ctx, d.peers, hasNewPeers))
+		d.problems.set(
+			tunnelProblem,
+			api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+			d.tunnels.update(ctx, d.peers, hasNewPeers),
+		)
 		if d.routes.hasKernelChanged() || hasNewPeers || !d.isComplete {
 			return d.writeRoutes(ctx)
 		}
@@ -211,8 +218,10 @@ func (d *dataPath) checkRouter(ctx context.Context) error {
 func (d *dataPath) writeTable(ctx context.Context) error {
 	const minMembershipCount = 8
 	rules := routerRules{
-		Gateway: getGateway(d.ownSubnets[0]), UplinkAddress: d.site.getUplinkAddress(routerOffset), WireGuardName: d.site.getWireGuardName(),
-		ServiceRanges: joinValues(listServiceRanges(d.planner.balancers.addressRanges)), MembershipCount: d.rules.MembershipCount,
+		Gateway: getGateway(d.ownSubnets[0]), UplinkAddress: d.site.getUplinkAddress(routerOffset),
+		WireGuardName:   d.site.getWireGuardName(),
+		ServiceRanges:   joinValues(listServiceRanges(d.planner.balancers.addressRanges)),
+		MembershipCount: d.rules.MembershipCount,
 	}
 	// The count only grows, and by doubling, because each change replaces the table.
 	if count := max(d.planner.countMemberships(), 1); count > rules.MembershipCount {
@@ -240,7 +249,11 @@ func (d *dataPath) writeRoutes(ctx context.Context) error {
 	if err := d.routes.writeBase(d.ownSubnets); err != nil {
 		return fmt.Errorf("write the router's routes: %w", err)
 	}
-	d.problems.set(routesProblem, api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS, d.routes.writePeers(d.peers, d.tunnels, d.ownSubnets[0]))
+	d.problems.set(
+		routesProblem,
+		api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+		d.routes.writePeers(d.peers, d.tunnels, d.ownSubnets[0]),
+	)
 	err := errors.Join(d.routes.repairTasks(d.planner.tasks), removeLevel2Rules(ctx, d.site))
 	d.problems.set(tasksProblem, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, err)
 	return nil

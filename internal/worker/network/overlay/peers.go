@@ -117,13 +117,17 @@ func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *director
 		}
 	}
 	ownSubnet := ps.own.GetSubnet()
-	slices.SortFunc(ps.ordered, func(a, b *peer) int { return cmp.Compare(a.route.Subnet-ownSubnet, b.route.Subnet-ownSubnet) })
+	slices.SortFunc(
+		ps.ordered,
+		func(a, b *peer) int { return cmp.Compare(a.route.Subnet-ownSubnet, b.route.Subnet-ownSubnet) },
+	)
 	ps.hasChanged = ps.hasChanged || len(ps.ordered) != previousCount || !haveSamePath(previousOwn, ps.own)
 }
 
 // haveSamePath compares two routes, which may be nil, except for what the kernel does not need.
 func haveSamePath(a, b *workerpb.DirectoryRoute) bool {
-	return a.GetSubnet() == b.GetSubnet() && a.GetPreviousSubnet() == b.GetPreviousSubnet() && a.GetTunnel().EqualVT(b.GetTunnel())
+	return a.GetSubnet() == b.GetSubnet() && a.GetPreviousSubnet() == b.GetPreviousSubnet() &&
+		a.GetTunnel().EqualVT(b.GetTunnel())
 }
 
 func (ps *peerSet) addPeer(p *peer, route *workerpb.DirectoryRoute) {
@@ -217,7 +221,10 @@ func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
 func (ps *peerSet) findLinkMTU() int {
 	// No packet goes to this address, which is reserved for documentation.
 	destination := net.IPv4(192, 0, 2, 1)
-	if index := slices.IndexFunc(ps.ordered, func(p *peer) bool { return p.address.IsValid() && !p.isOnThisMachine }); index >= 0 {
+	if index := slices.IndexFunc(
+		ps.ordered,
+		func(p *peer) bool { return p.address.IsValid() && !p.isOnThisMachine },
+	); index >= 0 {
 		destination = ps.ordered[index].address.AsSlice()
 	}
 	routes, err := netlink.RouteGet(destination)
@@ -237,12 +244,19 @@ func (ps *peerSet) checkAddresses(ownRanges []netip.Prefix) (api.ProblemScope, e
 	host := ps.own.GetAddress()
 	if len(ps.ordered) > 0 && ps.lookups.hasFailed(host) {
 		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
-			fmt.Errorf("the worker's address %q does not resolve to an IPv4 address; restart it with --address IP", host)
+			fmt.Errorf(
+				"the worker's address %q does not resolve to an IPv4 address; restart it with --address IP",
+				host,
+			)
 	}
 	isInRange := func(prefix netip.Prefix) bool { return prefix.Contains(ps.ownAddress) }
-	if ps.ownAddress.IsValid() && (slices.ContainsFunc(ownRanges, isInRange) || ps.bySubnet[getSubnet(ps.ownAddress)] != nil) {
+	if ps.ownAddress.IsValid() &&
+		(slices.ContainsFunc(ownRanges, isInRange) || ps.bySubnet[getSubnet(ps.ownAddress)] != nil) {
 		return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED,
-			fmt.Errorf("tasks cannot reach %s, which is in their own address range; see `quorate network update`", ps.ownAddress)
+			fmt.Errorf(
+				"tasks cannot reach %s, which is in their own address range; see `quorate network update`",
+				ps.ownAddress,
+			)
 	}
 	return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, nil
 }

@@ -54,8 +54,10 @@ type (
 func newPlanner(setElement func(nftables.Element, *string), setRecord func(resolver.Key, *string)) *planner {
 	elements := newEntries(setElement)
 	return &planner{
-		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements), tasks: map[uint64]*localTask{},
-		names: map[directory.Selection]*directory.Node{}, networks: map[string]networkState{}, networkIDs: map[string]int{},
+		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements),
+		tasks: map[uint64]*localTask{},
+		names: map[directory.Selection]*directory.Node{}, networks: map[string]networkState{},
+		networkIDs: map[string]int{},
 	}
 }
 
@@ -115,7 +117,9 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	elements[nftables.Element{Set: "tasks", Key: fmt.Sprintf("%q . %s", getLinkName(task.Address), address)}] = ""
 	for index, network := range task.Networks {
 		membership := nftables.Element{Set: "memberships", Key: fmt.Sprintf("%s . %d", address, index)}
-		elements[membership], elements[p.getPeerElement(network, task.Address)] = strconv.Itoa(p.getNetworkID(network)), ""
+		elements[membership], elements[p.getPeerElement(network, task.Address)] = strconv.Itoa(
+			p.getNetworkID(network),
+		), ""
 	}
 	isExternal, isKnown := p.findExternalAccess(task)
 	if isExternal {
@@ -125,11 +129,16 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	}
 	if task.process != nil {
 		for _, port := range task.HostPorts {
-			elements[nftables.Element{Set: "host_ports", Key: port.Port.formatKey()}] = fmt.Sprintf("%s . %d", address, port.Target)
+			elements[nftables.Element{Set: "host_ports", Key: port.Port.formatKey()}] = fmt.Sprintf(
+				"%s . %d",
+				address,
+				port.Target,
+			)
 		}
 	}
 	records[resolver.GetClientKey(task.Address)] = encodeRecord(resolver.Client{
-		Networks: task.Networks, IsInternal: !isExternal, Servers: task.DNSServers, HasNextServer: task.HasNextDNSServer,
+		Networks: task.Networks, IsInternal: !isExternal, Servers: task.DNSServers,
+		HasNextServer: task.HasNextDNSServer,
 	})
 }
 
@@ -203,13 +212,22 @@ func selectEffectiveView(view discovery.View) (discovery.View, map[string]networ
 		if isLarge {
 			declarations, isKnown = view[directory.Selection{Scope: selection.Scope, Name: directory.InternalName}]
 		}
-		networks[selection.Scope] = networkState{isLarge: isLarge, knowsInternal: isKnown, isInternal: declarations != nil}
+		networks[selection.Scope] = networkState{
+			isLarge:       isLarge,
+			knowsInternal: isKnown,
+			isInternal:    declarations != nil,
+		}
 	}
 	return effective, networks
 }
 
 // listChanges adds the names that differ between two contents of selection.
-func listChanges(selection directory.Selection, previous, next *directory.Node, isSelected bool, changes map[directory.Selection]nameChange) {
+func listChanges(
+	selection directory.Selection,
+	previous, next *directory.Node,
+	isSelected bool,
+	changes map[directory.Selection]nameChange,
+) {
 	if selection.Name != "" {
 		changes[selection] = nameChange{next, isSelected}
 		return
@@ -270,7 +288,8 @@ func (p *planner) listHostPorts() map[Port]*localTask {
 	return ports
 }
 
-// taskReport tells other workers which tasks exist. For each subnet, it has its first address and one bit for each host.
+// taskReport tells other workers which tasks exist. For each subnet, it has its first address and one bit for each
+// host.
 type taskReport []byte
 
 const reportEntryBytes = 4 + directory.SubnetSize/8

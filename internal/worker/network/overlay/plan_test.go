@@ -62,7 +62,12 @@ func (p *recordedPlanner) listValues(set string) (values []string) {
 }
 
 // setService returns view with a service that has a name on a network, and an ingress port.
-func setService(view discovery.View, network string, serviceID int, endpoints ...*workerpb.DirectoryEndpoint) discovery.View {
+func setService(
+	view discovery.View,
+	network string,
+	serviceID int,
+	endpoints ...*workerpb.DirectoryEndpoint,
+) discovery.View {
 	var tasks, services *directory.Node
 	port := &api.Port{Target: 80, Ingress: uint32(10000 + serviceID)}
 	for _, e := range endpoints {
@@ -84,9 +89,17 @@ func setService(view discovery.View, network string, serviceID int, endpoints ..
 }
 
 func TestConnectionsGoToTheBestEndpointsThatExist(t *testing.T) {
-	serving, dead := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 2)}, &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 3)}
+	serving, dead := &workerpb.DirectoryEndpoint{
+		Address: getTaskAddress(0, 2),
+	}, &workerpb.DirectoryEndpoint{
+		Address: getTaskAddress(0, 3),
+	}
 	stopping := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 4), IsFallback: true}
-	unready, standIn := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 5), IsFallback: true, IsUnready: true}, &workerpb.DirectoryEndpoint{}
+	unready, standIn := &workerpb.DirectoryEndpoint{
+		Address:    getTaskAddress(0, 5),
+		IsFallback: true,
+		IsUnready:  true,
+	}, &workerpb.DirectoryEndpoint{}
 	for expected, endpoints := range map[string][]*workerpb.DirectoryEndpoint{
 		"[10.66.0.2]": {serving, dead, stopping, unready, standIn}, "[10.66.0.4]": {dead, stopping, unready},
 		"[10.66.0.3]": {dead, unready}, "[]": {unready, standIn},
@@ -101,7 +114,11 @@ func TestConnectionsGoToTheBestEndpointsThatExist(t *testing.T) {
 
 func TestTaskLeavesItsNetworksOnlyOnceOneIsKnownNotToBeInternal(t *testing.T) {
 	p, network := newRecordedPlanner(), directory.Selection{Scope: "a"}
-	p.setTasks(map[uint64]*localTask{1: {Attachment: &Attachment{Address: ConvertAddress(getTaskAddress(0, 2)), Networks: []string{"a"}}}})
+	p.setTasks(
+		map[uint64]*localTask{
+			1: {Attachment: &Attachment{Address: ConvertAddress(getTaskAddress(0, 2)), Networks: []string{"a"}}},
+		},
+	)
 	require.Empty(t, p.listValues("external_tasks"))
 	p.applyView(discovery.View{network: nil})
 	require.Len(t, p.listValues("external_tasks"), 1)
@@ -128,7 +145,14 @@ func TestChangesGiveTheSameResultAsANewPlan(t *testing.T) {
 				serviceID := rapid.IntRange(1, 8).Draw(t, "service")
 				var endpoints []*workerpb.DirectoryEndpoint
 				for hostNumber, state := range rapid.SliceOfN(rapid.IntRange(0, 2), 0, 4).Draw(t, "states") {
-					endpoints = append(endpoints, &workerpb.DirectoryEndpoint{Address: getTaskAddress(serviceID, hostNumber), IsFallback: state > 0, IsUnready: state > 1})
+					endpoints = append(
+						endpoints,
+						&workerpb.DirectoryEndpoint{
+							Address:    getTaskAddress(serviceID, hostNumber),
+							IsFallback: state > 0,
+							IsUnready:  state > 1,
+						},
+					)
 				}
 				view = setService(view, networks[serviceID%2], serviceID, endpoints...)
 				incremental.applyView(view)
@@ -139,14 +163,21 @@ func TestChangesGiveTheSameResultAsANewPlan(t *testing.T) {
 				incremental.applyView(view)
 			},
 			"probe": func(t *rapid.T) {
-				address := ConvertAddress(getTaskAddress(rapid.IntRange(1, 8).Draw(t, "worker"), rapid.IntRange(0, 3).Draw(t, "host")))
+				address := ConvertAddress(
+					getTaskAddress(rapid.IntRange(1, 8).Draw(t, "worker"), rapid.IntRange(0, 3).Draw(t, "host")),
+				)
 				isDead[address] = !isDead[address]
 				incremental.balancers.refreshSubnet(getSubnet(address))
 			},
 			"task": func(t *rapid.T) {
 				taskID := rapid.Uint64Range(1, 3).Draw(t, "task")
 				if tasks[taskID] == nil {
-					tasks[taskID] = &localTask{Attachment: &Attachment{Address: ConvertAddress(getTaskAddress(0, int(taskID))), Networks: networks[taskID%2:]}}
+					tasks[taskID] = &localTask{
+						Attachment: &Attachment{
+							Address:  ConvertAddress(getTaskAddress(0, int(taskID))),
+							Networks: networks[taskID%2:],
+						},
+					}
 				} else {
 					tasks[taskID] = nil
 				}

@@ -50,9 +50,14 @@ type prober struct {
 	probed map[*peer]bool
 }
 
-// probePeers evaluates the last round of probes, and sends the next. It returns the subnets for which lacksTask may have
-// changed. hasEndpoints selects the subnets in use, and listActive returns a text with those of recent connections.
-func (pr *prober) probePeers(peers *peerSet, hasEndpoints func(netip.Prefix) bool, listActive func() (string, error)) ([]netip.Prefix, error) {
+// probePeers evaluates the last round of probes, and sends the next. It returns the subnets for which lacksTask may
+// have changed. hasEndpoints selects the subnets in use, and listActive returns a text with those of recent
+// connections.
+func (pr *prober) probePeers(
+	peers *peerSet,
+	hasEndpoints func(netip.Prefix) bool,
+	listActive func() (string, error),
+) ([]netip.Prefix, error) {
 	if !pr.socket.isOpen {
 		if err := pr.socket.open(pr.site.router, unix.AF_INET, unix.IPPROTO_UDP); err != nil {
 			return nil, fmt.Errorf("open the socket for probes: %w", err)
@@ -107,7 +112,11 @@ func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.A
 
 var addressPattern = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+`)
 
-func selectProbedPeers(peers *peerSet, hasEndpoints func(netip.Prefix) bool, listActive func() (string, error)) (map[*peer]bool, error) {
+func selectProbedPeers(
+	peers *peerSet,
+	hasEndpoints func(netip.Prefix) bool,
+	listActive func() (string, error),
+) (map[*peer]bool, error) {
 	selected := map[*peer]bool{}
 	var used []*peer
 	for _, p := range peers.ordered {
@@ -161,7 +170,10 @@ func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 	}
 	if len(silent) > 1 && !hasReachablePeer {
 		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
-			fmt.Errorf("all other workers are unreachable through the tunnel; check the firewall for UDP port %d, and --address", ownPort)
+			fmt.Errorf(
+				"all other workers are unreachable through the tunnel; check the firewall for UDP port %d, and --address",
+				ownPort,
+			)
 	}
 	return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED,
 		fmt.Errorf("the worker at %s is unreachable through the tunnel on UDP port %d", first.route.Address, peerPort)

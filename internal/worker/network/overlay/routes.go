@@ -55,7 +55,9 @@ func acceptPartialDump[T any](result T, err error) (T, error) {
 
 // listRoutes returns the routes of a table by their destination.
 func (r *routes) listRoutes(table int) (map[netip.Prefix]netlink.Route, error) {
-	routes, err := acceptPartialDump(r.site.links.RouteListFiltered(unix.AF_INET, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE))
+	routes, err := acceptPartialDump(
+		r.site.links.RouteListFiltered(unix.AF_INET, &netlink.Route{Table: table}, netlink.RT_FILTER_TABLE),
+	)
 	byDestination := make(map[netip.Prefix]netlink.Route, len(routes))
 	for _, route := range routes {
 		length, _ := route.Dst.Mask.Size()
@@ -93,13 +95,22 @@ func (r *routes) writeBase(ownSubnets []netip.Prefix) error {
 	for _, subnet := range ownSubnets {
 		// A connection to a task that has exited fails at once.
 		unreachable := &netlink.Route{Table: tasksTable, Dst: convertPrefix(subnet), Type: unix.RTN_UNREACHABLE}
-		errs = append(errs, addAddress(links, loopback, getHostPrefix(getGateway(subnet))), ignoreExisting(links.RouteAdd(unreachable)))
+		errs = append(
+			errs,
+			addAddress(links, loopback, getHostPrefix(getGateway(subnet))),
+			ignoreExisting(links.RouteAdd(unreachable)),
+		)
 	}
 	addresses, err := acceptPartialDump(links.AddrList(loopback, unix.AF_INET))
 	for _, address := range addresses {
-		if subnet := getSubnet(convertIP(address.IP)); !address.IP.IsLoopback() && !slices.Contains(ownSubnets, subnet) {
+		if subnet := getSubnet(
+			convertIP(address.IP),
+		); !address.IP.IsLoopback() &&
+			!slices.Contains(ownSubnets, subnet) {
 			// The route may be gone already.
-			_ = links.RouteDel(&netlink.Route{Table: tasksTable, Dst: convertPrefix(subnet), Type: unix.RTN_UNREACHABLE})
+			_ = links.RouteDel(
+				&netlink.Route{Table: tasksTable, Dst: convertPrefix(subnet), Type: unix.RTN_UNREACHABLE},
+			)
 			errs = append(errs, links.AddrDel(loopback, &address))
 		}
 	}
@@ -112,7 +123,11 @@ func (r *routes) writeRules() (err error) {
 		marked, local := netlink.NewRule(), netlink.NewRule()
 		marked.Table, marked.Priority, marked.Mark, marked.Mask = table, table, mark, &mark
 		local.Table, local.Priority, local.IifName = table, 2*table, "lo"
-		err = errors.Join(err, ignoreExisting(r.site.links.RuleAdd(marked)), ignoreExisting(r.site.links.RuleAdd(local)))
+		err = errors.Join(
+			err,
+			ignoreExisting(r.site.links.RuleAdd(marked)),
+			ignoreExisting(r.site.links.RuleAdd(local)),
+		)
 	}
 	return err
 }
@@ -128,7 +143,9 @@ func (r *routes) writePeers(peers *peerSet, tunnels *tunnels, ownSubnet netip.Pr
 	for subnet, p := range peers.bySubnet {
 		route := netlink.Route{Table: peersTable, Dst: convertPrefix(subnet), Type: unix.RTN_UNREACHABLE}
 		if link := tunnels.links[p.sendTransport]; link != nil {
-			route.Type, route.LinkIndex, route.Src = unix.RTN_UNICAST, link.Attrs().Index, getGateway(ownSubnet).AsSlice()
+			route.Type, route.LinkIndex, route.Src = unix.RTN_UNICAST, link.Attrs().Index, getGateway(
+				ownSubnet,
+			).AsSlice()
 			if p.sendTransport != wireGuardTransport {
 				route.Gw, route.Flags = p.getNextHop().AsSlice(), unix.RTNH_F_ONLINK
 			}
@@ -142,7 +159,12 @@ func (r *routes) writePeers(peers *peerSet, tunnels *tunnels, ownSubnet netip.Pr
 		}
 	}
 	for subnet := range existing {
-		errs = append(errs, r.site.links.RouteDel(&netlink.Route{Table: peersTable, Dst: convertPrefix(subnet), Scope: netlink.SCOPE_NOWHERE}))
+		errs = append(
+			errs,
+			r.site.links.RouteDel(
+				&netlink.Route{Table: peersTable, Dst: convertPrefix(subnet), Scope: netlink.SCOPE_NOWHERE},
+			),
+		)
 	}
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("write the routes to other workers: %w", err)

@@ -111,10 +111,12 @@ var templateFiles embed.FS
 func formatRules(fileName string, input any) (string, error) {
 	functions := template.FuncMap{}
 	for name, value := range map[string]any{
-		"tasksMark": tasksMark, "clusterMark": tasksMark | peersMark, "uplinkMark": uplinkMark, "forwardMark": forwardMark,
-		"egressFlow": egressFlow, "ingressFlow": ingressFlow, "hostPortFlow": hostPortFlow,
-		"uplinkName": uplinkName, "vxlanName": vxlanName, "level2VXLANName": level2VXLANName, "taskLinkPrefix": taskLinkPrefix,
-		"vxlanPort": VXLANPort, "resolverPort": resolver.Port, "probePort": resolver.ProbePort,
+		"tasksMark": tasksMark, "clusterMark": tasksMark | peersMark, "uplinkMark": uplinkMark,
+		"forwardMark": forwardMark,
+		"egressFlow":  egressFlow, "ingressFlow": ingressFlow, "hostPortFlow": hostPortFlow,
+		"uplinkName": uplinkName, "vxlanName": vxlanName, "level2VXLANName": level2VXLANName,
+		"taskLinkPrefix": taskLinkPrefix,
+		"vxlanPort":      VXLANPort, "resolverPort": resolver.Port, "probePort": resolver.ProbePort,
 		"subnetMask": ConvertAddress(math.MaxUint32 &^ (directory.SubnetSize - 1)),
 	} {
 		functions[name] = func() any { return value }

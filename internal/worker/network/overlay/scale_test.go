@@ -26,9 +26,15 @@ import (
 func TestMain(m *testing.M) { os.Exit(dockertest.RunIsolated(m.Run)) }
 
 // buildFleetRoutes lists workerCount workers, of which the first has ownKey and ownTunnel.
-func buildFleetRoutes(workerCount int, ownKey certificate.PublicKey, ownTunnel *api.WorkerTunnel) (routes *directory.Node) {
+func buildFleetRoutes(
+	workerCount int,
+	ownKey certificate.PublicKey,
+	ownTunnel *api.WorkerTunnel,
+) (routes *directory.Node) {
 	for _, indexes := range lo.Chunk(lo.Range(workerCount), 32) {
-		group := &workerpb.DirectoryRoutes{Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD}}
+		group := &workerpb.DirectoryRoutes{
+			Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD},
+		}
 		for _, index := range indexes {
 			key := certificate.HashTagged("test", binary.AppendUvarint(nil, uint64(index)))
 			route := &workerpb.DirectoryRoute{
@@ -94,23 +100,50 @@ func BenchmarkLargestFleet(b *testing.B) {
 		b.Cleanup(func() { _, _ = processes[index].Process.Kill(), processes[index].Wait() })
 	}
 	runCase("connect-task", taskCount, func(index int) {
-		attachment := &Attachment{Address: ConvertAddress(getTaskAddress(0, 2+index)), Networks: []string{getFleetNetwork(index)}}
-		require.NoError(b, router.ConnectTask(ctx, uint64(index), router.AddTask(uint64(index), attachment), processes[index].Process.Pid))
+		attachment := &Attachment{
+			Address:  ConvertAddress(getTaskAddress(0, 2+index)),
+			Networks: []string{getFleetNetwork(index)},
+		}
+		require.NoError(
+			b,
+			router.ConnectTask(
+				ctx,
+				uint64(index),
+				router.AddTask(uint64(index), attachment),
+				processes[index].Process.Pid,
+			),
+		)
 	})
 	runCase("change-endpoint", 100, func(index int) {
 		view = setService(view, getFleetNetwork(1+index), 1+index, listFleetEndpoints(1 + index)[1:]...)
 		applyView()
 	})
 	runCase("add-worker", 10, func(index int) {
-		view = lo.Assign(view, map[directory.Selection]*directory.Node{routesSelection: buildFleetRoutes(2001+index, workerKey, router.GetTunnel())})
+		view = lo.Assign(
+			view,
+			map[directory.Selection]*directory.Node{
+				routesSelection: buildFleetRoutes(2001+index, workerKey, router.GetTunnel()),
+			},
+		)
 		applyView()
 	})
 	// Each task reaches the next one on its network. Nothing listens, so the connection is refused.
 	runCase("connection", taskCount-20, func(index int) {
-		require.ErrorIs(b, dockertest.RunInNetworkNamespace(fmt.Sprintf("/proc/%d/ns/net", processes[index].Process.Pid), func() error {
-			_, err := net.DialTimeout("tcp4", ConvertAddress(getTaskAddress(0, 22+index)).String()+":80", time.Minute)
-			return err
-		}), syscall.ECONNREFUSED)
+		require.ErrorIs(
+			b,
+			dockertest.RunInNetworkNamespace(
+				fmt.Sprintf("/proc/%d/ns/net", processes[index].Process.Pid),
+				func() error {
+					_, err := net.DialTimeout(
+						"tcp4",
+						ConvertAddress(getTaskAddress(0, 22+index)).String()+":80",
+						time.Minute,
+					)
+					return err
+				},
+			),
+			syscall.ECONNREFUSED,
+		)
 	})
 	time.Sleep(10 * time.Second)
 	runCase("idle-second", 5, func(int) { time.Sleep(time.Second) })

@@ -34,7 +34,9 @@ func CheckRequirements() error {
 	const required = 1<<unix.CAP_NET_ADMIN | 1<<unix.CAP_NET_BIND_SERVICE | 1<<unix.CAP_SYS_ADMIN |
 		1<<unix.CAP_SYS_PTRACE | 1<<unix.CAP_DAC_OVERRIDE
 	if capabilities[0].Effective&required != required {
-		return errors.New("networks and ingress ports need a worker that is root, or has the capabilities of the packaged unit")
+		return errors.New(
+			"networks and ingress ports need a worker that is root, or has the capabilities of the packaged unit",
+		)
 	}
 	if _, err := exec.LookPath("nft"); err != nil {
 		return fmt.Errorf("networks and ingress ports need nftables on the worker: %w", err)
@@ -156,7 +158,11 @@ func (s *site) ensureDirectory() error {
 	if unix.Stat(routerPath, &router) == nil && router.Ino == s.routerID {
 		return nil
 	}
-	err := errors.Join(os.MkdirAll(s.getPath(""), 0o700), unix.Stat(s.getPath(""), &directory), unix.Stat(RuntimeDirectory, &parent))
+	err := errors.Join(
+		os.MkdirAll(s.getPath(""), 0o700),
+		unix.Stat(s.getPath(""), &directory),
+		unix.Stat(RuntimeDirectory, &parent),
+	)
 	if err == nil && directory.Dev == parent.Dev {
 		err = unix.Mount("tmpfs", s.getPath(""), "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=0700")
 	}
@@ -216,7 +222,10 @@ func activateLink(links *netlink.Handle, link netlink.Link, mtu int) (err error)
 // addAddress gives link an address, unless it has it.
 func addAddress(links *netlink.Handle, link netlink.Link, address netip.Prefix) error {
 	// The library would derive a broadcast address that equals a /32 address.
-	err := links.AddrAdd(link, &netlink.Addr{IPNet: convertPrefix(address), Broadcast: netip.IPv4Unspecified().AsSlice()})
+	err := links.AddrAdd(
+		link,
+		&netlink.Addr{IPNet: convertPrefix(address), Broadcast: netip.IPv4Unspecified().AsSlice()},
+	)
 	if errors.Is(err, unix.EEXIST) {
 		return nil
 	}

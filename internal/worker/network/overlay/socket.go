@@ -33,7 +33,12 @@ func (s *polledSocket) close() {
 
 // send drops a datagram that cannot be sent, which then counts as lost.
 func (s *polledSocket) send(payload []byte, destination netip.AddrPort) {
-	_ = unix.Sendto(s.descriptor, payload, 0, &unix.SockaddrInet4{Addr: destination.Addr().As4(), Port: int(destination.Port())})
+	_ = unix.Sendto(
+		s.descriptor,
+		payload,
+		0,
+		&unix.SockaddrInet4{Addr: destination.Addr().As4(), Port: int(destination.Port())},
+	)
 }
 
 // drain calls receive, which may be nil, for each waiting datagram. It reports whether any has arrived, or been dropped

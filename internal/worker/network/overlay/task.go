@@ -122,7 +122,8 @@ func configureInterface(links *netlink.Handle, task *Attachment) error {
 		addAddress(links, link, getHostPrefix(task.Address)),
 		links.LinkSetUp(link),
 		links.NeighSet(&netlink.Neigh{
-			LinkIndex: index, State: netlink.NUD_PERMANENT, IP: gateway, HardwareAddr: makeMAC(macOfRouter, task.Address.AsSlice()),
+			LinkIndex: index, State: netlink.NUD_PERMANENT, IP: gateway,
+			HardwareAddr: makeMAC(macOfRouter, task.Address.AsSlice()),
 		}),
 		links.RouteReplace(&netlink.Route{LinkIndex: index, Gw: gateway, Flags: unix.RTNH_F_ONLINK}))
 	if err != nil || task.IsOfEngine {
@@ -142,7 +143,8 @@ func (s *site) routeToTask(link netlink.Link, address netip.Addr) error {
 		return err
 	}
 	neighbor := &netlink.Neigh{
-		LinkIndex: index, State: netlink.NUD_PERMANENT, IP: address.AsSlice(), HardwareAddr: makeMAC(macOfTask, address.AsSlice()),
+		LinkIndex: index, State: netlink.NUD_PERMANENT, IP: address.AsSlice(),
+		HardwareAddr: makeMAC(macOfTask, address.AsSlice()),
 	}
 	if err := s.links.NeighSet(neighbor); err != nil {
 		return err

@@ -41,7 +41,9 @@ func (ps *peerSet) listUsedTransports() (isUsed [transportCount]bool) {
 		isUsed[p.transport], isUsed[p.previousTransport] = true, true
 	}
 	// A peer addresses a VXLAN device by this worker's route.
-	isUsed[vxlanTransport], isUsed[level2Transport] = isUsed[vxlanTransport] && ps.own != nil, isUsed[level2Transport] && ps.own != nil
+	isUsed[vxlanTransport], isUsed[level2Transport] = isUsed[vxlanTransport] &&
+		ps.own != nil, isUsed[level2Transport] &&
+		ps.own != nil
 	return isUsed
 }
 
@@ -82,7 +84,11 @@ func (t *tunnels) removeLink(ctx context.Context, kind transport) error {
 }
 
 func (t *tunnels) remove(ctx context.Context) error {
-	return errors.Join(t.removeLink(ctx, wireGuardTransport), t.removeLink(ctx, vxlanTransport), t.removeLink(ctx, level2Transport))
+	return errors.Join(
+		t.removeLink(ctx, wireGuardTransport),
+		t.removeLink(ctx, vxlanTransport),
+		t.removeLink(ctx, level2Transport),
+	)
 }
 
 func (t *tunnels) ensureWireGuard(ctx context.Context, link netlink.Link, peers *peerSet) (_ netlink.Link, err error) {
@@ -108,11 +114,15 @@ func (t *tunnels) ensureWireGuard(ctx context.Context, link netlink.Link, peers 
 	if t.isWireGuardCurrent && len(resetKeys) == 0 {
 		return link, nil
 	}
-	// Every peer is configured in advance, because a handshake of an unknown one is dropped, and repeated only after 5 s.
+	// Every peer is configured in advance, because a handshake of an unknown one is dropped, and repeated only after 5
+	// s.
 	configs := map[wireguard.Key]wireguard.Peer{}
 	for _, p := range peers.ordered {
 		if key, hasKey := getPublicKey(p.route); hasKey {
-			configs[key] = wireguard.Peer{Subnets: p.subnets, Endpoint: netip.AddrPortFrom(p.address, uint16(p.route.Tunnel.Port))}
+			configs[key] = wireguard.Peer{
+				Subnets:  p.subnets,
+				Endpoint: netip.AddrPortFrom(p.address, uint16(p.route.Tunnel.Port)),
+			}
 		}
 	}
 	err = t.wireGuard.SetPeers(t.site.router, configs, resetKeys)
@@ -146,7 +156,11 @@ func (t *tunnels) ensureVXLAN(link netlink.Link, kind transport, peers *peerSet)
 		return link, nil
 	}
 	attributes := netlink.NewLinkAttrs()
-	attributes.Name, attributes.HardwareAddr, attributes.Namespace = t.getLinkName(kind), mac, netlink.NsFd(t.site.router.Fd())
+	attributes.Name, attributes.HardwareAddr, attributes.Namespace = t.getLinkName(
+		kind,
+	), mac, netlink.NsFd(
+		t.site.router.Fd(),
+	)
 	err := deleteLink(t.site.links, attributes.Name)
 	if err == nil {
 		// The device learns nothing from packets.
@@ -175,12 +189,21 @@ func (t *tunnels) writeVXLANPeers(peers *peerSet) error {
 				continue
 			}
 			id, mac := getVXLANIdentity(kind, p.route)
-			entry := netlink.Neigh{LinkIndex: index, State: netlink.NUD_PERMANENT, HardwareAddr: mac, IP: p.getNextHop().AsSlice()}
+			entry := netlink.Neigh{
+				LinkIndex:    index,
+				State:        netlink.NUD_PERMANENT,
+				HardwareAddr: mac,
+				IP:           p.getNextHop().AsSlice(),
+			}
 			neighbors = append(neighbors, entry)
 			entry.IP, entry.Family, entry.Flags, entry.VNI = p.address.AsSlice(), unix.AF_BRIDGE, netlink.NTF_SELF, id
 			forwardings = append(forwardings, entry)
 		}
-		errs = append(errs, t.writeNeighbors(index, unix.AF_BRIDGE, forwardings), t.writeNeighbors(index, unix.AF_INET, neighbors))
+		errs = append(
+			errs,
+			t.writeNeighbors(index, unix.AF_BRIDGE, forwardings),
+			t.writeNeighbors(index, unix.AF_INET, neighbors),
+		)
 	}
 	return errors.Join(errs...)
 }

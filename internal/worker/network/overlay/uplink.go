@@ -64,23 +64,36 @@ func (u *uplink) ensureLink() error {
 	if err == nil && (hostEnd == nil || routerEnd == nil) {
 		attributes := netlink.NewLinkAttrs()
 		// udev would replace a random address.
-		attributes.Name, attributes.HardwareAddr = u.site.getHostName(), makeMAC(macOfRouter, u.site.getUplinkAddress(hostOffset).AsSlice())
+		attributes.Name, attributes.HardwareAddr = u.site.getHostName(), makeMAC(
+			macOfRouter,
+			u.site.getUplinkAddress(hostOffset).AsSlice(),
+		)
 		pair := netlink.NewVeth(attributes)
 		pair.PeerName, pair.PeerNamespace = uplinkName, netlink.NsFd(u.site.router.Fd())
-		err = errors.Join(deleteLink(hostLinks, attributes.Name), deleteLink(u.site.links, uplinkName), hostLinks.LinkAdd(pair))
+		err = errors.Join(
+			deleteLink(hostLinks, attributes.Name),
+			deleteLink(u.site.links, uplinkName),
+			hostLinks.LinkAdd(pair),
+		)
 		if err == nil {
 			hostEnd, routerEnd, err = u.findLinks()
 		}
 	}
 	if err == nil && hostEnd != nil && routerEnd != nil {
-		mtu, address := int(u.site.linkMTU.Load()), netip.PrefixFrom(u.site.getUplinkAddress(hostOffset), uplinkPrefixLength)
+		mtu, address := int(
+			u.site.linkMTU.Load(),
+		), netip.PrefixFrom(
+			u.site.getUplinkAddress(hostOffset),
+			uplinkPrefixLength,
+		)
 		// The kernel adds this route with the address, but never restores it.
 		prefixRoute := &netlink.Route{
 			LinkIndex: hostEnd.Attrs().Index, Dst: convertPrefix(address.Masked()), Src: address.Addr().AsSlice(),
 			Scope: netlink.SCOPE_LINK, Protocol: unix.RTPROT_KERNEL,
 		}
 		err = errors.Join(
-			addAddress(hostLinks, hostEnd, address), activateLink(hostLinks, hostEnd, mtu), activateLink(u.site.links, routerEnd, mtu),
+			addAddress(hostLinks, hostEnd, address), activateLink(hostLinks, hostEnd, mtu),
+			activateLink(u.site.links, routerEnd, mtu),
 			ignoreExisting(hostLinks.RouteAdd(prefixRoute)))
 	}
 	if err != nil {
@@ -115,7 +128,12 @@ func (u *uplink) setVXLANPeers(peers *peerSet) {
 }
 
 // update writes the host's part. conflict describes a published port that a process of the machine holds.
-func (u *uplink) update(ctx context.Context, ingressPorts map[Port]bool, hostPorts map[Port]*localTask, isCheck bool) (conflict, _ error) {
+func (u *uplink) update(
+	ctx context.Context,
+	ingressPorts map[Port]bool,
+	hostPorts map[Port]*localTask,
+	isCheck bool,
+) (conflict, _ error) {
 	requested := maps.Clone(ingressPorts)
 	for port := range hostPorts {
 		requested[port] = true
@@ -153,10 +171,13 @@ func (u *uplink) update(ctx context.Context, ingressPorts map[Port]bool, hostPor
 	if isCheck {
 		u.sendTestPacket()
 	}
-	// If packets pass, the failure of a check does not matter. A host without iptables, for example, needs no rule there.
+	// If packets pass, the failure of a check does not matter. A host without iptables, for example, needs no rule
+	// there.
 	if u.missedTestCount > maxMissedProbes {
 		return u.conflict, cmp.Or(u.checkErr, fmt.Errorf(
-			"the host's firewall drops the packets that are forwarded from and to the interface %s; allow them", u.site.getHostName()))
+			"the host's firewall drops the packets that are forwarded from and to the interface %s; allow them",
+			u.site.getHostName(),
+		))
 	}
 	return u.conflict, nil
 }
@@ -195,7 +216,10 @@ func (u *uplink) planPorts(hostPorts map[Port]*localTask) (conflict error) {
 	u.elements.replace(portsOwner{}, elements)
 	if len(occupied) > 0 {
 		slices.Sort(occupied)
-		return fmt.Errorf("a process of this machine listens on a published port, which is not served here: %s", joinValues(slices.Compact(occupied)))
+		return fmt.Errorf(
+			"a process of this machine listens on a published port, which is not served here: %s",
+			joinValues(slices.Compact(occupied)),
+		)
 	}
 	return conflict
 }
@@ -221,7 +245,9 @@ func (u *uplink) planBridges() error {
 func (u *uplink) enableForwarding() error {
 	// Published ports on loopback need route_localnet. The router forwards no packet to a loopback address.
 	link := "ipv4/conf/" + u.site.getHostName()
-	return namespace.SetSysctls(map[string]string{"ipv4/ip_forward": "1", link + "/forwarding": "1", link + "/route_localnet": "1"})
+	return namespace.SetSysctls(
+		map[string]string{"ipv4/ip_forward": "1", link + "/forwarding": "1", link + "/route_localnet": "1"},
+	)
 }
 
 // sendTestPacket sends a probe through the host's forwarding path to the resolver. Each has a new source port, so that
@@ -232,7 +258,10 @@ func (u *uplink) sendTestPacket() {
 	}
 	u.missedTestCount++
 	if u.testSocket.open(u.site.router, unix.AF_INET, unix.IPPROTO_UDP) == nil {
-		u.testSocket.send(make([]byte, resolver.ProbeBytes), netip.AddrPortFrom(u.site.getUplinkAddress(reflectorOffset), resolver.ProbePort))
+		u.testSocket.send(
+			make([]byte, resolver.ProbeBytes),
+			netip.AddrPortFrom(u.site.getUplinkAddress(reflectorOffset), resolver.ProbePort),
+		)
 	}
 }
 
@@ -249,11 +278,23 @@ func runIPTables(ctx context.Context, arguments ...string) (string, error) {
 }
 
 func getForwardRule(name string) []string {
-	return []string{"-m", "mark", "--mark", forwardMark + "/" + forwardMark, "-m", "comment", "--comment", name, "-j", "ACCEPT"}
+	return []string{
+		"-m",
+		"mark",
+		"--mark",
+		forwardMark + "/" + forwardMark,
+		"-m",
+		"comment",
+		"--comment",
+		name,
+		"-j",
+		"ACCEPT",
+	}
 }
 
-// ensureForwardRule accepts the marked packets in iptables, where the engine sets the policy to DROP. A packet must pass
-// every table, so an accept in the worker's own would not do. The rule follows DOCKER-USER, which is the operator's.
+// ensureForwardRule accepts the marked packets in iptables, where the engine sets the policy to DROP. A packet must
+// pass every table, so an accept in the worker's own would not do. The rule follows DOCKER-USER, which is the
+// operator's.
 func ensureForwardRule(ctx context.Context, name string) error {
 	listing, err := runIPTables(ctx, "--list-rules", "FORWARD")
 	if errors.Is(err, exec.ErrNotFound) || strings.Contains(listing, "--comment "+name+" ") {
@@ -263,6 +304,8 @@ func ensureForwardRule(ctx context.Context, name string) error {
 	}
 	// The first line is the policy, so the index of a line is the number of its rule.
 	position := max(slices.Index(strings.Split(listing, "\n"), "-A FORWARD -j DOCKER-USER"), 0) + 1
-	_, err = runIPTables(ctx, slices.Concat([]string{"--insert", "FORWARD", strconv.Itoa(position)}, getForwardRule(name))...)
+	_, err = runIPTables(
+		ctx,
+		slices.Concat([]string{"--insert", "FORWARD", strconv.Itoa(position)}, getForwardRule(name))...)
 	return err
 }

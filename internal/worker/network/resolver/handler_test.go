@@ -25,7 +25,9 @@ func startUpstream(t *testing.T, delay time.Duration) string {
 		time.Sleep(delay)
 		response := new(dns.Msg).SetRcode(query, dns.RcodeNameError)
 		if query.Question[0].Name == "outside.test." {
-			response.Rcode, response.Answer = dns.RcodeSuccess, []dns.RR{lo.Must(dns.NewRR("outside.test. A 192.0.2.1"))}
+			response.Rcode, response.Answer = dns.RcodeSuccess, []dns.RR{
+				lo.Must(dns.NewRR("outside.test. A 192.0.2.1")),
+			}
 		}
 		_ = writer.WriteMsg(response)
 	}))
@@ -41,7 +43,8 @@ func query(t *testing.T, client Client, name string, kind uint16, upstreams ...s
 		GetClientKey(netip.MustParseAddr("127.0.0.1")): client,
 		GetNetworkKey("a"): Network{}, GetNetworkKey("b"): Network{}, GetNetworkKey("large"): Network{IsLarge: true},
 		GetNameKey("a", "db"): Name{
-			Services: listAddresses("10.0.0.1"), Tasks: listAddresses("10.2.0.2"), Peers: listAddresses("10.2.0.3"), Hosts: listAddresses("10.2.0.4"),
+			Services: listAddresses("10.0.0.1"), Tasks: listAddresses("10.2.0.2"),
+			Peers: listAddresses("10.2.0.3"), Hosts: listAddresses("10.2.0.4"),
 		},
 		GetNameKey("a", "peers.web"): Name{Services: listAddresses("10.0.0.2")},
 		GetNameKey("b", "db"):        Name{Hosts: listAddresses("10.2.0.5")},
@@ -97,7 +100,11 @@ func TestResponseDependsOnTheClient(t *testing.T) {
 func TestSlowUpstreamIsAwaitedWhileTheNextOneIsAsked(t *testing.T) {
 	t.Parallel()
 	silent := serveOnLoopback(t, dns.HandlerFunc(func(dns.ResponseWriter, *dns.Msg) {}))
-	require.Equal(t, "NOERROR 192.0.2.1", query(t, Client{}, "outside.test.", dns.TypeA, startUpstream(t, 2*time.Second), silent))
+	require.Equal(
+		t,
+		"NOERROR 192.0.2.1",
+		query(t, Client{}, "outside.test.", dns.TypeA, startUpstream(t, 2*time.Second), silent),
+	)
 	require.Equal(t, "NOERROR 192.0.2.1", query(t, Client{}, "outside.test.", dns.TypeA, silent, startUpstream(t, 0)))
 	require.Equal(t, "SERVFAIL", query(t, Client{}, "outside.test.", dns.TypeA))
 }

@@ -116,7 +116,8 @@ func (w *Writer) SetRecord(key Key, value *string) {
 func (w *Writer) Flush() error {
 	path := w.directory.getRecordsPath()
 	current, err := os.Stat(path)
-	isIntact := err == nil && w.flushed != nil && current.ModTime().Equal(w.flushed.ModTime()) && current.Size() == w.flushed.Size()
+	isIntact := err == nil && w.flushed != nil && current.ModTime().Equal(w.flushed.ModTime()) &&
+		current.Size() == w.flushed.Size()
 	w.flushed = nil
 	if !isIntact {
 		if err := w.markAllChanged(); err != nil {

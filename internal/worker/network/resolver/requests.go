@@ -30,7 +30,10 @@ func (d Directory) AddRequest(name directory.Selection) (time.Time, error) {
 	if entries, _ := os.ReadDir(d.getRequestsPath()); len(entries) >= maxRequests {
 		return time.Time{}, fmt.Errorf("%d names have been requested", len(entries))
 	}
-	return time.Now(), errors.Join(os.MkdirAll(d.getRequestsPath(), 0o700), os.WriteFile(d.getRequestPath(name), nil, 0o600))
+	return time.Now(), errors.Join(
+		os.MkdirAll(d.getRequestsPath(), 0o700),
+		os.WriteFile(d.getRequestPath(name), nil, 0o600),
+	)
 }
 
 // ListRequests returns the requested names, newest first.

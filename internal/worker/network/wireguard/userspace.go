@@ -77,8 +77,8 @@ func openTUN(name string) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), name), nil
 }
 
-// foreignDevice is a TUN device of another namespace, whose MTU cannot be read. wireguard-go needs the MTU only to limit
-// its padding, and GetMTU leaves room for that.
+// foreignDevice is a TUN device of another namespace, whose MTU cannot be read. wireguard-go needs the MTU only to
+// limit its padding, and GetMTU leaves room for that.
 type foreignDevice struct{ tun.Device }
 
 func (foreignDevice) MTU() (int, error) { return math.MaxUint16, nil }
@@ -94,7 +94,11 @@ func serveDevice(string) error {
 		return err
 	}
 	// The log is in memory, and wireguard-go would write to it for every packet that it cannot send.
-	tunnel := device.NewDevice(foreignDevice{tunDevice}, conn.NewDefaultBind(), device.NewLogger(device.LogLevelSilent, ""))
+	tunnel := device.NewDevice(
+		foreignDevice{tunDevice},
+		conn.NewDefaultBind(),
+		device.NewLogger(device.LogLevelSilent, ""),
+	)
 	if err := tunnel.Up(); err != nil {
 		return err
 	}

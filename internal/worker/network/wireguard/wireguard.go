@@ -165,9 +165,15 @@ func (d *Device) listChanges(peers map[Key]Peer, resetKeys []Key) (changes []wgt
 		}
 		// A replacement is not atomic, so it is avoided unless a subnet must go.
 		isObsolete := func(subnet netip.Prefix) bool { return !slices.Contains(peer.Subnets, subnet) }
-		change := wgtypes.PeerConfig{PublicKey: key, ReplaceAllowedIPs: slices.ContainsFunc(written.Subnets, isObsolete)}
+		change := wgtypes.PeerConfig{
+			PublicKey:         key,
+			ReplaceAllowedIPs: slices.ContainsFunc(written.Subnets, isObsolete),
+		}
 		for _, subnet := range peer.Subnets {
-			change.AllowedIPs = append(change.AllowedIPs, net.IPNet{IP: subnet.Addr().AsSlice(), Mask: net.CIDRMask(subnet.Bits(), 32)})
+			change.AllowedIPs = append(
+				change.AllowedIPs,
+				net.IPNet{IP: subnet.Addr().AsSlice(), Mask: net.CIDRMask(subnet.Bits(), 32)},
+			)
 		}
 		if peer.Endpoint.IsValid() {
 			change.Endpoint = net.UDPAddrFromAddrPort(peer.Endpoint)

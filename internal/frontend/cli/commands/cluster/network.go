@@ -54,8 +54,18 @@ func newNetworkUpdateCommand(a *app.App) *cobra.Command {
 			})
 		}),
 	}
-	command.Flags().StringVar(&addressRange, "address-range", "", "a private IPv4 `prefix` of /14 or shorter that no machine uses")
-	command.Flags().StringVar(&tunnel, "tunnel", "", "wireguard, or vxlan, which is faster and neither encrypts nor authenticates")
+	command.Flags().StringVar(
+		&addressRange,
+		"address-range",
+		"",
+		"a private IPv4 `prefix` of /14 or shorter that no machine uses",
+	)
+	command.Flags().StringVar(
+		&tunnel,
+		"tunnel",
+		"",
+		"wireguard, or vxlan, which is faster and neither encrypts nor authenticates",
+	)
 	return command
 }
 
@@ -78,8 +88,14 @@ func parseNetworkUpdate(addressRange, tunnel string) (*api.UpdateNetwork, error)
 	}
 	prefix, err := netip.ParsePrefix(addressRange)
 	if err != nil || !prefix.Addr().Is4() {
-		return nil, app.NewUsageError("--address-range is %q, expected an IPv4 prefix such as 10.64.0.0/10", addressRange)
+		return nil, app.NewUsageError(
+			"--address-range is %q, expected an IPv4 prefix such as 10.64.0.0/10",
+			addressRange,
+		)
 	}
-	update.AddressRange = &api.AddressRange{Address: binary.BigEndian.Uint32(prefix.Addr().AsSlice()), PrefixLength: uint32(prefix.Bits())}
+	update.AddressRange = &api.AddressRange{
+		Address:      binary.BigEndian.Uint32(prefix.Addr().AsSlice()),
+		PrefixLength: uint32(prefix.Bits()),
+	}
 	return update, nil
 }
