@@ -1,6 +1,6 @@
 # Certified endpoints that do not slow orders
 
-The mechanism is in [docs/service-networks.md](../docs/service-networks.md#how-it-works).
+The mechanism is in [docs/service-networks.md](../docs/internals/data-path.md#how-it-works).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The worker owns its tasks' network
 
-The mechanism is in [docs/service-networks.md](../docs/service-networks.md). It replaces the bridge of
+The mechanism is in [docs/internals/data-path.md](../docs/internals/data-path.md). It replaces the bridge of
 [service-data-path](service-data-path.md), which commit 4e8f58e still has.
 
 ## Problem
@@ -30,7 +30,7 @@ upgraded workers off. At 30,000 ingress targets, each change cost 2.2 s of CPU, 
 ## Results
 
 The figures of starts and of traffic are in [the Docker driver](../docs/internals/docker-driver.md#start-time) and
-[Service networks](../docs/service-networks.md#performance). Each part's own effect:
+[Data path](../docs/internals/data-path.md#performance). Each part's own effect:
 
 | Change | Effect |
 | --- | --- |

@@ -1,4 +1,4 @@
-# A web front end, an API with three replicas, and Redis. docs/service-networks.md says how to deploy it.
+# A web front end, an API with three replicas, and Redis. README.md says how to deploy it.
 x-counter: &counter
   image: ${REGISTRY:?the registry that has the images counter and redis}/counter:1
   read_only: true
