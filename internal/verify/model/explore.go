@@ -14,6 +14,7 @@ type Property string
 // The safety properties.
 const (
 	Agreement          Property = "agreement"
+	NoFalseEvidence    Property = "no false evidence"
 	FreshReads         Property = "fresh reads"
 	LeaseExpiry        Property = "lease expiry"
 	NoForcedViewChange Property = "no forced view change"

@@ -116,3 +116,16 @@ func TestEachComplaintRuleIsNecessary(t *testing.T) {
 		t.Run(string(variant), func(t *testing.T) { requireViolation(t, ComplaintConfig{Variant: variant}, property) })
 	}
 }
+
+// The shortest violation has two bases of view 1, and a fork of two blocks on each.
+func TestVotesMustRaiseTheIndex(t *testing.T) {
+	t.Parallel()
+	config := Config{Faulty: 2, Views: 2, Blocks: 5, KeepsLastViewOpen: true}
+	stateCount, violation := config.Check(Agreement, NoFalseEvidence)
+	if violation != nil {
+		t.Fatal(violation)
+	}
+	t.Logf("%d states", stateCount)
+	config.Variant = RepeatedIndex
+	requireViolation(t, config, NoFalseEvidence)
+}

@@ -16,6 +16,8 @@ type Config struct {
 	DataLoss, JournalLoss bool
 	// Reconfigurations lets any block end the epoch.
 	Reconfigurations bool
+	// KeepsLastViewOpen omits last headers, and closing votes in the last view. It allows more blocks, but no liveness.
+	KeepsLastViewOpen bool
 }
 
 // Check visits every reachable state, until one violates any of properties. By default it checks all properties.
@@ -31,6 +33,7 @@ func (c Config) listViolations(s state) (violated []Property) {
 		isSatisfied bool
 	}{
 		{Agreement, active.hasAgreement()},
+		{NoFalseEvidence, !active.hasConflictingVotes()},
 		{FreshReads, active.hasBarriers(s.getAllBlocks(), 0)},
 		{LeaseExpiry, active.hasBarriers(s.endingBlocks, s.endingBlocks)},
 		{Progress, !isLivenessPromised || unresponsive.hasProgress()},
@@ -42,6 +45,21 @@ func (c Config) listViolations(s state) (violated []Property) {
 		}
 	}
 	return violated
+}
+
+// hasConflictingVotes reports whether an honest manager has voted twice at one height or one index of a view.
+func (e *evaluation) hasConflictingVotes() bool {
+	for signer := range e.honest.iterateMembers {
+		votes := e.managers[signer].sent.votes
+		for first := range votes.iterateMembers {
+			for second := range (votes & e.getViewBlocks(e.getView(first)) &^ newSet(first)).iterateMembers {
+				if e.getHeight(first) == e.getHeight(second) || e.countViewAncestors(first) == e.countViewAncestors(second) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (e *evaluation) hasAgreement() bool {

@@ -132,3 +132,11 @@ func (Config) describeState(s state) string {
 	}
 	return strings.Join(descriptions, "\n\t")
 }
+
+// countViewAncestors returns the index in a block's checkpoint, which counts its ancestors in its own view.
+func (s *state) countViewAncestors(index int) (count int) {
+	for ; index != skip && !s.isFirst(index); index = s.getParent(index) {
+		count++
+	}
+	return count
+}

@@ -39,7 +39,7 @@ func (e *evaluation) forEachProposal(view int, visit func(step, state)) {
 	leader := getLeader(view)
 	for parent := range e.findParents(view).iterateMembers {
 		for _, kind := range [...]struct{ isLast, endsEpoch bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
-			if kind.endsEpoch && !e.Reconfigurations {
+			if (kind.endsEpoch && !e.Reconfigurations) || (kind.isLast && e.KeepsLastViewOpen) {
 				continue
 			}
 			next := *e.state
@@ -72,7 +72,9 @@ func (e *evaluation) allowsVote(signer, index int) bool {
 	if e.isFirst(index) {
 		return (lastVote == skip || e.Variant == VoteForSecondFirst) && (e.Variant != WindowLimitsAllVotes || e.isInWindow(index))
 	}
-	return e.isInWindow(index) && (parent == lastVote || e.certified.contains(parent) && e.getHeight(lastVote) <= e.getHeight(parent))
+	isIndexHigher := e.countViewAncestors(lastVote) < e.countViewAncestors(index) || e.Variant == RepeatedIndex
+	continuesCommit := e.certified.contains(parent) && e.getHeight(lastVote) <= e.getHeight(parent) && isIndexHigher
+	return e.isInWindow(index) && (parent == lastVote || continuesCommit)
 }
 
 func (e *evaluation) forEachVote(view int, visit func(step, state)) {
@@ -95,7 +97,7 @@ func (e *evaluation) forEachVote(view int, visit func(step, state)) {
 
 // forEachClosingVote lets a manager close view at any moment, which covers every timer and leader policy.
 func (e *evaluation) forEachClosingVote(view int, visit func(step, state)) {
-	if view > e.highestView+e.Lookahead {
+	if view > e.highestView+e.Lookahead || (view == e.Views && e.KeepsLastViewOpen) {
 		return
 	}
 	for signer := range e.honest.iterateMembers {

@@ -27,6 +27,7 @@ const (
 	VoteAfterClosing     Variant = "a late vote may follow the closing vote"
 	VoteForBaseAgain     Variant = "the base gets new votes in the next view"
 	VoteForSecondFirst   Variant = "a first block gets a vote after another vote of its view"
+	RepeatedIndex        Variant = "a vote after the commit of another fork may repeat an index"
 	NoLateVotes          Variant = "no vote in a view that has ended"
 	WindowLimitsAllVotes Variant = "the window also limits votes for first blocks"
 	WindowLimitsAllBases Variant = "the window also limits first blocks as bases"
