@@ -26,6 +26,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [leader-policy](leader-policy.md): who leads, and when a leader is skipped.
 - [certified-round-trips](certified-round-trips.md): the third leader policy, its first review, and what one manager can still falsify.
 - [expensive-blocks](expensive-blocks.md): a leader that delays commands by keeping its followers busy.
+- [block-budgets](block-budgets.md): who pays for a block that waits for execution, and an adversary that fills such limits.
 
 ## Storage and recovery
 
