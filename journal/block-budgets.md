@@ -61,3 +61,15 @@ The present code passed 4,000 seeds with the ledger, and 500 with the production
 
 ## Real processes
 
+Each run was 28 s of peak load, with the attack for 24 s, on 32 cores that other work kept at a load average of 40 to 310. The figures
+are therefore no measurement of a target: the controls vary more than the attacks. No run had a violation, and no attack a commit gap
+above 250 ms. The table has the effect p99 in ms, for each run in which the attack took place.
+
+| faulty manager | reference network | one region at 100 ms |
+| --- | --- | --- |
+| silent leader, as a control | 341, 196, 266 | 311 |
+| `block-base-fetch` | 120, 165, 211 | 335 |
+| `serialize-fetch` | 215, 229 | 304 |
+| silent follower, as a control | 421, 494, 364 | 210, 189 |
+| `fill-peer-budgets` | 236, 294, 297 | 189 |
+| `displacement-flood` | 165, 157, 223 | 208 |
