@@ -27,7 +27,7 @@ Only the last was built. The others were rejected by argument.
 | Charge each voucher, and recompute the charges in each search. | Chosen. What is held depends on what is needed now, and not on the order of arrival. |
 
 It replaced three limits for each peer, the displacement, and three levels of demand with one budget and a mark and sweep. The
-[resource rules](../docs/resources.md#consensus) have the argument.
+[resource rules](../docs/internals/resources.md#consensus) have the argument.
 
 ## Wrong guesses
 

@@ -140,9 +140,9 @@ var consensusBugs = []plantedBug{
 		test:        "internal/consensus TestManagerWithLostDataSignsNothingBelowItsJournal",
 	},
 	{
-		name: "a restarted leader proposes again", file: "internal/consensus/propose.go",
-		original:    "c.journal.history.LastProposalView < c.view &&",
-		replacement: "current.own.lastProposal.signed == nil &&",
+		name: "a restarted leader proposes again", file: "internal/consensus/journal.go",
+		original:    "\tc.journal.history = record.History.CloneVT()\n",
+		replacement: "\tc.journal.history = record.History.CloneVT()\n\tc.journal.history.LastProposalView = 0\n",
 		test:        "internal/consensus TestRestartedLeaderDoesNotRepeatItsFirstProposal",
 	},
 	{
