@@ -56,6 +56,7 @@ The worst sustained case is no longer a lying leader. It is the honest north, af
 | the review | A leader that overspent its share of the event loop delayed its own blocks after they had been stamped. | The stamp follows the sender's own queue. |
 | the review | A rejoin nonce ended a term while a follower still supported the leader's choice of a successor, and so deposed that successor: five times a minute. | The choice is over after half a second, before any term can end. |
 | the review | A manager with links inflated to 850 ms led once two honest ones were excluded. | A far more distant last manager is never chosen. |
+| the second review | A viewer's expensive commands made followers exceed their share at the leader, which dropped commands that they timed: three honest depositions in 12 s. | The sender keeps to the receiver's budget, by signer, and does not time what it has not sent. |
 
 When I first stopped choosing the last-ranked manager at all, a slow manager came back sooner among leaders that all stall, and led 4.6% of the time where the
 test allows 3.75%.

@@ -175,24 +175,24 @@ func (m *Manager) admitClientCommands(ctx context.Context, client *clientStream,
 		if len(added) > 0 {
 			hasNew = true
 			m.replica.NotifyWork()
-			m.forwardCommands(key, m.announceLargeCommands(added), request.UnreachedManagers)
+			m.forwardCommands(m.announceLargeCommands(added), request.UnreachedManagers)
 		}
 	}
 	return hasNew, nil
 }
 
-// forwardCommands sends commands of key to each manager whose bit is set in peerMask. Beyond the key's share it sends
-// none, and leaves them to pool.ListStalled.
-func (m *Manager) forwardCommands(key certificate.PublicKey, commands []*state.Command, peerMask uint32) {
-	if peerMask == 0 || len(commands) == 0 || m.resources.forwardedCommands.GetDelay(key, time.Now()) > 0 {
+// forwardCommands sends commands to each manager whose bit is set in peerMask. It leaves those beyond their signer's
+// share to pool.ListStalled.
+func (m *Manager) forwardCommands(commands []*state.Command, peerMask uint32) {
+	gossip := &statepb.Gossip{}
+	for _, command := range commands {
+		if peerMask != 0 && m.resources.admitCopy(command, time.Now()) {
+			gossip.Commands = append(gossip.Commands, command.Signed)
+		}
+	}
+	if gossip.Commands == nil {
 		return
 	}
-	gossip, cost := &statepb.Gossip{}, time.Duration(0)
-	for _, command := range commands {
-		gossip.Commands = append(gossip.Commands, command.Signed)
-		cost += estimateCommandTime(command.Signed)
-	}
-	m.resources.forwardedCommands.Charge(key, float64(cost), time.Now())
 	encoded := api.Encode(gossip)
 	for peer := range certificate.ManagerCount {
 		if peerMask>>peer&1 == 1 {

@@ -57,8 +57,10 @@ var (
 	}
 	// secretComparisonLimits has a burst for the default quota of secrets.
 	secretComparisonLimits = fairshare.RateLimits{KeyPerSecond: 20, KeyBurst: 1000}
-	// forwardedCommandLimits leaves most of peerCommandLimits to the copies for a leader, and to stalled commands.
-	forwardedCommandLimits = fairshare.RateLimits{TotalPerSecond: 1024 * float64(commandTime), KeyBurst: 256 * float64(commandTime)}
+	// The signers divide forwardedCommandLimits. Their bursts add up, so forwardedTotalLimits keeps the sum within
+	// peerCommandLimits, with slack for messages that arrive together.
+	forwardedCommandLimits = fairshare.RateLimits{TotalPerSecond: 4096 * float64(commandTime), KeyBurst: 256 * float64(commandTime)}
+	forwardedTotalLimits   = fairshare.RateLimits{KeyPerSecond: 5120 * float64(commandTime), KeyBurst: 3072 * float64(commandTime)}
 
 	peerGossipTimeLimits = fairshare.RateLimits{KeyPerSecond: float64(time.Second / 8), KeyBurst: float64(time.Second / 4)}
 	// Reports and commands beyond these rates are dropped before any signature is verified.

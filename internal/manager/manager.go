@@ -143,6 +143,7 @@ func New(config Config) (*Manager, error) {
 	}
 	m.resources = newResources(m.throttling)
 	m.pool.SetClock(config.Now)
+	m.pool.SetForwardingBudget(m.resources.admitCopy)
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{
 		Keys:          keys,

@@ -15,6 +15,12 @@ type leaderCopy struct {
 	sentAt      time.Time
 }
 
+// SetForwardingBudget makes the pool forward a command only if admitCopy, which charges for it, allows that. A peer drops
+// what exceeds its own limit, so a leader must never be timed for such a command. Call it before any other method.
+func (p *Pool) SetForwardingBudget(admitCopy func(*state.Command, time.Time) bool) {
+	p.admitCopy = admitCopy
+}
+
 // HasRunnable reports whether Select would return a command.
 func (p *Pool) HasRunnable(parent *state.State) bool {
 	p.mutex.Lock()
@@ -55,7 +61,10 @@ func (p *Pool) ForwardToLeader(
 		}
 	}
 	slices.SortFunc(unsent, compareArrival)
-	for _, selected := range unsent[:min(len(unsent), maxLeaderCopies)] {
+	for _, selected := range unsent {
+		if len(commands) == maxLeaderCopies || !p.admitCopy(selected.command, now) {
+			continue
+		}
 		sentAt := now.Add(selected.estimateTransferTime())
 		pending := p.backlogs[selected.command.Signer].sessions[selected.command.Session]
 		// A command waits for a large one before it.

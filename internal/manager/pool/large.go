@@ -171,6 +171,9 @@ func (p *Pool) ListLargeToForward(now time.Time) (commands [certificate.ManagerC
 		if now.Before(forwardAt) || p.findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
 			continue
 		}
+		if p.countHolders(id) < certificate.ManagerCount && !p.admitCopy(pending.command, now) {
+			continue
+		}
 		pending.large.forwardAt = now.Add(largeForwardInterval)
 		byteCount += len(pending.command.Signed.Command)
 		for peer := range commands {

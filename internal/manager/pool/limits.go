@@ -32,13 +32,12 @@ const (
 	forwardBlockCount = 4
 	forwardDelay      = 250 * time.Millisecond
 	maxForwardDelay   = 2 * time.Second
-	// The signers divide maxStalledCommands in each call of ListStalled, which keeps it within what the peers accept.
+	// The signers divide maxStalledCommands in each call of ListStalled.
 	maxStalledCommands = 256
 	stalledUnitBytes   = 16 << 10
 	// maxForwardBytes bounds one call of ListLargeToForward, apart from its last command.
 	maxForwardBytes = 1 << 20
-	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands. At one call a
-	// millisecond, that stays within the rate of gossip that the leader accepts.
+	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands.
 	maxSampledSessions = 256
 	maxLeaderCopies    = 3
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.

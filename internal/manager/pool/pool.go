@@ -76,6 +76,8 @@ type Pool struct {
 	blockInterval time.Duration
 	now           func() time.Time
 	clockLeadMs   int64
+	// admitCopy is the function of SetForwardingBudget.
+	admitCopy func(*state.Command, time.Time) bool
 
 	largeEntries map[certificate.Hash]*entry
 	announced    [certificate.ManagerCount]announcements
@@ -89,6 +91,7 @@ func New() *Pool {
 		receipts: map[state.SessionKey]*sessionReceipts{},
 		now:      func() time.Time { return time.Time{} },
 
+		admitCopy:    func(*state.Command, time.Time) bool { return true },
 		largeEntries: map[certificate.Hash]*entry{},
 	}
 }

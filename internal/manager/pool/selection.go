@@ -111,7 +111,7 @@ func (p *Pool) listStalledOfSigner(signer *backlog, share int, delay time.Durati
 			continue
 		}
 		for next := p.findHead(p.committed, key, pending); next != nil; next = pending.entries[next.command.Body.Sequence+1] {
-			if share <= 0 {
+			if share <= 0 || (next.large == nil && !p.admitCopy(next.command, now)) {
 				return stalled
 			}
 			pending.forwardedAt = now

@@ -171,6 +171,12 @@ var leadershipBugs = []plantedBug{
 		test:        "internal/replica TestMessageArrivesNoSoonerThanItsSendersShareAllows",
 	},
 	{
+		name: "policy: a follower forwards more than the leader accepts", file: "internal/manager/manager.go",
+		original:    "m.pool.SetForwardingBudget(m.resources.admitCopy)",
+		replacement: "",
+		test:        "internal/manager TestViewerCannotMakeFollowersComplainAboutTheLeader",
+	},
+	{
 		name: "policy: large commands are not timed", file: "internal/manager/pool/forwarding.go",
 		original:    "!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)",
 		replacement: "false",

@@ -172,3 +172,6 @@ func (c *Cluster) WaitForService(service string, replicas uint32) {
 		return nil
 	})
 }
+
+// NewNetwork returns a network that reaches the managers, also on virtual time.
+func (c *Cluster) NewNetwork() transport.Network { return transport.NewNetwork(c.nodes.DialSocket) }
