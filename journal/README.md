@@ -128,6 +128,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [manager-cpu](manager-cpu.md): a manager's CPU time, idle and at peak load.
 - [bulk-load](bulk-load.md): small commands beside a drain, a large deploy and a flood.
 - [execution-at-scale](execution-at-scale.md): execution at ten times the fleet.
+- [state-store](state-store.md): sealing on other processors, flat indexes, writing in place, and storms of crashes.
 - [fleet-at-ten-times](fleet-at-ten-times.md): the tail latency, the setup and the restart at that size.
 - [separate-machines](separate-machines.md): what runs on separate machines exposed.
 - [feature-timings](feature-timings.md): the features whose time grew faster than their job.

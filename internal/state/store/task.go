@@ -92,7 +92,6 @@ func (st *Store) WriteTask(previous, next *Task) {
 		w.Tasks[w.findTaskPosition(subject.ID)] = next
 	}
 
-	w.heldCount += int32(CountIf(next != nil && next.Held) - CountIf(previous != nil && previous.Held))
 	s.replaceUnreadyKey(unreadyKey, st.getUnreadyKey(subject.Slot, holder))
 	before, after := tallyTask(previous), tallyTask(next)
 	s.Tasks.replace(before, after)

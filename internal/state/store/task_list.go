@@ -83,7 +83,7 @@ func (w *Worker) findInSlot(t *Task, held bool) *Task {
 // getSharedDemand returns what a held task and its predecessor in the slot of t would reserve twice on w. They never run
 // together, so a hold takes no room from other tasks.
 func (w *Worker) getSharedDemand(t *Task) Resources {
-	if w.heldCount == 0 || !t.Template.IsContainer {
+	if !t.Template.IsContainer {
 		return Resources{}
 	}
 	held, predecessor := w.findInSlot(t, true), w.findInSlot(t, false)

@@ -25,7 +25,6 @@ type Worker struct {
 	Terms          []spec.Term
 	Reserved, Free Resources
 	AssignedCount  uint32
-	heldCount      int32
 
 	// changedIn identifies the block that last changed the assignment.
 	changedIn uint64
