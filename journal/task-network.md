@@ -52,6 +52,8 @@ other through `peers.NAME`.
 - The first marker of an internal network was a leaf under the service's ID. The previous data path took it for that service without endpoints, and
   refused its connections. The key now decodes to ID 0.
 - Docker 20.10 mounts `/etc/hostname` into a container without a network, and Docker 29 does not.
+- The removal test failed twice by its own fault: each agent numbers the networks anew, and a helper exits only some time after its log is
+  removed. It now ignores the numbers, and waits for that exit.
 - The kernel does not restore a link's prefix route after `ip route flush`.
 - Swarm's virtual addresses need IPVS, which the test kernel lacks, so the benchmark gives it DNS round-robin.
 

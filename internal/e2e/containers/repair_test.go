@@ -175,12 +175,14 @@ func (m *machine) listRemovals() []removal {
 			directory,
 		)
 	}
+	// A helper exits some time after its log is gone, and holds a lock on it until then.
+	removeLogs := fmt.Sprintf(`for log in %s/*.log; do (rm "$log"; flock 9) 9<"$log"; done`, directory)
 	for _, script := range []string{
 		"iptables --policy FORWARD DROP; iptables --flush", "ip link set quorate0 down", "ip link del quorate0",
 		"ip address flush dev quorate0", "ip route flush dev quorate0", "echo 0 >/proc/sys/net/ipv4/ip_forward",
 		"echo 0 >/proc/sys/net/ipv4/conf/quorate0/route_localnet", killHelper("quorate-resolver-v2"),
 		killHelper("quorate-wireguard"),
-		"rm " + directory + "/records-v1/*", "rm " + directory + "/*.log", "umount --lazy " + router,
+		"rm " + directory + "/records-v1/*", removeLogs, "umount --lazy " + router,
 		"umount --lazy " + directory,
 	} {
 		removals = append(removals, removal{m.namespace, script})
@@ -281,12 +283,12 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 	expectRepair := func(cause string) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		err := wait.Until(
-			ctx,
-			50*time.Millisecond,
-			func() bool { return slices.Equal(first.describeDataPath(), intact) && isWorking() },
-		)
-		require.Equal(t, intact, first.describeDataPath(), "after %s", cause)
+		var current []string
+		err := wait.Until(ctx, 50*time.Millisecond, func() bool {
+			current = first.describeDataPath()
+			return slices.Equal(current, intact) && isWorking()
+		})
+		require.Equal(t, intact, current, "after %s", cause)
 		require.NoError(t, err, "traffic has not returned after %s", cause)
 		require.Equal(t, expectedNames, d.listArrived(), "after %s", cause)
 	}
