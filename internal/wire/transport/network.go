@@ -86,7 +86,11 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 	if err != nil {
 		return nil, peerKey, err
 	}
-	connection := tls.Client(newSocket(raw, n.limits.idleTimeout), config)
+	dialed := newSocket(raw, n.limits.idleTimeout)
+	if channel == ChannelPeer {
+		dialed.replaceBBR()
+	}
+	connection := tls.Client(dialed, config)
 	if peerKey, err = runHandshake(ctx, connection); err != nil {
 		_ = raw.Close()
 		return nil, peerKey, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
@@ -195,6 +199,7 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	}
 	opened := newWire(connection, budget)
 	if channel == ChannelPeer {
+		raw.replaceBBR()
 		opened.laneAnnouncements = rate.NewLimiter(rate.Every(laneCheckInterval), maxLaneAnnouncementBurst)
 		opened.expectLanes = func(token laneToken) *laneReader { return s.expectLanes(ctx, laneKey{peerKey, token}) }
 	}

@@ -47,7 +47,11 @@ func listenOnLoopback(t testing.TB) net.Listener {
 
 func startServer(t testing.TB, n Network, handler Handler) *testServer {
 	t.Helper()
-	listener := listenOnLoopback(t)
+	return startServerOnListener(t, n, listenOnLoopback(t), handler)
+}
+
+func startServerOnListener(t testing.TB, n Network, listener net.Listener, handler Handler) *testServer {
+	t.Helper()
 	ctx, cancel := context.WithCancel(context.Background())
 	server := &testServer{address: listener.Addr().String()}
 	server.key.Store(certificate.GenerateKey())

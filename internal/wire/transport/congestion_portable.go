@@ -1,0 +1,6 @@
+//go:build !linux
+
+package transport
+
+// replaceBBR does nothing: only Linux is asked for the congestion control of a connection.
+func (s *socket) replaceBBR() {}
