@@ -9,8 +9,6 @@ import (
 const (
 	// A read that waits for a change pauses between evaluations for changeCheckFactor times what the last one took.
 	changeCheckFactor = 20
-	// freeCommitChecks is the number of commits for which a read may wait for its height without a charge.
-	freeCommitChecks = 4
 	// pinDuration is how long a state stays available after a page that has a successor.
 	pinDuration = 10 * time.Second
 

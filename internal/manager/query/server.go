@@ -39,7 +39,7 @@ type Server struct {
 	config Config
 	// The queries that read the archive are slow, and have their own resources so that they delay no others.
 	stateQueries, archiveQueries queryResources
-	// commitChecks counts how often a waiting request has woken up after a commit.
+	// commitChecks counts how often a read that waits for a change has woken up after a commit.
 	commitChecks *fairshare.Rate[certificate.PublicKey]
 
 	backupBytes *fairshare.Rate[certificate.PublicKey]
@@ -140,23 +140,7 @@ func (s *Server) waitForSource(ctx context.Context, id pinID, query *api.Query) 
 	if pinned := cmp.Or(s.getResources(query).pins.findState(id), s.stateQueries.pins.findState(id)); pinned != nil {
 		return pinned, nil
 	}
-	// Each commit wakes every waiting request. Those that name a distant height must pay for that.
-	for checkCount := 0; ; checkCount++ {
-		height := s.config.States.GetLatest().Checkpoint.Height
-		if height >= id.height {
-			return s.config.States.WaitForHeight(ctx, id.height)
-		}
-		var err error
-		if checkCount >= freeCommitChecks {
-			err = s.commitChecks.ChargeAndWait(ctx, id.key, 1)
-		}
-		if err == nil {
-			_, err = s.config.States.WaitUntil(ctx, func(latest *statestore.Committed) bool { return latest.Checkpoint.Height > height })
-		}
-		if err != nil {
-			return nil, fmt.Errorf("wait for height %d: %w", id.height, err)
-		}
-	}
+	return s.config.States.WaitForHeight(ctx, id.height)
 }
 
 // page is one result of a query.

@@ -49,6 +49,8 @@ type Store struct {
 	uncommitted []retainedState
 	// changed is closed when latest changes. It is nil while nobody waits.
 	changed chan struct{}
+	// waiters holds the callers of WaitForHeight, so that a commit wakes only those whose height it reaches.
+	waiters heightWaiters
 }
 
 // New returns a Store without a state.
@@ -81,6 +83,7 @@ func (s *Store) Publish(latest *Committed) {
 	defer s.mutex.Unlock()
 	s.latest.Store(latest)
 	s.uncommitted = slices.DeleteFunc(s.uncommitted, func(executed retainedState) bool { return executed.height <= latest.Checkpoint.Height })
+	s.waiters.wakeUpTo(latest.Checkpoint.Height)
 	if s.changed != nil {
 		close(s.changed)
 		s.changed = nil
@@ -137,9 +140,31 @@ func (s *Store) WaitUntil(ctx context.Context, isSatisfied func(*Committed) bool
 	}
 }
 
+// waitForCommit returns once height has committed, or with the error of ctx.
+func (s *Store) waitForCommit(ctx context.Context, height uint64) error {
+	s.mutex.Lock()
+	latest := s.latest.Load()
+	if latest != nil && latest.Checkpoint.Height >= height {
+		s.mutex.Unlock()
+		return nil
+	}
+	reached := s.waiters.add(height)
+	s.mutex.Unlock()
+	select {
+	case <-reached:
+		return nil
+	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.waiters.remove(height, reached)
+		return ctx.Err()
+	}
+}
+
 // WaitForHeight returns the state at height, once it has committed.
 func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*state.State, error) {
-	if _, err := s.WaitUntil(ctx, func(latest *Committed) bool { return latest.Checkpoint.Height >= height }); err != nil {
+	err := s.waitForCommit(ctx, height)
+	if err != nil {
 		return nil, fmt.Errorf("wait for height %d: %w", height, err)
 	}
 	s.mutex.Lock()
