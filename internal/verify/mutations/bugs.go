@@ -177,9 +177,9 @@ var verificationBugs = []plantedBug{
 		test:        "internal/manager TestStateMachineUnderRandomSchedules",
 	},
 	{
-		name: "versions share a writable set", file: "internal/state/table/set.go",
-		original:    "return Set{keys: s.keys, large: s.large}",
-		replacement: "return *s",
+		name: "versions share the end of a list", file: "internal/state/table/tail.go",
+		original:    " || !t.buffer.claimedCount.CompareAndSwap(t.end, t.end+1)",
+		replacement: "",
 		test:        "internal/state FuzzDiscardedBranchesChangeNoVersion",
 	},
 	{
