@@ -3,6 +3,8 @@ package main
 import (
 	"io"
 	"maps"
+	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -76,6 +78,22 @@ func TestEachCheckHasCorruption(t *testing.T) {
 			t.Errorf("no corruption tests the check %q", check.name)
 		}
 	}
+}
+
+func TestRoundHasEachDocumentedBehavior(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/internals/byzantine.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(page), "\n## Behaviors\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	// The behavior strategy has no fixed actions.
+	expected, actual := map[string]bool{"": true, "strategy": true}, map[string]bool{"strategy": true}
+	for _, match := range regexp.MustCompile("(?m)^\\| `([a-z-]+)` \\|").FindAllStringSubmatch(section, -1) {
+		expected[match[1]] = true
+	}
+	for _, drawn := range drawRound(rand.New(rand.NewPCG(1, 1)), true, regexp.MustCompile("")) {
+		actual[drawn.behavior] = true
+	}
+	require.Equal(t, expected, actual)
 }
 
 // corruption changes a valid record, so that check must report a message that contains expected.

@@ -6,11 +6,28 @@ import (
 	"slices"
 )
 
-// behaviors lists the behaviors of docs/internals/byzantine.md.
+// behaviors lists the behaviors of docs/internals/byzantine.md that are combined with every fault.
 var behaviors = []string{
 	"slow", "slow-unsuspected", behaviorCensor, "equivocate", "view-change-flood", "frame-peers", "withhold-block",
 	"forge-commands", "forge-orders", "replay-orders", "forge-status", "drop-status", "stale-read", "forge-receipts",
 	"skew-clock", "silent",
+}
+
+// resourceSteps has the other behaviors, which aim at queues, fetches and catch-up. A fault makes a manager depend on
+// what they serve.
+var resourceSteps = []step{
+	{behavior: "flood-all"},
+	{behavior: "censor-large"},
+	{behavior: "fill-sync-queue", fault: "rollback"},
+	{behavior: "slow-serving", fault: "wipe"},
+	{behavior: "forge-serving", fault: "wipe"},
+	// Some of these make the faulty manager rejoin at its next starts, so no wipe follows them.
+	{behavior: "fill-peer-budgets"},
+	{behavior: "serialize-fetch"},
+	{behavior: "block-base-fetch"},
+	{behavior: "displacement-flood"},
+	{behavior: "extend-chain", fault: "kill-one"},
+	{behavior: "sync-request-flood", fault: "kill-one"},
 }
 
 // unloggedBehaviors lists the behaviors that send the peers signatures which the faulty manager's log lacks.
@@ -41,7 +58,7 @@ func (s step) String() string {
 
 // drawRound returns those of these steps that filter matches, in random order: each behavior, each fault, each fault
 // during a random behavior, and a long outage. A filter that is not empty selects among all pairs of a fault and a behavior.
-// The first round also replaces the faulty manager, in its middle.
+// The first round also replaces the faulty manager, in its middle. Each round ends with resourceSteps.
 func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
 	var steps []step
 	for _, behavior := range behaviors {
@@ -62,5 +79,6 @@ func drawRound(random *rand.Rand, isFirst bool, filter *regexp.Regexp) []step {
 	if isFirst {
 		steps = slices.Insert(steps, len(steps)/2, step{fault: faultReplace, behavior: behaviors[random.IntN(len(behaviors))]})
 	}
+	steps = append(steps, resourceSteps...)
 	return slices.DeleteFunc(steps, func(s step) bool { return !filter.MatchString(s.String()) })
 }
