@@ -49,7 +49,7 @@ func (n *Node) requestSync() {
 	}
 	n.discardObsoleteDownloads()
 	if n.status.Reason == "" {
-		n.hasJumped = false
+		n.jumpCount = 0
 	}
 	for peer := range certificate.ManagerCount {
 		source := &n.peers[peer].source

@@ -113,3 +113,20 @@ func TestCompressedChunkIsRefusedAboveTheChunkSize(t *testing.T) {
 		require.LessOrEqual(t, len(chunk), chunkBytes)
 	}
 }
+
+func TestEachJumpDoublesTheWeightThatASnapshotMustSkip(t *testing.T) {
+	const snapshotBytes = 10 << 20
+	manager := newRequestingManager(t)
+	manager.snapshots.chainWeight = 100 << 20
+	isSelected := func(chainWeight uint64) bool {
+		offer := &peerpb.SnapshotOffer{Manifest: &peerpb.SnapshotManifest{ChainWeight: chainWeight, Size: snapshotBytes}}
+		return len(manager.selectFasterOffers([]*peerpb.SnapshotOffer{offer})) == 1
+	}
+	for jumpCount := range 3 {
+		manager.jumpCount = jumpCount
+		threshold := manager.snapshots.chainWeight + snapshotBytes<<jumpCount
+		require.False(t, isSelected(0), "an older snapshot after %d jumps", jumpCount)
+		require.False(t, isSelected(threshold), "after %d jumps", jumpCount)
+		require.True(t, isSelected(threshold+1<<20), "after %d jumps", jumpCount)
+	}
+}

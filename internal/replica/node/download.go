@@ -60,14 +60,13 @@ func (n *Node) verifyOffers(offers []*peerpb.SnapshotOffer) []*snapshotInfo {
 // selectFasterOffers returns those offers of a peer that also serves blocks whose snapshot is faster than the blocks.
 // An honest voucher thus never supports a download that only a faulty one has proposed.
 func (n *Node) selectFasterOffers(offers []*peerpb.SnapshotOffer) []*peerpb.SnapshotOffer {
-	if n.hasJumped {
-		// On a slow link, the chain may grow during a download by enough to justify the next one, for ever.
-		return nil
-	}
 	minSkippedWeight := minSkippedIntervals * n.config.Tuning.SnapshotWeight
 	return slices.DeleteFunc(slices.Clone(offers), func(offer *peerpb.SnapshotOffer) bool {
 		manifest := offer.GetManifest()
-		return manifest.GetChainWeight() <= n.snapshots.chainWeight+max(manifest.GetSize(), minSkippedWeight)
+		skippedWeight := manifest.GetChainWeight() - min(manifest.GetChainWeight(), n.snapshots.chainWeight)
+		// On a slow link, the chain may grow during a download by enough to justify the next one, so each jump doubles
+		// the threshold. Refusing all further offers would let a faulty peer impose the replay from an old snapshot.
+		return skippedWeight>>n.jumpCount <= max(manifest.GetSize(), minSkippedWeight)
 	})
 }
 
@@ -248,7 +247,7 @@ func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.OpaqueState) e
 			return err
 		}
 		n.config.Logger.Info("installed a snapshot", "height", info.checkpoint.Height)
-		n.hasJumped = true
+		n.jumpCount++
 		for peer := range n.peers {
 			// A peer that has offered a newer snapshot probably has the blocks from this one on.
 			n.peers[peer].source.retryAt, n.peers[peer].source.offers = n.now, nil

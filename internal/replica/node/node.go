@@ -106,8 +106,8 @@ type Node struct {
 	servedBytes *fairshare.Rate[servedPeer]
 	// installingHeight is that of the downloaded snapshot that a background job is storing, or 0.
 	installingHeight uint64
-	// hasJumped is set from the installation of a peer's snapshot until the manager is ready.
-	hasJumped bool
+	// jumpCount is the number of peers' snapshots that have been installed since the manager was last ready.
+	jumpCount int
 	peers     [peerIndexCount]peerState
 	pingAt    time.Time
 	evidence  []*api.Evidence
