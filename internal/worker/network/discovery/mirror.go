@@ -66,15 +66,26 @@ func (m *Mirror) Subscribe(selections []directory.Selection, mark guard.Position
 	return hasChanged
 }
 
-// CreateRequest returns the request for all changes, with its queries in random order.
+// These limit one request, so that no deployer's networks make the polls exceed the worker's share of a manager.
+const (
+	maxRequestQueries = 2048
+	maxRequestBytes   = 64 << 10
+)
+
+// CreateRequest returns the request for all changes, with its queries in random order. Beyond the limits it holds a
+// random part of them: a fixed rotation could send the same part to the faulty manager each time.
 func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
-	request := &workerpb.DirectoryRequest{}
+	request, byteCount := &workerpb.DirectoryRequest{}, 0
 	for selection, held := range m.subscriptions {
 		query := &workerpb.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
 		if held.root != nil {
 			if query.Digest = selection.ComputeDigest(selection.FindContent(held.root)); !held.needsWholeProof {
 				query.BaseHeight = held.position.Height
 			}
+		}
+		byteCount += query.SizeVT()
+		if byteCount > maxRequestBytes || len(request.Queries) == maxRequestQueries {
+			break
 		}
 		request.Queries = append(request.Queries, query)
 	}
