@@ -58,6 +58,8 @@ type Core struct {
 	pending     pendingBlocks
 	// plan is the chain that is being executed.
 	plan executionPlan
+	// isExecutionPostponed is set if the last Step has left a block unexecuted, so that its output could leave first.
+	isExecutionPostponed bool
 	// commits holds the certificates above root, in order. highestCommit is the highest one, applied or not.
 	commits       []certified
 	highestCommit certified
@@ -161,12 +163,17 @@ func (c *Core) advanceProtocol() bool {
 		return true
 	}
 	isTiming := c.maySign() && !c.IsFarBehind()
-	if isTiming {
+	next := c.selectBlock()
+	// With a large backlog, every Step outlasts ForwardInterval and has work to forward, so nothing would be executed.
+	c.isExecutionPostponed = c.isExecutionPostponed && next != nil
+	if isTiming && !c.isExecutionPostponed {
 		c.forwardWork()
 	}
-	if next := c.selectBlock(); next != nil {
+	if next != nil {
 		// Queued messages and writes leave before an execution can delay them.
-		if c.journalIfLarge(next); len(c.output.Messages)+len(c.output.Blocks) == 0 {
+		c.journalIfLarge(next)
+		c.isExecutionPostponed = len(c.output.Messages)+len(c.output.Blocks) > 0
+		if !c.isExecutionPostponed {
 			c.executeBlock(next)
 		}
 		return true
