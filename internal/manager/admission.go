@@ -211,7 +211,7 @@ func (m *Manager) canSignCommands(key certificate.PublicKey) bool {
 	return isOperator || committed.State.IsJoinToken(key)
 }
 
-// ReceiveGossip pauses the peer's stream while decoding takes more than the peer's share of time.
+// ReceiveGossip pauses the peer's gossip while decoding takes more than the peer's share of time.
 func (a application) ReceiveGossip(from int, encoded []byte) {
 	cost, err := a.receiveGossip(from, encoded)
 	if err != nil {

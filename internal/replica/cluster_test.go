@@ -44,8 +44,14 @@ func (a *testApplication) ReadSnapshot(reader io.Reader) (ledger.Execution, erro
 	return a.Ledger.ReadSnapshot(reader)
 }
 
+// blockingGossip makes ReceiveGossip block until the test ends.
+const blockingGossip = "block"
+
 func (a *testApplication) ReceiveGossip(from int, gossip []byte) {
 	a.gossip.Store(new(fmt.Sprintf("%d: %s", from, gossip)))
+	if string(gossip) == blockingGossip {
+		<-a.cluster.t.Context().Done()
+	}
 }
 
 func (a *testApplication) IsLearner(key certificate.PublicKey) bool {

@@ -114,6 +114,15 @@ func (m *mesh) deliverMessages(receiver *node.Node) (resumeAt time.Time) {
 func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transport.Stream) (err error) {
 	defer panics.Recover(&err)
 	replica, shares, key := m.loop.replica, source.inbox.shares, source.inbox.key
+	ctx, cancel := context.WithCancel(ctx)
+	gossip := startGossipQueue(ctx, func(message []byte) { replica.hooks.ReceiveGossip(source.peer, message) }, func() {
+		cancel()
+		stream.Close()
+	})
+	defer func() {
+		cancel()
+		err = errors.Join(gossip.waitUntilStopped(), err)
+	}()
 	for {
 		message := &peerpb.PeerMessage{}
 		size, fieldCount, err := link.ReceiveCounted(stream, message)
@@ -138,8 +147,11 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 			return err
 		}
 		if kind == trafficGossip {
-			replica.hooks.ReceiveGossip(source.peer, message.Gossip)
-		} else if err := m.queueMessage(ctx, source.inbox, next); err != nil {
+			err = gossip.pushMessage(ctx, message.Gossip)
+		} else {
+			err = m.queueMessage(ctx, source.inbox, next)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -80,6 +80,8 @@ type repeatingStream struct {
 	onReceive func() error
 }
 
+func (*repeatingStream) Close() {}
+
 func (s *repeatingStream) Receive(message api.Message) error {
 	if err := s.onReceive(); err != nil {
 		return err

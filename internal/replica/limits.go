@@ -22,6 +22,8 @@ const (
 	// maxBytesPerSecond, are those of api.EstimateMemory.
 	maxQueuedMessages = 256
 	maxQueuedBytes    = 32 << 20
+	// maxQueuedGossipBytes limits the encoded gossip that waits for the application, for each stream.
+	maxQueuedGossipBytes = 8 << 20
 )
 
 const (

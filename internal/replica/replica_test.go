@@ -20,6 +20,20 @@ import (
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 )
 
+func TestBlocksAndVotesPassGossipThatIsSlowToHandle(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startManagers(0, 1, 2, 3)
+	cluster.waitUntilReady(0, 1, 2, 3)
+	for sender, receiver := range cluster.managers {
+		sender = (sender + 1) % len(cluster.managers)
+		cluster.waitUntil("the gossip arrives", func() bool {
+			cluster.managers[sender].replica.Gossip([]byte(blockingGossip))
+			return receiver.application.gossip.Load() != nil
+		})
+	}
+	cluster.commitCommands(20, 0, 1, 2, 3)
+}
+
 func TestFourReplicasCommitGossipAndCount(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startManagers(0, 1, 2, 3)
