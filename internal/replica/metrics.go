@@ -93,7 +93,7 @@ func newMetrics(describe func() *description) *metrics {
 	addStatistic("skipped_views_total", "Views that ended with a skip certificate.", func(s *consensus.Statistics) uint64 { return s.SkippedViews })
 	addStatistic("timeouts_total", "Skip votes cast because the view timer expired.", func(s *consensus.Statistics) uint64 { return s.Timeouts })
 	addStatistic("committed_blocks_total", "Blocks committed, replay included.", func(s *consensus.Statistics) uint64 { return s.CommittedBlocks })
-	addStatistic("suspicions_total", "Times that a peer became the suspect.", func(s *consensus.Statistics) uint64 { return s.Suspicions })
+	addStatistic("suspicions_total", "Times that a peer became suspected.", func(s *consensus.Statistics) uint64 { return s.Suspicions })
 	addStatistic("invalid_messages_total", "Peer messages that failed verification.", func(s *consensus.Statistics) uint64 { return s.InvalidMessages })
 	addGauge("epoch", "The newest known epoch.", nil, func(d *description) float64 { return float64(d.status.Epoch) })
 	addGauge("view", "The current view.", nil, func(d *description) float64 { return float64(d.status.View) })
@@ -104,10 +104,10 @@ func newMetrics(describe func() *description) *metrics {
 		labels := prometheus.Labels{"peer": strconv.Itoa(index)}
 		addGauge("peer_proven_faulty", "1 if stored evidence of the current epoch proves that the manager with this index signed conflicting messages.", labels,
 			func(d *description) float64 { return float64(d.countEvidence(index)) })
-		addGauge("peer_suspected", "1 if the peer is the suspect.", labels, func(d *description) float64 {
+		addGauge("peer_suspected", "1 if the peer has recently sent an invalid message.", labels, func(d *description) float64 {
 			return float64(min(len(d.findPeer(index).GetSuspicion()), 1))
 		})
-		addGauge("peer_round_trip_seconds", "The smoothed round trip to the peer.", labels, func(d *description) float64 {
+		addGauge("peer_round_trip_seconds", "The lowest recent round trip to the peer.", labels, func(d *description) float64 {
 			return float64(d.findPeer(index).GetRoundTripUs()) / 1e6
 		})
 	}

@@ -41,7 +41,7 @@ groups:
           severity: warning
         annotations:
           summary: Two or more managers suspect the manager with index {{ $labels.peer }}.
-          description: It is down, slow or malicious. `quorate status` gives the reasons.
+          description: It keeps sending invalid or conflicting messages. `quorate status` gives the reasons.
 
   - name: quorate-availability
     rules:
