@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/roundtrip"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -84,7 +85,10 @@ func (a application) ReadSnapshot(reader io.Reader) (blockExecution, error) {
 
 func (a application) HasWork(head *blockState) bool {
 	parent := head.state
-	return parent.HasWork() || a.pool.HasRunnable(parent) || a.reports.HasWork(parent, time.Now())
+	if parent.HasWork() || a.pool.HasRunnable(parent) {
+		return true
+	}
+	return !a.reportPiggyback.IsWaiting() && a.reports.HasWork(parent, time.Now())
 }
 
 // ForwardWork leaves out the reports of peers: a faulty one could withhold its report from the leader alone, and so
@@ -96,8 +100,10 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 	if len(commands) > 0 {
 		gossip = api.Encode(&statepb.Gossip{Commands: commands})
 	}
-	if signedAt, isPending := a.reports.GetOwnArrival(parent.state); isPending && (oldest.IsZero() || signedAt.Before(oldest)) {
-		oldest = signedAt
+	signedAt, isPending := a.reports.GetOwnArrival(parent.state)
+	reportDueAt := signedAt.Add(report.MaxPiggybackDelay)
+	if isPending && (oldest.IsZero() || reportDueAt.Before(oldest)) {
+		oldest = reportDueAt
 	}
 	return gossip, oldest, !oldest.IsZero() || parent.state.HasWork()
 }

@@ -85,6 +85,7 @@ type Manager struct {
 	witness              *witness.Witness
 	reporter             *report.Reporter
 	reports              *report.Inbox
+	reportPiggyback      *report.Piggyback
 	statusUpdateDeferral report.Deferral
 
 	// The outputs of blocks.
@@ -167,6 +168,7 @@ func New(config Config) (*Manager, error) {
 
 // createComponents creates the components that use the replica, which calls none of them before Run.
 func (m *Manager) createComponents() {
+	m.reportPiggyback = report.NewPiggyback(m.replica.NotifyWork)
 	m.freshness = freshness.NewMonitor(m.replica, m.states)
 	m.dispatcher = dispatcher.New(dispatcher.Config{
 		GetStatus: m.replica.GetStatus, States: m.states, Freshness: m.freshness, Witness: m.witness,

@@ -4,12 +4,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/validity"
 )
@@ -61,6 +65,33 @@ func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
 	}
 	if inbox.HasWork(chain.State, now.Add(time.Hour)) {
 		t.Error("a report that no block takes is still work after an hour")
+	}
+}
+
+func TestReportWaitsForTheNextBlockOfCommandsFromLevel3(t *testing.T) {
+	for level, isWaitExpected := range map[uint32]bool{2: false, 3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			chain := managertest.NewChainAtLevel(t, level)
+			leader, head := application{newDetachedManager(chain)}, &blockState{state: chain.State}
+			leader.reportPiggyback = report.NewPiggyback(func() {})
+			body := &statepb.Report{Sequence: 2}
+			leader.reports.Add(1, signReport(chain, 0, api.Encode(body)), body, true)
+			leader.BuildPayload(head)
+			require.True(t, leader.HasWork(head), "a report after a block without commands")
+
+			command := chain.SignCommand(0, &api.Command{Sequence: 1})
+			leader.pool.Add([]*state.Command{command}, nil, time.Now())
+			leader.BuildPayload(head)
+			require.True(t, leader.HasWork(head), "a command never waits")
+			chain.Execute(state.Block{Commands: []*state.Command{command}})
+			head = &blockState{state: chain.State}
+			require.Equal(t, !isWaitExpected, leader.HasWork(head), "a report after a block with commands at level %d", level)
+
+			_, timedFrom, _ := leader.ForwardWork(head, 1, time.Now())
+			time.Sleep(time.Until(timedFrom))
+			synctest.Wait()
+			require.True(t, leader.HasWork(head), "a report whose signer has started to time the leader")
+		})
 	}
 }
 
