@@ -95,8 +95,6 @@ func (l *eventLoop) openNode(isReplacingState bool) (err error) {
 
 // runNode returns the node's failure, or nil when the context ends.
 func (l *eventLoop) runNode() error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	var describedAt time.Time
 	for l.ctx.Err() == nil && l.node.Err() == nil {
 		l.followTrust()
@@ -114,10 +112,10 @@ func (l *eventLoop) runNode() error {
 		if !wakeAt.After(now) {
 			continue
 		}
-		timer.Reset(time.Until(wakeAt))
+		// After each Reset of a running timer, the runtime would scan all timers, of which every stream has two.
 		select {
 		case <-l.replica.wake:
-		case <-timer.C:
+		case <-time.After(time.Until(wakeAt)):
 		case <-l.ctx.Done():
 		}
 	}
