@@ -41,6 +41,13 @@ const (
 	// acceptRetryDelay follows a temporary failure of Accept, such as too many open files.
 	acceptRetryDelay = 50 * time.Millisecond
 
+	// maxDirectWriteBytes is the largest message that Send writes itself, on a socket with a writeBacklog. It fits the
+	// reply to a heartbeat. Assignment updates are larger, so the writers of their streams send them in parallel.
+	maxDirectWriteBytes = 256
+	// A backlog holds at most one chunk of maxWriteChunkBytes, its TLS overhead and the responses to key updates.
+	maxWriteChunkBytes = 64 << 10
+	maxBacklogBytes    = 2 * maxWriteChunkBytes
+
 	// maxUnfragmentedBytes is the size above which a message that is not urgent is sent in fragments.
 	maxUnfragmentedBytes = 16 << 10
 	// minFragmentBytes and maxFragmentBytes bound the allowance for one write of fragments.

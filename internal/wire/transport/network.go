@@ -205,6 +205,7 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	}
 	if channel == ChannelWorker {
 		opened.source = newPooledReader(connection, raw)
+		raw.enableBacklog()
 	}
 	accepted := newStream(opened, peerKey, s.limits, releaseSlot, cancel)
 	defer context.AfterFunc(ctx, accepted.Close)()

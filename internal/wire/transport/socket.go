@@ -27,6 +27,8 @@ type socket struct {
 	isNonBlocking bool
 	// readHook, if set, runs once before the next read.
 	readHook func()
+	// backlog, if set, takes all writes.
+	backlog *writeBacklog
 }
 
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
@@ -40,6 +42,28 @@ func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
 func (s *socket) Close() error {
 	s.closeOnce.Do(func() { close(s.closed) })
 	return s.Conn.Close()
+}
+
+// enableBacklog makes the writes of a plain TCP connection non-blocking. It must not run beside a write.
+func (s *socket) enableBacklog() {
+	if s.raw != nil {
+		s.backlog = newWriteBacklog(s)
+	}
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if s.backlog != nil {
+		return s.backlog.Write(data)
+	}
+	return s.Conn.Write(data)
+}
+
+// flushBacklog blocks until the kernel has accepted all writes.
+func (s *socket) flushBacklog() error {
+	if s.backlog == nil {
+		return nil
+	}
+	return s.backlog.flush()
 }
 
 func (s *socket) runReadHook() {

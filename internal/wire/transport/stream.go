@@ -104,7 +104,31 @@ func (s *stream) enqueueFrame(level priority, size int, encode func(body []byte)
 		return
 	}
 	s.queuedBytes += frameHeaderSize + size
-	s.startWriterLocked()
+	if s.canWriteDirectlyLocked() {
+		s.writeDirectlyLocked()
+	} else {
+		s.startWriterLocked()
+	}
+}
+
+// canWriteDirectlyLocked reports whether the queue holds only one small message, whose write cannot block.
+func (s *stream) canWriteDirectlyLocked() bool {
+	isOnlyMessage := !s.writerRunning && s.queue.frames != nil && s.queue.findFragmented() < 0
+	return s.wire.socket.backlog != nil && isOnlyMessage && s.queuedBytes <= maxDirectWriteBytes
+}
+
+// writeDirectlyLocked writes the queue on the caller's goroutine, since waking the writer costs as much as the write.
+func (s *stream) writeDirectlyLocked() {
+	frames := s.queue.takeFrames()
+	// A broken connection fails reads too.
+	_, _ = s.wire.connection.Write(frames.data)
+	s.queuedBytes -= len(frames.data)
+	s.wire.budget.releaseBytes(len(frames.data))
+	frames.release()
+	s.keepaliveTimer.Reset(s.limits.keepaliveInterval)
+	if !s.wire.socket.backlog.isEmpty() {
+		s.startWriterLocked()
+	}
 }
 
 func (s *stream) startWriterLocked() {
@@ -116,6 +140,8 @@ func (s *stream) startWriterLocked() {
 
 // runWriter writes the queue, in as few writes as possible, until it is empty or the window is full.
 func (s *stream) runWriter() {
+	// A direct write may have left a backlog.
+	_ = s.wire.socket.flushBacklog()
 	s.mutex.Lock()
 	hasWritten := false
 	for frames, size := s.takeWriteLocked(); frames != nil; frames, size = s.takeWriteLocked() {

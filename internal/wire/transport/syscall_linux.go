@@ -1,20 +1,18 @@
-//go:build !race
-
 package transport
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"syscall"
-	"unsafe"
+
+	"github.com/quorate/quorate/internal/async/nonblocking"
 )
 
-// rawSyscallConnection reads and writes a non-blocking socket without telling the Go scheduler about the system call.
-// In a mostly idle process, each ordinary system call wakes the runtime's monitor thread, which costs a quarter of
-// an idle manager's CPU time (journal/manager-cpu.md). The calls cannot block, and TLS writes one record at a time.
-// Waiting, deadlines and Close still go through the runtime's poller.
+// rawSyscallConnection reads and writes a socket with package nonblocking. The calls are short, because TLS writes one
+// record at a time. Waiting, deadlines and Close still go through the runtime's poller.
 type rawSyscallConnection struct {
 	net.Conn
 	read, write *socketCall
@@ -29,17 +27,17 @@ type socketCall struct {
 
 	mutex  sync.Mutex
 	buffer []byte
-	count  uintptr
-	errno  syscall.Errno
+	count  int
+	err    error
 }
 
-func newSocketCall(name string, trap uintptr, poll func(func(uintptr) bool) error) *socketCall {
+func newSocketCall(name string, transfer func(int, []byte) (int, error), poll func(func(uintptr) bool) error) *socketCall {
 	call := &socketCall{name: name, poll: poll}
 	call.attempt = func(descriptor uintptr) bool {
-		for call.errno = syscall.EINTR; call.errno == syscall.EINTR; {
-			call.count, _, call.errno = syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&call.buffer[0])), uintptr(len(call.buffer)))
+		for call.err = syscall.EINTR; errors.Is(call.err, syscall.EINTR); {
+			call.count, call.err = transfer(int(descriptor), call.buffer)
 		}
-		return call.errno != syscall.EAGAIN
+		return !errors.Is(call.err, syscall.EAGAIN)
 	}
 	return call
 }
@@ -48,7 +46,9 @@ func newSocketCall(name string, trap uintptr, poll func(func(uintptr) bool) erro
 func useRawSyscalls(connection net.Conn) net.Conn {
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &rawSyscallConnection{connection, newSocketCall("read", syscall.SYS_READ, raw.Read), newSocketCall("write", syscall.SYS_WRITE, raw.Write)}
+			read := newSocketCall("read", nonblocking.Read, raw.Read)
+			write := newSocketCall("write", nonblocking.Write, raw.Write)
+			return &rawSyscallConnection{connection, read, write}
 		}
 	}
 	return connection
@@ -85,8 +85,14 @@ func (c *rawSyscallConnection) transferBytes(call *socketCall, buffer []byte) (i
 	if err != nil {
 		return 0, err
 	}
-	if call.errno != 0 {
-		return 0, &net.OpError{Op: call.name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(call.name, call.errno)}
+	if call.err != nil {
+		return 0, &net.OpError{Op: call.name, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(call.name, call.err)}
 	}
-	return int(call.count), nil
+	return call.count, nil
+}
+
+// writeOnce returns how many bytes of data the non-blocking socket has accepted.
+func writeOnce(descriptor uintptr, data []byte) int {
+	count, _ := nonblocking.Write(int(descriptor), data)
+	return max(count, 0)
 }

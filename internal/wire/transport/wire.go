@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -49,14 +50,27 @@ func (w *wire) writeFrames(frames *buffer) error {
 	defer frames.release()
 	lanes := w.laneWriter.Load()
 	if lanes == nil {
-		_, err := w.connection.Write(frames.data)
-		return err
+		return w.writeToConnection(frames.data)
 	}
 	err := lanes.write(frames.data)
 	if err != nil {
 		w.abort()
 	}
 	return err
+}
+
+// writeToConnection blocks until the kernel has accepted data. Its chunks bound the socket's backlog.
+func (w *wire) writeToConnection(data []byte) error {
+	for chunk := range slices.Chunk(data, maxWriteChunkBytes) {
+		_, err := w.connection.Write(chunk)
+		if err == nil {
+			err = w.socket.flushBacklog()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // switchWrites continues the outgoing bytes on next, or on the connection if next is nil.
@@ -189,6 +203,10 @@ func (w *wire) interruptReads() { w.socket.interruptReads() }
 func (w *wire) finishWrites() {
 	w.switchWrites(nil)
 	if w.connection.CloseWrite() != nil {
+		return
+	}
+	// CloseWrite leaves an expired write deadline.
+	if w.socket.SetWriteDeadline(time.Time{}) != nil || w.socket.flushBacklog() != nil {
 		return
 	}
 	w.readMutex.Lock()
