@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -73,13 +74,23 @@ func (t *Timer) SleepUntil(deadline Time) error {
 		if remaining <= 0 {
 			return true
 		}
-		setError = unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}, nil)
+		setError = armTimer(descriptor, remaining)
 		return setError != nil
 	})
 	if setError != nil {
 		return fmt.Errorf("timerfd_settime: %w", setError)
 	}
 	return err
+}
+
+// armTimer uses a raw system call, for the reason that package nonblocking gives.
+func armTimer(descriptor uintptr, delay time.Duration) error {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // Close releases the timer and interrupts SleepUntil.

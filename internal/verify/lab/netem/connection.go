@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/quorate/quorate/internal/async/nonblocking"
 )
 
 // readBuffers lends a buffer for one read system call, so that an idle connection holds none.
@@ -195,7 +197,7 @@ func (c *connection) readSocket() (data []byte, err error) {
 		defer readBuffers.Put(buffer)
 		var count int
 		for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
-			count, err = syscall.Read(int(descriptor), buffer[:])
+			count, err = nonblocking.Read(int(descriptor), buffer[:])
 		}
 		if count > 0 {
 			data = bytes.Clone(buffer[:count])
@@ -244,7 +246,7 @@ func (c *connection) flush() {
 		data, count := half.arrived[0], 0
 		// An error recurs in the blocking write.
 		_ = c.raw.Write(func(descriptor uintptr) bool {
-			count, _ = syscall.Write(int(descriptor), data)
+			count, _ = nonblocking.Write(int(descriptor), data)
 			return true
 		})
 		count = max(count, 0)
