@@ -126,6 +126,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 - [baseline](baseline.md): the first commit that could be measured.
 - [manager-cpu](manager-cpu.md): a manager's CPU time, idle and at peak load.
+- [manager-wakeups](manager-wakeups.md): reports that wait for a block of commands, direct writes, and the lab's share of a manager's CPU time.
 - [bulk-load](bulk-load.md): small commands beside a drain, a large deploy and a flood.
 - [execution-at-scale](execution-at-scale.md): execution at ten times the fleet.
 - [state-store](state-store.md): sealing on other processors, flat indexes, writing in place, and storms of crashes.
