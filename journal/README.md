@@ -10,6 +10,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 - [starting-design](starting-design.md): the plan before any code existed, and what became of each part.
 - [code-layout](code-layout.md): the layout of the packages, the split of the largest types, and the shared test harnesses.
+- [operator-guide](operator-guide.md): splitting the manual, and what running its commands found.
 - [design-review](design-review.md): a review for duplicated logic and for pages that lagged the code.
 - [protocol-and-security-review](protocol-and-security-review.md): a review of the protocol and of security, and its findings.
 - [guards-review](guards-review.md): a review of operator bounds, approvals, the event history, the byte budget and four changed fault tests.
