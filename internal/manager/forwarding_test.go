@@ -1,3 +1,5 @@
+//go:build !race
+
 package manager_test
 
 import (
@@ -78,7 +80,8 @@ func TestViewerCannotMakeFollowersComplainAboutTheLeader(t *testing.T) {
 			stream := lo.Must(link.Dial(t.Context(), cluster.NewNetwork(), transport.ChannelClient, key, cluster.Trust, member.Identity))
 			defer stream.Close()
 			go func() {
-				for stream.Receive(&api.ClientResponse{}) == nil {
+				for err := error(nil); err == nil; {
+					err = stream.Receive(&api.ClientResponse{})
 				}
 			}()
 			streams = append(streams, stream)

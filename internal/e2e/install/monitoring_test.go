@@ -55,7 +55,6 @@ func TestPrometheusScrapesEveryMetricOfTheRules(t *testing.T) {
 	prerequisite.RequireProgram(t, "prometheus")
 	// The command line serves the metrics, so it takes over the directories of the test cluster.
 	cluster := testcluster.Start(t, testcluster.Options{Workers: 1})
-	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "nginx"}}))
 	startDaemon := func(arguments ...string) string {
 		return startQuorate(t, append(arguments, "--metrics-address", "127.0.0.1:0")...).waitForMatch(`"serving metrics" address=(\S+)\n`)
 	}
@@ -66,6 +65,9 @@ func TestPrometheusScrapesEveryMetricOfTheRules(t *testing.T) {
 	}
 	cluster.Workers[0].Stop()
 	workerAddress := startDaemon("worker", "--driver", "memory", "--data-dir", cluster.Workers[0].DataDirectory)
+	// A task that had run before the worker's restart would count as restarting.
+	cluster.Apply(newDeployOperation(&api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "nginx"}}))
+	cluster.WaitForService("web", 1)
 
 	directory := t.TempDir()
 	gatewayAddress := startQuorate(t, "gateway", "--config", cluster.AdminConfigPath, "--read-only", "--listen", "127.0.0.1:0",

@@ -29,6 +29,9 @@ type EngineOptions struct {
 	NetworkNamespace string
 	// Arguments are further arguments of dockerd, such as --live-restore.
 	Arguments []string
+	// IsOnDisk keeps the engine's storage on the disk, as a benchmark needs. Default: a tmpfs, because each unmount of an
+	// overlay syncs the whole file system below it, which takes minutes while other tests write.
+	IsOnDisk bool
 }
 
 // Engine is a dockerd with its own containerd, socket and storage.
@@ -46,6 +49,9 @@ type Engine struct {
 func StartEngine(t testing.TB, options EngineOptions) *Engine {
 	t.Helper()
 	RequireIsolation(t)
+	if _, isBenchmark := t.(*testing.B); isBenchmark {
+		options.IsOnDisk = true
+	}
 	engine, err := NewEngine(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
@@ -71,7 +77,12 @@ func NewEngine(options EngineOptions) (*Engine, error) {
 		return nil, errors.Join(err, os.Remove(directory))
 	}
 	// As a mount point, the directory can be detached together with all that the engine has mounted in it.
-	err = errors.Join(syscall.Mount(directory, directory, "", syscall.MS_BIND, ""), os.WriteFile(filepath.Join(directory, "daemon.json"), []byte("{}"), 0o600))
+	if options.IsOnDisk {
+		err = syscall.Mount(directory, directory, "", syscall.MS_BIND, "")
+	} else {
+		err = syscall.Mount("tmpfs", directory, "tmpfs", 0, "mode=0711")
+	}
+	err = errors.Join(err, os.WriteFile(filepath.Join(directory, "daemon.json"), []byte("{}"), 0o600))
 	if err == nil {
 		err = e.Start()
 	}

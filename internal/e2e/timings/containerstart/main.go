@@ -51,7 +51,7 @@ func main() {
 }
 
 func compareSystems(ctx context.Context, executable string, sampleCount, scaleOutCount int) (err error) {
-	engine, err := dockertest.NewEngine(dockertest.EngineOptions{})
+	engine, err := dockertest.NewEngine(dockertest.EngineOptions{IsOnDisk: true})
 	if err != nil {
 		return err
 	}
