@@ -68,9 +68,8 @@ func (d *demonstration) prepareAttack(ctx context.Context, current attack) error
 		if err := d.client.ScaleService(ctx, scaledService, d.replicas).Err; err != nil {
 			return err
 		}
-		isLeader := peerpb.GetLeader(d.Managers[faultyIndex].GetStatus().View) == faultyIndex
 		// Without a restart, the previous attack may still get the faulty manager deposed and excluded.
-		canLead := isLeader && restartCount > 0
+		canLead := d.isFaultyManagerLeading() && restartCount > 0
 		if len(d.collectAccusations().suspectingManagers) == 0 && (canLead || !byzantine.NeedsLeadership(current.behavior)) {
 			return nil
 		}
@@ -81,6 +80,10 @@ func (d *demonstration) prepareAttack(ctx context.Context, current attack) error
 			return err
 		}
 	}
+}
+
+func (d *demonstration) isFaultyManagerLeading() bool {
+	return peerpb.GetLeader(d.Managers[faultyIndex].GetStatus().View) == faultyIndex
 }
 
 // runAttack runs one attack for the configured duration, and longer if the faulty manager has not had its turn by then.
@@ -94,11 +97,20 @@ func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 		return err
 	}
 	endsAt := time.Now().Add(d.options.AttackDuration)
+	hasActed := func() bool { return d.faulty.GetCounts()[current.action] > countsBefore[current.action] }
+	hasLostItsTurn := func() bool { return byzantine.NeedsLeadership(current.behavior) && !d.isFaultyManagerLeading() }
 	seen, err := d.observeWhile(ctx, func() bool {
-		return time.Now().Before(endsAt) || d.faulty.GetCounts()[current.action] == countsBefore[current.action]
+		return time.Now().Before(endsAt) || (!hasActed() && !hasLostItsTurn())
 	})
 	if err != nil {
 		return err
+	}
+	if !hasActed() && seen.isHarmless() {
+		// A manager that was deposed before it could act is excluded for longer than stepTimeout.
+		if err := d.faulty.SetBehavior(byzantine.Behavior{}); err != nil {
+			return err
+		}
+		return d.runAttack(ctx, current)
 	}
 	d.printField("attacker", "%s", describeCounts(countsBefore, d.faulty.GetCounts()))
 	d.printField("observed", "%s", seen)
