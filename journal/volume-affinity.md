@@ -57,3 +57,8 @@ keep the databases of that worker from restarting.
   exited tasks name the worker.
 - That a volume belongs to a service's name. A rename in a stack file started on an empty volume, or beside the old writer in its grace period. A
   second location under the volume's name alone applies once its service is removed, so it never draws two existing services together.
+- That only the awaited worker ends a slot's wait. Seeds 4,754 and 33,931 of the property tests left a slot unplaced without a restriction: another
+  service had overwritten the orphaned location that it inherited. Waking the slot passes both seeds, but starts it on an empty volume, so an orphaned
+  location now stays while an unplaced slot depends on it. A slot with volumes on two workers also missed the removal or relabeling of either. Each
+  such event now sets one flag, and the block then checks all unplaced slots. An index for each input of the affinity would save that pass, but
+  these events are rare, and each index would be one more to keep complete.

@@ -59,6 +59,10 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 	if w.Relabeled {
 		c.store.MatchWaitGroups(w)
 	}
+	// Labels decide whether a slot inherits a volume on w. A task with discarded data restricts only while w can act.
+	if w.Relabeled || slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return t.DataDiscarded }) {
+		c.store.Block.HasAffinityChange = true
+	}
 	next := w.WorkerStatus
 	next.ReconcileCause, next.Relabeled = nil, false
 	if !w.IsDraining() {

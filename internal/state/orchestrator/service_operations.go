@@ -172,6 +172,8 @@ func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.
 	}
 	o.store.IndexName(s, true)
 	o.store.UpdateFootprint(s, false)
+	// The volume locations of s are orphaned from now on.
+	o.store.Block.HasAffinityChange = true
 	o.work.scheduleService(s, cause)
 	return nil
 }

@@ -123,11 +123,24 @@ func (c *replicaController) wakeRestrictedSlots(index uint32) {
 		s := c.store.Services.Get(waiter.ServiceIndex)
 		sl := s.GetSlot(waiter.Number)
 		affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
-		if affinity.GetAwaitedWorker() != index || c.findRestrictedWorker(s, waiter.Number, sl) != nil {
+		awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
+		if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil {
 			s = c.store.EditService(waiter.ServiceIndex)
 			c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
 			c.store.Queues.Enqueue(s)
 		}
+	}
+}
+
+// wakeAllRestrictedSlots is wakeRestrictedSlots for every awaited worker, if Block.HasAffinityChange is set. A slot is
+// indexed by one worker, but its affinity also depends on other workers, on other services and on the locations.
+func (c *replicaController) wakeAllRestrictedSlots() {
+	if !c.store.Block.HasAffinityChange {
+		return
+	}
+	c.store.Block.HasAffinityChange = false
+	for _, index := range c.store.Volumes.ListAwaitedWorkers() {
+		c.wakeRestrictedSlots(index)
 	}
 }
 

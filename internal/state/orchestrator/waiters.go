@@ -9,6 +9,7 @@ import (
 // wakeWaiters queues the blocked services that fit on a worker that was freed since the last call.
 func (c *workerController) wakeWaiters() {
 	c.replicas.finishDrains()
+	c.replicas.wakeAllRestrictedSlots()
 	slices.Sort(c.store.Block.FreedWorkers)
 	freedWorkers := slices.Compact(c.store.Block.FreedWorkers)
 	waiters := c.store.NewWakeList(freedWorkers)

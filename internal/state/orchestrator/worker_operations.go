@@ -34,7 +34,7 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
 	// The key of a removed worker can return once the cluster has forgotten its removal.
-	o.replicas.wakeRestrictedSlots(store.NoWorker)
+	o.store.Block.HasAffinityChange = true
 	return index, nil
 }
 
@@ -132,7 +132,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	o.store.RecordRemoval(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})
 	o.finishTunnelUpgrade()
-	o.replicas.wakeRestrictedSlots(w.Index)
+	o.store.Block.HasAffinityChange = true
 	return w.Index, nil
 }
 

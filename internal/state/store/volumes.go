@@ -185,6 +185,16 @@ func (v *volumes) ListWaiters(workerIndex uint32) (slots []SlotReference) {
 	return slots
 }
 
+// ListAwaitedWorkers returns the distinct AwaitedWorker values of all unplaced slots, in ascending order.
+func (v *volumes) ListAwaitedWorkers() (indexes []uint32) {
+	for key, found := v.waiters.Min(); found; {
+		index := uint32(key >> (ServiceIndexBits + SlotNumberBits))
+		indexes = append(indexes, index)
+		key, found = v.waiters.Seek(makeWaiterKey(index+1, 0, 0))
+	}
+	return indexes
+}
+
 // FindLocation returns where a slot has used volume, or nil. The record must not be modified.
 func (v *volumes) FindLocation(serviceName string, number uint32, volume Volume) *statepb.VolumeLocationRecord {
 	location, _ := v.locations.Get(makeSlotPrefix(serviceName, number) + volume.hash)
@@ -228,10 +238,38 @@ func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker
 	for _, volume := range slices.Concat(template.Data.LocalVolumes, template.Data.SharedVolumes) {
 		// A second service that names the volume, such as a backup job, must not hide where the first has its data.
 		ownerID := st.Volumes.FindLocation(anyServiceName, number, volume).GetServiceId()
-		if volume.isInheritable && (ownerID == template.ServiceID || !st.hasService(ownerID)) {
+		isOwned := st.hasService(ownerID) || st.isOrphanAwaited(template.ServiceID, number, volume)
+		if volume.isInheritable && (ownerID == template.ServiceID || !isOwned) {
 			st.setLocation(makeSlotPrefix(anyServiceName, number)+volume.hash, template, w)
 		}
 	}
+}
+
+// isOrphanAwaited reports whether an unplaced slot with number, of a service other than excludedID, depends on the
+// orphaned location of volume. Without that location it would start on an empty volume, or beside the previous writer.
+func (st *Store) isOrphanAwaited(excludedID uint64, number uint32, volume Volume) bool {
+	location := st.FindOrphanedLocation(number, volume)
+	workerIndex, found := st.WorkersByKey.Get(string(location.GetWorkerKey()))
+	if !found {
+		return false
+	}
+	mayHaveWriter := st.FindService(location.GetServiceId()) != nil
+	isSameVolume := func(other Volume) bool { return other.hash == volume.hash }
+	for _, waiter := range slices.Concat(st.Volumes.ListWaiters(workerIndex), st.Volumes.ListWaiters(NoWorker)) {
+		s := st.Services.Get(waiter.ServiceIndex)
+		if waiter.Number != number || s.ID == excludedID {
+			continue
+		}
+		data := &s.GetSlotRevision(s.GetSlot(number)).Template.Data
+		mountsLocal := slices.ContainsFunc(data.LocalVolumes, isSameVolume)
+		mountsShared := slices.ContainsFunc(data.SharedVolumes, isSameVolume)
+		own := st.Volumes.FindLocation(s.GetName(), number, volume)
+		inheritsData := mountsLocal && own.GetServiceId() != s.ID && !st.WorkersByKey.Has(string(own.GetWorkerKey()))
+		if inheritsData || (mayHaveWriter && (mountsLocal || mountsShared)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (st *Store) setLocation(key string, template *Template, w *Worker) {
@@ -240,6 +278,7 @@ func (st *Store) setLocation(key string, template *Template, w *Worker) {
 	}
 	if previous, _ := st.Volumes.locations.Get(key); !next.EqualVT(previous) {
 		st.pruneLocations()
+		st.Block.HasAffinityChange = st.Block.HasAffinityChange || previous != nil
 		st.Volumes.locations.Set(key, next)
 		st.Log.logRecord(recordVolumeLocation, next)
 	}
@@ -253,6 +292,7 @@ func (st *Store) pruneLocations() {
 		key, _, _ := locations.GetAt(int((st.TaskSequence*sampleCount + sample) * stride % uint64(locations.Len())))
 		if !st.isMounted(key) {
 			locations.Delete(key)
+			st.Block.HasAffinityChange = true
 			st.Log.logRecord(recordVolumeLocation, &statepb.VolumeLocationRecord{Key: []byte(key)})
 		}
 	}

@@ -1,0 +1,77 @@
+package orchestrator
+
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+// deployWithMounts deploys one replica of the service name, whose image is name too.
+func (s *simulation) deployWithMounts(name, constraint string, mounts ...*api.Mount) {
+	service := makeDatabaseSpec(name, 1, mounts...)
+	service.Name, service.Placement = name, &api.Placement{Constraints: []string{constraint}}
+	s.deployService(service)
+	s.runUntilSettled()
+}
+
+func (s *simulation) removeServiceAndSettle(name string) {
+	s.runBlock(func(o *Orchestrator) {
+		s.requireNoError(o.RemoveService(s.nextCommandID(), &api.RemoveService{Name: name}))
+	})
+	s.runUntilSettled()
+}
+
+func (s *simulation) excludeWorkerByLabel(name string) {
+	operation := &api.UpdateWorker{Name: name, AddLabels: []*api.Label{{Key: "excluded", Value: "true"}}}
+	s.runBlock(func(o *Orchestrator) { s.requireNoError(o.UpdateWorker(s.nextCommandID(), operation)) })
+}
+
+const labelConstraint = "node.labels.excluded!=true"
+
+func TestSlotWithVolumesOnTwoWorkersWakesWhenOneRestrictionEnds(t *testing.T) {
+	for name, endRestriction := range map[string]func(*simulation, string){
+		"worker removal": (*simulation).removeWorker,
+		"label change":   (*simulation).excludeWorkerByLabel,
+	} {
+		t.Run(name, func(t *testing.T) {
+			logMount := &api.Mount{Source: "log", Target: "/log"}
+			s := newDatabaseSimulation(t, localMount)
+			s.deployWithMounts("logger", "node.hostname==worker-1", logMount)
+			s.removeServiceAndSettle("db")
+			s.removeServiceAndSettle("logger")
+			s.deployWithMounts("merged", labelConstraint, localMount, logMount)
+			s.requireContains(s.listTasks("merged")[0].GetMessage(), "on two workers")
+
+			endRestriction(s, "worker-0")
+			s.runUntilSettled()
+			s.requireAssigned(1, "merged")
+		})
+	}
+}
+
+func TestUnplacedSlotKeepsItsInheritedVolumeWhenAnotherServiceStarts(t *testing.T) {
+	s := newDatabaseSimulation(t, localMount)
+	s.removeServiceAndSettle("db")
+	s.setAvailability("worker-0", drain)
+	s.deployWithMounts("postgres", labelConstraint, localMount)
+	s.deployWithMounts("backup", "node.hostname==worker-1", localMount)
+	s.requireAssigned(1, "backup")
+	s.requireContains(s.listTasks("postgres")[0].GetMessage(), "is on worker worker-0, which is draining")
+
+	s.setAvailability("worker-0", active)
+	s.runUntilSettled()
+	s.requireAssigned(0, "postgres")
+}
+
+func TestRecreatedServiceKeepsItsInheritedVolumeWhenAnotherServiceStarts(t *testing.T) {
+	s := newDatabaseSimulation(t, localMount)
+	s.removeServiceAndSettle("db")
+	s.removeWorker("worker-0")
+	s.deployWithMounts("second", "node.hostname==worker-1", localMount)
+	s.removeServiceAndSettle("second")
+	s.setAvailability("worker-1", drain)
+	s.deployWithMounts("db", labelConstraint, localMount)
+	s.requireWaiting("is on worker worker-1, which is draining")
+	s.deployWithMounts("backup", "node.hostname==worker-2", localMount)
+	s.requireWaiting("is on worker worker-1, which is draining")
+}
