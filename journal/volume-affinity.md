@@ -62,3 +62,6 @@ keep the databases of that worker from restarting.
   location now stays while an unplaced slot depends on it. A slot with volumes on two workers also missed the removal or relabeling of either. Each
   such event now sets one flag, and the block then checks all unplaced slots. An index for each input of the affinity would save that pass, but
   these events are rare, and each index would be one more to keep complete.
+- That this list of events was complete. 12 of about 39,000 further histories still failed. Among the causes were the pause of a rollback, which changes the
+  update order, and the stop of a predecessor on another worker than the awaited one. A change of the rollout policy, and any write of a task or a
+  location of an unplaced slot, now set the flag too.

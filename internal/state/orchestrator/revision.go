@@ -142,6 +142,7 @@ func (c *revisionController) incrementVersion(s *store.Service) {
 
 // startRollout supersedes any unfinished rollout by one from previous to the current spec.
 func (c *revisionController) startRollout(s *store.Service, previous *api.ServiceSpec, state api.RolloutState, cause *api.Cause) {
+	c.store.MarkPolicyChanged(s)
 	r, followsFailure := &s.Rollout, s.Rollout.IsPaused()
 	*r = store.Rollout{
 		Number: r.Number + 1, State: state, Stage: store.StageRepairing, Cause: cause, ProgressClockMs: c.store.ClockMs,

@@ -107,6 +107,7 @@ func (c *rolloutController) failStalledRollout(s *store.Service) {
 // failRollout pauses the rollout, and then rolls the service back to fallback, if that is set and its policy says so.
 func (c *rolloutController) failRollout(s *store.Service, reason string, fallback *api.Revision) {
 	r := &s.Rollout
+	c.store.MarkPolicyChanged(s)
 	if r.IsRollingBack() {
 		r.State, r.Message = api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED, "rollback paused: "+reason
 		c.effects.emitEvent("rollout.paused", s.GetName(), r.Message)
@@ -126,6 +127,7 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 }
 
 func (c *rolloutController) completeRollout(s *store.Service) {
+	c.store.MarkPolicyChanged(s)
 	r, next := s.Rollout, *s.Config
 	s.Rollout = store.Rollout{Number: r.Number, State: api.RolloutState_ROLLOUT_STATE_COMPLETED, Message: r.Message, Batch: r.Batch}
 	if r.IsRollingBack() {

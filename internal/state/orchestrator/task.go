@@ -145,7 +145,6 @@ func (c *taskController) deleteStoppedTask(id uint64) {
 	t := c.store.FindTask(id)
 	c.store.WriteTask(t, nil)
 	c.releaseAwaitingSlot(t)
-	c.retrySlotOf(t)
 }
 
 // mayKeepTasks reports whether the tasks on w need no replacement so far.

@@ -75,3 +75,26 @@ func TestRecreatedServiceKeepsItsInheritedVolumeWhenAnotherServiceStarts(t *test
 	s.deployWithMounts("backup", "node.hostname==worker-2", localMount)
 	s.requireWaiting("is on worker worker-1, which is draining")
 }
+
+func TestUnplacedSlotWakesWhenThePauseOfARollbackChangesTheOrder(t *testing.T) {
+	s := newContainerSimulation(t, 1)
+	for _, image := range []string{"v1", "v2"} {
+		// The host port keeps a second task off the worker, and a read-only mount permits start-first.
+		service := makeDatabaseSpec(image, 1, readOnlyMount)
+		service.Task.Ports = []*api.Port{{Target: 80, Published: 80}}
+		service.Rollback = &api.UpdatePolicy{StartFirst: true, ProgressDeadlineMs: 3000}
+		s.deployService(service)
+		s.runUntilSettled()
+	}
+	s.runBlock(func(o *Orchestrator) {
+		_, err := o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
+		s.requireNoError(err)
+	})
+	s.requireAssigned(0, "v2")
+	count := newReader(s.fleet).Summarize().GetTasksAwaitingData()
+	s.require(count == 1, "%d tasks await data during the rollback, expected 1", count)
+
+	s.runFor(10)
+	count = newReader(s.fleet).Summarize().GetTasksAwaitingData()
+	s.require(count == 0, "%d tasks await data after the pause, expected 0", count)
+}

@@ -153,23 +153,6 @@ func retryUnplacedSlots(st *store.Store, s *store.Service) {
 	}
 }
 
-// retrySlotOf makes the slot of the deleted task t vacant if it is unplaced. t may have restricted it although it awaits
-// another worker, and may belong to an earlier service of the same name.
-func (c *taskController) retrySlotOf(t *store.Task) {
-	if !c.store.UsesData(t) {
-		return
-	}
-	s, err := c.store.FindServiceByName(t.Template.ServiceName)
-	if err != nil || s.IsGlobal() {
-		return
-	}
-	if sl := s.GetSlot(t.Slot); sl != nil && sl.Phase == store.PhaseUnplaced {
-		s = c.store.EditService(s.GetIndex())
-		c.store.WriteSlot(s, t.Slot, sl.Vacate(sl.Cause))
-		c.store.Queues.Enqueue(s)
-	}
-}
-
 // recordVolumes records where t, which may have run, has used its volumes. Local ones pin its slot to that worker.
 func (c *taskController) recordVolumes(t *store.Task) {
 	if c.store.UsesData(t) && !t.DataDiscarded {

@@ -120,6 +120,9 @@ func (st *Store) WriteTask(previous, next *Task) {
 	if subject.Template.Data.IsStateful() {
 		st.Volumes.replaceUser(previous, next)
 	}
+	if !subject.Template.Global {
+		st.markSlotAffinityChanged(subject.Template.ServiceName, subject.Slot)
+	}
 	st.publishEndpoint(s, subject, next)
 	st.Log.logTask(subject.ID, next)
 }

@@ -185,6 +185,28 @@ func (v *volumes) ListWaiters(workerIndex uint32) (slots []SlotReference) {
 	return slots
 }
 
+// markSlotAffinityChanged sets Block.HasAffinityChange if the slot with number of the service serviceName is unplaced.
+func (st *Store) markSlotAffinityChanged(serviceName string, number uint32) {
+	if st.Volumes.waiters.Len() == 0 {
+		return
+	}
+	index, found := st.ServicesByName.Get(serviceName)
+	if !found {
+		return
+	}
+	if sl := st.Services.Get(index).GetSlot(number); sl != nil && sl.Phase == PhaseUnplaced {
+		st.Block.HasAffinityChange = true
+	}
+}
+
+// MarkPolicyChanged notes that GetRolloutPolicy of s may have changed, which decides whether the next task of an
+// unplaced slot may be held beside its predecessor.
+func (st *Store) MarkPolicyChanged(s *Service) {
+	if !s.IsGlobal() && s.PhaseCounts[PhaseUnplaced] > 0 {
+		st.Block.HasAffinityChange = true
+	}
+}
+
 // ListAwaitedWorkers returns the distinct AwaitedWorker values of all unplaced slots, in ascending order.
 func (v *volumes) ListAwaitedWorkers() (indexes []uint32) {
 	for key, found := v.waiters.Min(); found; {
@@ -232,6 +254,7 @@ func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker
 	if st.IsBelowLevel3() || template.Global {
 		return
 	}
+	st.markSlotAffinityChanged(template.ServiceName, number)
 	for _, volume := range template.Data.LocalVolumes {
 		st.setLocation(makeSlotPrefix(template.ServiceName, number)+volume.hash, template, w)
 	}
