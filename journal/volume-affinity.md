@@ -65,3 +65,12 @@ keep the databases of that worker from restarting.
 - That this list of events was complete. 12 of about 39,000 further histories still failed. Among the causes were the pause of a rollback, which changes the
   update order, and the stop of a predecessor on another worker than the awaited one. A change of the rollout policy, and any write of a task or a
   location of an unplaced slot, now set the flag too.
+- That only a stop or an exit frees a worker. A new task takes the stopping ones of its slot out of the replica count (seed 5,039,002,485).
+
+## Open failures
+
+- Seed 4,009,000,406 of `TestRandomHistoriesConvergeAcrossARaiseWithVolumes` is a livelock. The exit of a canceled held task makes room for a moment,
+  so missing replicas count as unready, which cancels the next hold. The old tasks keep running. Excusing those replicas in `canStopPredecessor` ended
+  the livelock, but exceeded the availability budget in seed 118 of the operator histories, and was reverted. Giving that room to the missing replicas
+  first is untried.
+- Seed 9,007,034,453 of `TestRandomHistoriesKeepInvariantsAndConvergeWithVolumes` left a service pending although a task fitted.

@@ -114,7 +114,10 @@ func (st *Store) WriteTask(previous, next *Task) {
 			st.WorkerSets.indexTerm(port, w.Index, next != nil || w.UsesPort(port, nil))
 		}
 	}
-	if next == nil || after.assigned < before.assigned {
+	// A new or released task can keep the stopping tasks of its slot from counting toward a replica limit.
+	isNewOrReleased := next != nil && (previous == nil || (previous.Held && !next.Held))
+	mayLowerReplicaCount := isNewOrReleased && len(w.Tasks) > int(w.AssignedCount) && !st.IsBelowLevel3()
+	if next == nil || after.assigned < before.assigned || mayLowerReplicaCount {
 		st.MarkFreed(w)
 	}
 	if subject.Template.Data.IsStateful() {
