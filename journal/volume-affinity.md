@@ -73,4 +73,5 @@ keep the databases of that worker from restarting.
   so missing replicas count as unready, which cancels the next hold. The old tasks keep running. Excusing those replicas in `canStopPredecessor` ended
   the livelock, but exceeded the availability budget in seed 118 of the operator histories, and was reverted. Giving that room to the missing replicas
   first is untried.
-- Seed 9,007,034,453 of `TestRandomHistoriesKeepInvariantsAndConvergeWithVolumes` left a service pending although a task fitted.
+- Seed 9,007,034,453 of `TestRandomHistoriesKeepInvariantsAndConvergeWithVolumes` leaves a service with a vacant slot or a missing replica that is
+  neither queued nor counted as pending. No task of it fits at that time. The cause is unknown.
