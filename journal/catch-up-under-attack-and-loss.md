@@ -67,6 +67,12 @@ The log repeats the journal's sequence, which exposes a journal from a backup. A
 record now names its manager. A random ID of the journal would not do, because a backup from before a rejoin has another ID and is stale all the same.
 A log of 0.2.0 has no name. Ignoring its sequence could allow a second vote, and trusting it could stop the cluster, so the manager exits and asks the operator.
 
+## A pinned snapshot
+
+A review found that the faulty manager could pin an old snapshot at the honest ones, serve it first to a wiped manager, and so impose the replay of the pinned log at
+the lowest rate. With 32 MiB pinned, a rejoin took 25 to 49 s instead of 0.2, and the faulty manager's own replacement 40 to 44 s instead of 6.3. A manager now takes a
+newer snapshot after a jump if that skips twice as much: 0.3 and 6.3 s, in virtual time.
+
 ## Still unexplained
 
 A review saw one commit gap of 3.3 s on 0.2.0, after the largest region was cut off and its manager then flooded view changes. Nine such runs with

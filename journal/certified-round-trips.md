@@ -57,6 +57,7 @@ The worst sustained case is no longer a lying leader. It is the honest north, af
 | the review | A rejoin nonce ended a term while a follower still supported the leader's choice of a successor, and so deposed that successor: five times a minute. | The choice is over after half a second, before any term can end. |
 | the review | A manager with links inflated to 850 ms led once two honest ones were excluded. | A far more distant last manager is never chosen. |
 | the second review | A viewer's expensive commands made followers exceed their share at the leader, which dropped commands that they timed: three honest depositions in 12 s. | The sender keeps to the receiver's budget, by signer, and does not time what it has not sent. |
+| the second review | A forwarded command was decoded on the stream's goroutine, 12 ms for a dense one, so a client that sent only to the leader could make its blocks late. The cost was measured, the attack only argued. | Each stream's gossip has a bounded queue and a goroutine. |
 
 When I first stopped choosing the last-ranked manager at all, a slow manager came back sooner among leaders that all stall, and led 4.6% of the time where the
 test allows 3.75%.
@@ -69,3 +70,27 @@ short term. I had first guessed twice the planned number, before the short terms
 three times in two minutes, at a p99 of 93 ms. A timeout above the round trip would miss the goal of 150 ms for a failed leader.
 
 The 20 constants do not count a few ratios in the code, such as the half second as half of the short term, nor the pool's limits for large commands.
+
+## Thirty random networks
+
+`quorate-lab search --evaluations 6 --load examples/strategies --round-trips …` ran on f0a6c36's policy, in virtual time and in all four positions. Each network has
+round trips drawn from 20 to 60 ms, and in six of them one region is at 200 ms. The bound is the design's model of the worst minute. Six evaluations are a short search.
+
+| networks | worst p99 above the bound of its position | worst region or operator above the network's bound | honest managers deposed |
+| --- | ---: | ---: | --- |
+| 24 within 60 ms | at most 12 ms | at most 22 ms | none |
+| 6 with a region at 200 ms | 55 to 86 ms | 56 to 94 ms | in all six |
+
+**The distant region misses the goal of 25 ms, and this is not fixed.** Each of the six strategies that depose an honest leader has a client that sends commands of
+0.8 to 2 MB to only some managers. I traced two. The new leader proposes that backlog, which fills its window of 8 MiB, and must then wait for a commit. The faulty manager
+withholds its votes, so that commit needs the distant region. Since the first review, a late block causes a complaint whatever the window.
+
+I first suspected the window's 96 blocks, and lengthened the interval at half of them. That changed almost nothing, and the trace showed bytes, so I reverted it.
+The likely fix has two parts: the leader keeps part of its window for small commands, and followers do not time a large one while the rest is full. Excusing a full window
+altogether would return the stall of 795 ms.
+
+## Failed terms still help a faulty leader
+
+Whatever deposes honest leaders raises the limits for the next faulty one. At ten times the fleet, the workers' handshakes and the setup depose five to seven within 30 s.
+The limits then reach 4 s, and a slow manager leads a whole term. Adding three times the recent peak cost of a block to the 45 ms gave one to five depositions, but no
+clear gain in p99, so it is not in the code.

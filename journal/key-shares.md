@@ -67,3 +67,9 @@ In a profile at peak load, signing, receiving and verifying 75 reports a second 
 manager's processor time, a part of it for each status update. Each step of a rollout waits for a report, and rollouts
 run at peak load too, so an interval that follows the load would slow them for about 2%. Handling heartbeats took 0.7%
 beside their system calls, and a lease needs a reply whichever message asks for it. The charges of `Rate` took 0.8%.
+
+## A deployer spent a worker's share
+
+A worker named all its networks in each directory request. With 2,048 long names the request ended the stream, and another tenant's network never arrived. With 4,032
+short ones and a stopped manager, the worker lost four leases. The request is now bounded, so such a worker refreshes each selection less often. The kind to look for is
+one key that makes an honest key exceed its share: [forwarded commands](certified-round-trips.md#what-was-wrong-at-first) were another case.
