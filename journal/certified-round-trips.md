@@ -89,6 +89,11 @@ I first suspected the window's 96 blocks, and lengthened the interval at half of
 The likely fix has two parts: the leader keeps part of its window for small commands, and followers do not time a large one while the rest is full. Excusing a full window
 altogether would return the stall of 795 ms.
 
+## Faulty from the start
+
+`quorate-lab search --seed 31 --faulty-from-start --evaluations 8` lets the manager inflate its links before they are certified. On the reference network, in virtual time,
+p99 is 91, 121, 123 and 78 ms for the four positions, and 136 ms for the worst region or operator. That is above the first review's 105 ms and above the target.
+
 ## Failed terms still help a faulty leader
 
 Whatever deposes honest leaders raises the limits for the next faulty one. At ten times the fleet, the workers' handshakes and the setup depose five to seven within 30 s.
