@@ -133,6 +133,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [state-store](state-store.md): sealing on other processors, flat indexes, writing in place, and storms of crashes.
 - [fleet-at-ten-times](fleet-at-ten-times.md): the tail latency, the setup and the restart at that size.
 - [separate-machines](separate-machines.md): what runs on separate machines exposed.
+- [separate-machines-at-mtu-1500](separate-machines-at-mtu-1500.md): BBR deposed leaders, and forwarding starved execution.
 - [feature-timings](feature-timings.md): the features whose time grew faster than their job.
 - [peer-comparison](peer-comparison.md): comparing fairly with SwarmKit, CometBFT and etcd.
 - [release-0.1.0-figures](release-0.1.0-figures.md): the figures of release 0.1.0 on separate machines, on lossy links and for each feature.
