@@ -22,6 +22,25 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	if reachesLevel3 {
 		o.store.MigrateLevel2Directory()
 		o.migrateLevel2()
+		o.resumeLevel2Removals()
+	}
+}
+
+// resumeLevel2Removals cancels the rollouts that feature level 2 started in removed services, and resets the replica
+// counts that their rollbacks restored.
+func (o *Orchestrator) resumeLevel2Removals() {
+	var indexes []uint32
+	for index, s := range o.store.Services.Ascend(0) {
+		if s.Removed && (s.Rollout.IsActive() || s.Replicas > 0) {
+			indexes = append(indexes, index)
+		}
+	}
+	for _, index := range indexes {
+		s := o.store.EditService(index)
+		o.revisions.setReplicas(s, 0, store.DeferCause(s.Rollout.Cause))
+		s.Rollout = store.Rollout{Number: s.Rollout.Number + 1}
+		o.store.UpdateFootprint(s, false)
+		o.store.Queues.Enqueue(s)
 	}
 }
 

@@ -167,6 +167,10 @@ func (c *revisionController) startRollout(s *store.Service, previous *api.Servic
 
 // revisitSlot has a rollout visit a slot that has just got a task of an earlier revision.
 func (c *revisionController) revisitSlot(s *store.Service, number uint32, cause *api.Cause) {
+	if s.Removed && !c.store.IsBelowLevel3() {
+		// The failure of a rollout would restore FallbackReplicas, and the remaining tasks would never stop.
+		return
+	}
 	// The task may violate a placement that an earlier rollout introduced.
 	s.Rollout.PlacementChanged = true
 	switch r := &s.Rollout; {
