@@ -66,12 +66,9 @@ keep the databases of that worker from restarting.
   update order, and the stop of a predecessor on another worker than the awaited one. A change of the rollout policy, and any write of a task or a
   location of an unplaced slot, now set the flag too.
 - That only a stop or an exit frees a worker. A new task takes the stopping ones of its slot out of the replica count (seed 5,039,002,485).
-
-## Open failures
-
-- Seed 4,009,000,406 of `TestRandomHistoriesConvergeAcrossARaiseWithVolumes` is a livelock. The exit of a canceled held task makes room for a moment,
-  so missing replicas count as unready, which cancels the next hold. The old tasks keep running. Excusing those replicas in `canStopPredecessor` ended
-  the livelock, but exceeded the availability budget in seed 118 of the operator histories, and was reverted. Giving that room to the missing replicas
-  first is untried.
-- Seed 9,007,034,453 of `TestRandomHistoriesKeepInvariantsAndConvergeWithVolumes` leaves a service with a vacant slot or a missing replica that is
-  neither queued nor counted as pending. No task of it fits at that time. The cause is unknown.
+- That a removal ends all rollouts of a service. Seed 9,007,034,453 looked like a missed wakeup, but the service was removed. During a removal of
+  several blocks, the reconciliation of a worker started a new rollout, whose failure restored the earlier replica count. The remaining tasks then
+  never stopped. A removed service now starts no rollout, and the raise to level 3 resumes such removals.
+- That vacant slots always go before missing replicas. In seed 4,009,000,406, the exit of a canceled held task freed capacity, so the missing replicas
+  counted as unready, which canceled the next hold, without end. Excusing those replicas in `canStopPredecessor` ended the livelock, but exceeded the
+  availability budget in seed 118 of the operator histories. Missing replicas now go before a hold on another worker, whose predecessor still serves.

@@ -47,6 +47,14 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		if isMissing && vacant != nil && !store.IsDirect(vacant.Cause) && store.IsDirect(s.Resizes[0].Cause) {
 			vacant = nil
 		}
+		if isMissing && vacant != nil && c.rollouts.yieldsToMissingReplicas(s, vacant) {
+			if targets == nil {
+				targets = c.scheduler.NewTargetSelector(s, r)
+			}
+			if _, found := targets.Peek(); found {
+				vacant = nil
+			}
+		}
 		if vacant == nil && c.addRestrictedSlot(s, r) {
 			targets = nil
 			continue

@@ -58,6 +58,17 @@ func hasUnplacedReplicas(s *store.Service) bool {
 	return s.Blocked || s.GetMissingCount() > 0
 }
 
+// yieldsToMissingReplicas reports whether missing replicas are placed before the vacant slot, whose predecessor still
+// serves. A missing replica that fits counts as unready in canStopPredecessor, so a hold that took its capacity could be
+// canceled and repeated without end.
+func (c *rolloutController) yieldsToMissingReplicas(s *store.Service, vacant *store.Slot) bool {
+	if c.store.IsBelowLevel3() || !s.Rollout.WaitsFor(vacant) || !c.tasks.canReinstate(vacant) {
+		return false
+	}
+	r, id := s.GetSlotRevision(vacant), vacant.PredecessorID
+	return c.store.FindTask(id).IsServing() && c.tasks.holdsSuccessor(s, id, r) && c.findWorkerToHoldOn(s, id, r) == nil
+}
+
 // findWorkerToHoldOn returns the predecessor's own worker if a task of r is held, and fits there once the predecessor has
 // stopped. Otherwise it returns nil.
 func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID uint64, r *store.ParsedRevision) *store.Worker {

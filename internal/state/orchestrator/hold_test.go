@@ -138,3 +138,33 @@ func TestHoldsBesideMissingReplicasAreNotRepeatedWithoutEnd(t *testing.T) {
 	s.runUntilSettled()
 	s.requireCounts(s.countImages(), map[string]int{"v2": 11})
 }
+
+func TestHoldsYieldCapacityToMissingReplicas(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	// Two jobs reserve all CPU of worker-0. The exit of the first frees enough for one task of db.
+	var exits []*statepb.TaskStatusUpdate
+	targetConstraints := []string{"node.hostname==worker-0"}
+	for index, cpuMillis := range []uint32{100, makeWorkerSpec(0).CpuMillis - 100} {
+		job := makeDatabaseSpec("job", 1)
+		job.Name, job.Task.CpuMillis = fmt.Sprintf("job-%d", index), cpuMillis
+		job.Placement = &api.Placement{Constraints: targetConstraints}
+		job.Restart = &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE}
+		s.deployService(job)
+		exits = append(exits, &statepb.TaskStatusUpdate{TaskId: s.listTasks(job.Name)[0].GetId(), Exited: true})
+	}
+	previous := makeDatabaseSpec("v1", 8)
+	previous.Placement = &api.Placement{MaxReplicasPerWorker: 4}
+	s.deployService(previous)
+	s.runUntilSettled()
+
+	next := makeDatabaseSpec("v2", 8)
+	next.Placement = &api.Placement{Constraints: targetConstraints, MaxReplicasPerWorker: 2}
+	next.Update = &api.UpdatePolicy{Parallelism: new(uint32(3)), ProgressDeadlineMs: 3000}
+	s.deployService(next)
+	for _, exit := range exits {
+		s.applyStatusUpdates(append(s.listStatusUpdates(), exit)...)
+	}
+	s.runUntilSettled()
+	s.requireAssigned(0, "v2 v2")
+	s.requireAssigned(1, "v1 v1 v1 v1")
+}
