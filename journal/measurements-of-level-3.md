@@ -1,0 +1,93 @@
+# Measurements of feature level 3
+
+These are the runs behind [Performance](../docs/performance.md). Each is `scripts/measure --seed SEED --duration DURATION SCENARIO` on a virtual machine with
+32 AMD EPYC vCPUs that ran nothing else. `4e8f58e` is release 0.2.0, measured with its own lab. Times are in ms, and "effect" is p50/p99/maximum.
+"Operator" is the effect p99 of the worst operator with 2,000 commands, and "gap" is the longest commit gap. Cores are those of the busiest manager, and MiB
+those of the largest honest one. Every run in the tables converged, applied all of its commands, and violated no promise. No run was discarded.
+
+## Stored strategies
+
+The scenario is `byzantine:manager:N:strategy:examples/strategies/NAME.json`, where the name gives N. Each commit has its own `manager-1-large-blocks.json`,
+and those runs alternated. A strategy delays nothing in its first 19 to 22 s, so a run of 40 s has a smaller share of attacked commands than one of 60 s.
+`manager-1.json` and `manager-2.json` were not run.
+
+| commit | seed | s | strategy | effect | operator | read p99 | gap | cores | MiB |
+| --- | --- | --- | --- | --- | ---: | ---: | ---: | ---: | ---: |
+| `4e8f58e` | 2701 | 60 | `manager-1-large-blocks` | 73.3/149.5/328 | 161 | 101.7 | 236 | 1.31 | 451 |
+| `de2a48f` | 2701 | 60 | `manager-1-large-blocks` | 73.4/105.4/156 | 114 | 93.4 | 61 | 1.31 | 282 |
+| `4e8f58e` | 2702 | 60 | `manager-1-large-blocks` | 69.8/128.4/224 | 107 | 89.5 | 80 | 1.31 | 505 |
+| `de2a48f` | 2702 | 60 | `manager-1-large-blocks` | 70.5/101.6/175 | 107 | 92.4 | 55 | 1.25 | 276 |
+| `4e8f58e` | 2703 | 60 | `manager-1-large-blocks` | 71.1/122.0/223 | 132 | 93.1 | 77 | 1.22 | 451 |
+| `de2a48f` | 2703 | 60 | `manager-1-large-blocks` | 72.4/104.4/165 | 113 | 92.5 | 59 | 1.20 | 273 |
+| `20d0ea6` | 2711 | 40 | `manager-1-stall` | 67.1/120.3/225 | 131 | 96.1 | 65 | 1.16 | 424 |
+| `20d0ea6` | 2711 | 40 | `manager-3` | 67.1/93.9/131 | 99 | 103.1 | 37 | 1.20 | 445 |
+| `20d0ea6` | 2712 | 40 | `manager-1-deposed` | 65.0/97.7/161 | 88 | 92.3 | 74 | 1.08 | 278 |
+| `20d0ea6` | 2713 | 40 | `manager-2-deadline` | 76.3/98.3/128 | 102 | 102.9 | 52 | 1.08 | 280 |
+| `20d0ea6` | 2714 | 40 | `manager-2-large-commands` | 66.1/117.5/183 | 124 | 103.8 | 58 | 1.16 | 427 |
+| `20d0ea6` | 2715 | 40 | `manager-2-stall` | 68.1/100.4/248 | 105 | 104.8 | 62 | 1.19 | 353 |
+| `20d0ea6` | 2716 | 40 | `manager-0` | 64.0/92.2/126 | 88 | 102.9 | 36 | 1.10 | 455 |
+
+## Behaviors
+
+Commit `20d0ea6`, 25 s, `byzantine:manager:1:NAME@0s`. The faulty manager's counters show that each behavior acted. The limit for effect p99 is 250.
+
+| seed | behavior | effect | operator | read p99 | gap | cores | MiB |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: |
+| 2711 | `block-base-fetch` | 73.7/103.8/186 | 107 | 92.7 | 99 | 1.05 | 310 |
+| 2712 | `serialize-fetch` | 73.4/100.6/177 | 92 | 94.2 | 101 | 1.11 | 320 |
+| 2713 | `fill-peer-budgets` | 74.8/98.8/170 | 88 | 95.7 | 151 | 1.02 | 346 |
+| 2714 | `displacement-flood` | 73.4/99.9/134 | 95 | 93.1 | 124 | 1.06 | 270 |
+| 2715 | `censor-large`, with `large-specs` | 75.3/102.7/135 | 107 | 96.3 | 73 | 1.17 | 535 |
+| 2716 | `slow-serving`, with `wipe:manager:3@5s` | 59.6/89.1/118 | 91 | 92.9 | 55 | 1.30 | 278 |
+
+In each of the first four runs, the logs also hold two complaints about each of two honest leaders. Their authors were not recorded. In the last, the
+wiped manager was ready after 1,168 ms, and its workers were connected after 1,620.
+
+## Earlier single runs
+
+Commit `d531655`, 45 s unless stated, before the [last changes to CPU time](manager-wakeups.md).
+
+| scenario | figures |
+| --- | --- |
+| `peak` | effect p99 74.5; 1.38 cores; 366 MiB |
+| `manager-1-large-blocks` | effect p99 107.2; operator 120; maximum 205 |
+| `manager-2-deadline` | effect p99 100.6; operator 104 |
+| The leader fails (T5) | gap 109 |
+| Bursts with a slow leader (T6), 30 s | effect p99 114.3 |
+| `no-delay` | effect p99 6.7; 0.18 core when idle |
+| `rate=25000` | effect p99 360; 0.5% refused |
+
+## The peers beside release 0.2.0
+
+They were not rerun. These are the whole tables, of which the manual keeps four rows.
+
+`bench/build && bin/quorate-bench --seed 1121` runs the systems side by side over loopback, with 4 cores for each server.
+[bench/README.md](../bench/README.md) says how each is tuned. A list has one figure for each of three runs. SwarmKit took
+part in the first only.
+
+2,000 workers, 30,000 tasks and 400 scale commands/s for 15 s. Every command took effect in both systems.
+
+| | Quorate, 4 managers | SwarmKit v2.1.3, 3 managers |
+| --- | ---: | ---: |
+| setup | 0.6, 0.6, 1.0 s | 73.8 s |
+| ack p50 | 2.4, 2.8, 2.6 ms | 142 ms |
+| ack p99 | 4.4, 40.6, 17.0 ms | 11.4 s |
+| effect p50 | 2.7, 3.1, 2.9 ms | 2.8 s |
+| effect p99 | 4.7, 42.8, 19.4 ms | 39.9 s |
+| cores, busiest manager | 1.01, 1.18, 1.12 | 2.09 |
+| cores, all managers | 3.98, 4.53, 4.37 | 3.88 |
+| memory, largest manager | 336, 334, 334 MiB | 1,051 MiB |
+
+Ordering unsigned 200-byte payloads, with fsync. The peak is the best 5 s closed loop of 1,024, 4,096 and 16,384 clients.
+
+| | Quorate core, 4 replicas | CometBFT v1.0.1, 4 validators | etcd v3.7.4, 3 members |
+| --- | ---: | ---: | ---: |
+| ack p50 at 400/s, ms | 2.1, 2.3, 2.0 | 42.9, 23.0, 21.7 | 2.1, 1.9, 1.9 |
+| ack p99 at 400/s, ms | 3.5, 13.1, 12.3 | 74.1, 48.7, 37.8 | 3.9, 3.6, 3.3 |
+| peak, thousand payloads/s | 568, 508, 717 | 43, 36, 43 | 65, 49, 48 |
+| ack p99 at the peak, ms | 67, 95, 44 | 563, 596, 514 | 100, 151, 134 |
+
+- 400 commands/s overloads SwarmKit, so its latencies are mostly queueing.
+- etcd runs without TLS. The core's clients are in its own processes, which favors the core.
+- In two runs, the p99 of Quorate and of its core was far above etcd's, although the host withheld little CPU. The cause
+  is unknown.
