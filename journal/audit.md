@@ -63,3 +63,5 @@ The audit's effect is 3 ms later. It includes the wait for the next poll of `/pr
 ## Repeats
 
 A full round passed all 17 checks at `f926890` (seed 310) and at `03ebdb4` (seed 505), after the changes to orders, reports and shares.
+At `1206a0a` (seed 1307), a round with all 27 behaviors passed too: 38,072 commands, 7,929 reads, and a longest gap of 1.4 s. In it, `censor-large`,
+`fill-peer-budgets` and both slow behaviors counted none of their main action, so it says little about those four.

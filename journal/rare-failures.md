@@ -51,3 +51,10 @@ Returning the part that has been copied was rejected: `--tail` would show lines 
 | `TestEveryAttackIsTriedAndFails` | Inferred: the attack `slow` got the faulty manager excluded just after the next attack had found it leading, so it never had its turn. | An attack that needs the leader always restarts the managers first. |
 | `TestFocusStaysDuringRollout` | The rollout ended between two updates of the page. | The first rollout waits until the page has shown it. |
 | `TestLargeSecretsDoNotTravelBetweenManagers` | Not reproduced in ten runs on four cores. Its managers took 1.5 s each to start, and a stalled manager fetches whole blocks. | It no longer runs beside the package's other tests. Its limit is unchanged. |
+
+## Tests that failed only in the whole suite
+
+- Nine private engines did not start within a minute, all at the same step. The likely cause is that unmounting an overlay syncs the file system below it,
+  which other tests kept busy. The engines' storage is on a tmpfs now, and the failure has not returned. Benchmarks keep the disk.
+- `RunOnVirtualTime` uses the real clock under the race detector. A test that counts missed deadlines must therefore run without it, and so must the two
+  attacks whose leader signs megabytes during its term.

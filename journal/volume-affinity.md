@@ -72,3 +72,6 @@ keep the databases of that worker from restarting.
 - That vacant slots always go before missing replicas. In seed 4,009,000,406, the exit of a canceled held task freed capacity, so the missing replicas
   counted as unready, which canceled the next hold, without end. Excusing those replicas in `canStopPredecessor` ended the livelock, but exceeded the
   availability budget in seed 118 of the operator histories. Missing replicas now go before a hold on another worker, whose predecessor still serves.
+
+At `1206a0a`, 100,000 new histories keep the data invariants, and the two convergence properties with volumes pass 50,000 each. Their failures
+had been as rare as one in 26,000, so the few hundred histories of a normal test run say little about wakeups.
