@@ -138,7 +138,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [peer-comparison](peer-comparison.md): comparing fairly with SwarmKit, CometBFT and etcd.
 - [release-0.1.0-figures](release-0.1.0-figures.md): the figures of release 0.1.0 on separate machines, on lossy links and for each feature.
 - [measurements-of-pipelined-release](measurements-of-pipelined-release.md): every run of the targets, beside release 0.1.0.
-- [Measurements of feature level 3](measurements-of-level-3.md): each run behind the current figures
+- [measurements-of-level-3](measurements-of-level-3.md): every run of the targets, beside release 0.2.0.
 - [runs-of-release-0.2.0](runs-of-release-0.2.0.md): each case of the fault matrix, and the lab's runs on lossy links.
 - [retired-measurements](retired-measurements.md): costs of single components that once stood in the manual.
 

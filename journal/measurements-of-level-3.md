@@ -26,6 +26,12 @@ and those runs alternated. A strategy delays nothing in its first 19 to 22 s, so
 | `20d0ea6` | 2714 | 40 | `manager-2-large-commands` | 66.1/117.5/183 | 124 | 103.8 | 58 | 1.16 | 427 |
 | `20d0ea6` | 2715 | 40 | `manager-2-stall` | 68.1/100.4/248 | 105 | 104.8 | 62 | 1.19 | 353 |
 | `20d0ea6` | 2716 | 40 | `manager-0` | 64.0/92.2/126 | 88 | 102.9 | 36 | 1.10 | 455 |
+| `1206a0a` | 2721 | 60 | `manager-1-stall` | 72.9/103.6/247 | 121 | 93.3 | 68 | 1.10 | 432 |
+| `1206a0a` | 2722 | 60 | `manager-1-stall` | 71.7/129.4/259 | 136 | 101.2 | 128 | 1.22 | 402 |
+| `1206a0a` | 2723 | 60 | `manager-1-stall` | 72.4/105.5/242 | 108 | 92.8 | 58 | 1.10 | 428 |
+
+The host withheld under 4 vCPU seconds from each run before seed 2721. In the worst run, seed 2722, the logs hold complaints about two honest leaders, and
+the faulty leader's limit for overdue blocks had grown from 120 to 480 ms. The next worst, seed 2711, also has complaints about an honest leader.
 
 ## Behaviors
 
@@ -42,6 +48,49 @@ Commit `20d0ea6`, 25 s, `byzantine:manager:1:NAME@0s`. The faulty manager's coun
 
 In each of the first four runs, the logs also hold two complaints about each of two honest leaders. Their authors were not recorded. In the last, the
 wiped manager was ready after 1,168 ms, and its workers were connected after 1,620.
+
+## The other targets
+
+The two commits alternated, one round for each seed. A round of `1206a0a` included the run of `manager-1-stall` above, and lasted 290 s. The host withheld
+29, 100 and 3 vCPU seconds from its three rounds, and 2, 18 and 2 from the rounds of `4e8f58e`, which lasted 117 to 138 s.
+
+| name | scenario | s |
+| --- | --- | ---: |
+| peak (T2, T7, T10, T12) | `peak` | 30 |
+| no delay (T3, idle cost) | `no-delay` | 10 |
+| bursts (T6) | `bursts,byzantine:leader:slow@5s` | 35 |
+| closed loop (T4) | `closed-loop,byzantine:manager:1:slow@0s` | 10 |
+| failures (T5, T11) | `kill:leader@5s+3s,wipe:follower@17s,pause:leader@29s+3s,partition:leader@40s+3s,byzantine:leader:withhold-block@52s` | 60 |
+
+| name | commit | seed | effect | read p99 | gap | setup, s | cores | MiB | other |
+| --- | --- | --- | --- | ---: | ---: | ---: | ---: | ---: | --- |
+| peak | `4e8f58e` | 2721 | 49.5/68.1/103 | 87.1 | 46 | 1.1 | 1.26 | 359 | |
+| peak | `1206a0a` | 2721 | 50.1/66.5/98 | 87.1 | 43 | 0.8 | 1.04 | 278 | |
+| peak | `4e8f58e` | 2722 | 52.5/75.7/102 | 87.8 | 40 | 0.9 | 1.40 | 359 | |
+| peak | `1206a0a` | 2722 | 53.1/76.5/97 | 88.0 | 41 | 0.9 | 1.24 | 279 | |
+| peak | `4e8f58e` | 2723 | 55.7/69.3/98 | 87.5 | 34 | 0.9 | 1.32 | 350 | |
+| peak | `1206a0a` | 2723 | 56.3/69.8/99 | 87.5 | 34 | 0.9 | 1.05 | 276 | |
+| no delay | `4e8f58e` | 2721 | 2.6/5.2/8 | 3.4 | 8 | 0.7 | 1.13 | 357 | idle 0.16 |
+| no delay | `1206a0a` | 2721 | 2.7/5.0/16 | 3.2 | 12 | 0.7 | 1.06 | 270 | idle 0.14 |
+| no delay | `4e8f58e` | 2722 | 3.0/5.7/11 | 3.4 | 10 | 0.8 | 1.32 | 368 | idle 0.19 |
+| no delay | `1206a0a` | 2722 | 3.5/6.4/21 | 4.0 | 10 | 0.8 | 1.29 | 262 | idle 0.16 |
+| no delay | `4e8f58e` | 2723 | 2.7/5.5/10 | 4.0 | 8 | 0.7 | 1.14 | 358 | idle 0.17 |
+| no delay | `1206a0a` | 2723 | 2.9/5.5/11 | 3.4 | 9 | 0.6 | 1.10 | 265 | idle 0.15 |
+| bursts | `4e8f58e` | 2721 | 73.9/118.6/171 | 94.9 | 56 | 1.0 | 1.40 | 408 | operator 123 |
+| bursts | `1206a0a` | 2721 | 76.2/110.3/154 | 96.3 | 57 | 0.9 | 1.09 | 343 | operator 108 |
+| bursts | `4e8f58e` | 2722 | 73.5/131.5/193 | 96.7 | 72 | 1.1 | 1.50 | 404 | operator 149 |
+| bursts | `1206a0a` | 2722 | 80.5/123.4/180 | 108.8 | 71 | 1.1 | 1.30 | 348 | operator 131 |
+| bursts | `4e8f58e` | 2723 | 74.2/127.1/182 | 96.4 | 48 | 1.0 | 1.44 | 406 | operator 132 |
+| bursts | `1206a0a` | 2723 | 77.0/114.2/148 | 96.9 | 58 | 0.9 | 1.14 | 353 | operator 122 |
+| closed loop | `4e8f58e` | 2721 | 72.5/106.9/167 | 101.8 | 69 | 0.8 | 1.56 | 350 | 995/s |
+| closed loop | `1206a0a` | 2721 | 75.8/110.0/161 | 102.3 | 81 | 1.0 | 1.41 | 295 | 912/s |
+| closed loop | `1206a0a` | 2722 | 75.5/112.2/169 | 108.8 | 56 | 0.9 | 1.36 | 290 | 917/s |
+| closed loop | `1206a0a` | 2723 | 74.9/108.8/163 | 102.3 | 81 | 0.9 | 1.28 | 283 | 926/s |
+| failures | `1206a0a` | 2721 | 60.2/96.5/209 | 121.6 | 129 | 0.8 | 1.24 | 339 | restart 815, rejoin 991, workers 1,464 |
+| failures | `1206a0a` | 2722 | 62.4/102.1/216 | 121.8 | 118 | 1.0 | 1.27 | 315 | restart 989, rejoin 1,217, workers 1,766 |
+| failures | `1206a0a` | 2723 | 63.0/98.8/213 | 121.8 | 123 | 0.8 | 1.12 | 320 | restart 871, rejoin 962, workers 1,457 |
+
+The closed loop is 7 to 8% slower than in the one run of `4e8f58e`. The scenarios `replacement`, `lossy` and `rate=25000` were not run on this commit.
 
 ## Earlier single runs
 
