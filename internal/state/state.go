@@ -26,7 +26,7 @@ import (
 )
 
 // FeatureLevel is the newest state machine behavior that this release implements.
-const FeatureLevel = 3
+const FeatureLevel = 4
 
 // State is the cluster state after one block. It is safe for concurrent use. Callers must not modify the
 // messages that its methods return.

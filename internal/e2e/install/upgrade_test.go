@@ -14,13 +14,27 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/release"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
-func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
+// runForEachRollingRelease runs test on a cluster of each release from which a rolling upgrade can start.
+func runForEachRollingRelease(t *testing.T, test func(t *testing.T, c *processCluster)) {
 	t.Parallel()
-	c := startRelease(t, release.Level2Commit)
+	for name, commit := range map[string]string{"0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, startRelease(t, commit))
+		})
+	}
+}
+
+func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
+	runForEachRollingRelease(t, checkRollingUpgrade)
+}
+
+func checkRollingUpgrade(t *testing.T, c *processCluster) {
 	load, signals := c.startLoad(c.createThroughCLI, c.createThroughClient), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 	for index, name := range slices.Concat(managerNames, workerNames[:1]) {
 		c.upgradeProcess(name, signals[index%2])
@@ -51,8 +65,10 @@ func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 
 // One manager of each release loses its data while its three peers run the other release.
 func TestManagersOfBothReleasesCatchUpFromEachOther(t *testing.T) {
-	t.Parallel()
-	c := startRelease(t, release.Level2Commit)
+	runForEachRollingRelease(t, checkCatchUpBetweenReleases)
+}
+
+func checkCatchUpBetweenReleases(t *testing.T, c *processCluster) {
 	load := c.startLoad(c.createThroughClient)
 	// The logs no longer reach back to the genesis after four snapshots.
 	for revision := range 60 {
@@ -98,21 +114,22 @@ func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
 }
 
 func (c *processCluster) raiseFeatureLevel() {
-	const advice = "quorate feature-level 3"
+	level := fmt.Sprint(state.FeatureLevel)
+	advice := "quorate feature-level " + level
 	if output := c.runProgram(c.newBinary, "status"); !strings.Contains(output, advice) {
 		c.t.Errorf("the status of an upgraded cluster lacks %q:\n%s", advice, output)
 	}
 	// The command is rejected until a report of each upgraded manager has committed.
-	testcluster.WaitUntil(c.t, func() error { return c.newCommand(c.newBinary, "feature-level", "3").Run() })
+	testcluster.WaitUntil(c.t, func() error { return c.newCommand(c.newBinary, "feature-level", level).Run() })
 	if output := c.runProgram(c.newBinary, "status"); strings.Contains(output, advice) {
-		c.t.Errorf("the status at level 3 has %q:\n%s", advice, output)
+		c.t.Errorf("the status at level %s has %q:\n%s", level, advice, output)
 	}
 }
 
 // No manager of the old release is left to catch up from, so each data directory must open by itself.
 func TestDataBackupAndReceiptsOfEveryKilledReleaseOpen(t *testing.T) {
 	t.Parallel()
-	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit} {
+	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startRelease(t, commit)

@@ -45,7 +45,7 @@ type simulation struct {
 
 var regions = []string{"north", "east", "south", "west"}
 
-const newestFeatureLevel = 3
+const newestFeatureLevel = 4
 
 // level1Reporter makes the simulations that it is passed to start at feature level 1.
 type level1Reporter struct{ reporter }
@@ -53,12 +53,17 @@ type level1Reporter struct{ reporter }
 // level2Reporter does the same for feature level 2.
 type level2Reporter struct{ reporter }
 
+// level3Reporter does the same for feature level 3.
+type level3Reporter struct{ reporter }
+
 func getFeatureLevel(t reporter) uint32 {
 	switch t.(type) {
 	case level1Reporter:
 		return 1
 	case level2Reporter:
 		return 2
+	case level3Reporter:
+		return 3
 	}
 	return newestFeatureLevel
 }

@@ -13,7 +13,7 @@
 //	revisionController  the desired spec and replica count (revision.go, resize.go)
 //
 // volumes.go has the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
-// branches on Store.IsLevel1 and Store.IsBelowLevel3.
+// branches on Store.IsLevel1, Store.IsBelowLevel3 and Store.IsBelowLevel4.
 package orchestrator
 
 import (

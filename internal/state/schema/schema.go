@@ -18,7 +18,7 @@ import (
 )
 
 // NewestReleasedLevel is the highest level whose schema and golden hashes are final. A release raises it.
-const NewestReleasedLevel = 2
+const NewestReleasedLevel = 3
 
 var (
 	//go:embed level1.txt
@@ -27,8 +27,10 @@ var (
 	level2Additions string
 	//go:embed level3.txt
 	level3Additions string
+	//go:embed level4.txt
+	level4Additions string
 
-	additionsByLevel = []string{1: level1Additions, 2: level2Additions, 3: level3Additions}
+	additionsByLevel = []string{1: level1Additions, 2: level2Additions, 3: level3Additions, 4: level4Additions}
 )
 
 // Message is a message type at one feature level.
