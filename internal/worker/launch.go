@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,10 +20,14 @@ import (
 // driver, so that each start follows its check of the certificate at once.
 const maxConcurrentStarts = 16
 
+// slowStartTimeout is the time after which a call of Start no longer counts, so that tasks whose mounts block do not
+// block all others.
+const slowStartTimeout = 5 * time.Second
+
 // launcher is the agent's state for the tasks on their way through the driver's Prepare and Start.
 type launcher struct {
 	traits driver.Traits
-	// startingCount is the number of tasks in phaseStarting.
+	// startingCount is the number of tasks that have entered phaseStarting within slowStartTimeout, and are still in it.
 	startingCount int
 }
 
@@ -158,11 +163,25 @@ func (a *Agent) startTask(assignment *workerpb.Assignment, t *task) bool {
 	a.launcher.startingCount++
 	isAuthorized := a.callDriver(assignment, func(d driver.Driver) {
 		a.background.Go(func() {
+			slowTimer := time.AfterFunc(slowStartTimeout, func() {
+				a.mutex.Lock()
+				defer a.mutex.Unlock()
+				a.launcher.startingCount--
+				a.requestReconcile()
+			})
 			status := d.Start(*t.request)
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
-			a.launcher.startingCount--
-			a.finishLaunch(t, status)
+			if slowTimer.Stop() {
+				a.launcher.startingCount--
+			}
+			if status.Started || status.Exited {
+				a.finishLaunch(t, status)
+			} else {
+				// The next pass removes the task as if it were omitted, and then admits it again.
+				t.releaseRequest()
+				t.phase, t.isOmitted = phasePrepared, true
+			}
 			a.requestReconcile()
 		})
 	})

@@ -26,6 +26,8 @@ type Driver interface {
 	// returns soon after ctx ends. A failed call leaves nothing behind, and the next Attach discards a successful one.
 	Prepare(ctx context.Context, task Task) error
 	// Start returns when the prepared task runs or has failed to start. It never runs an ID twice, unless Remove came between.
+	// A status with neither Started nor Exited means that none of the task's code has run, and that it needs Remove and
+	// another Prepare.
 	Start(task Task) Status
 	// Stop sends the task's stop signal, and kills the task after its grace period. It does not wait for the exit.
 	Stop(taskID uint64)

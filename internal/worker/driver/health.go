@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -16,6 +18,9 @@ import (
 
 // ErrProbeUnavailable is the result of a probe that could not run through no fault of the task. It is not a failure.
 var ErrProbeUnavailable = errors.New("the probe could not run")
+
+// resourceErrors mean that the agent lacks the descriptors, memory, processes or local ports for a probe.
+var resourceErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.EAGAIN, syscall.EADDRNOTAVAIL}
 
 // RunHealthCheck probes a task until ctx ends, and then returns nil, or until the task is unhealthy, and then returns
 // why. It calls onHealthy at the first success, unless isHealthy is set already.
@@ -63,6 +68,9 @@ func runProbe(ctx context.Context, probe func(context.Context) error, timeout ti
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := probe(ctx)
+	if slices.ContainsFunc(resourceErrors, func(target error) bool { return errors.Is(err, target) }) {
+		return fmt.Errorf("%w: %w", ErrProbeUnavailable, err)
+	}
 	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrProbeUnavailable) {
 		return fmt.Errorf("no result within %v", timeout)
 	}

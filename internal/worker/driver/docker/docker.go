@@ -1,8 +1,8 @@
 // Package docker is a driver that runs each task as a container of the Docker Engine on the worker's machine.
 //
-// The engine is the only store of its tasks: record.go describes the labels. prepare.go, image.go, files.go and
-// container.go turn a spec into a container, supervise.go and health.go follow it until its exit, and logs.go copies
-// its output.
+// The engine stores its tasks: record.go describes the labels, and markers.go the files that add to them. prepare.go,
+// image.go, files.go and container.go turn a spec into a container, and start.go starts it. supervise.go, health.go and
+// exit.go follow it until its exit, and logs.go copies its output.
 package docker
 
 import (
@@ -13,15 +13,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorate/quorate/api"
@@ -47,6 +46,11 @@ type Config struct {
 	MaxDiskPercent float64
 	// Logger is optional.
 	Logger *slog.Logger
+
+	// Tests set these two, to run against a fake engine without touching the machine's network. The default of
+	// procDirectory is /proc.
+	procDirectory string
+	lacksRouter   bool
 }
 
 // Driver implements driver.Driver.
@@ -64,15 +68,17 @@ type Driver struct {
 	// routerError, if set, is why router is nil.
 	routerError error
 	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
-	owner string
+	owner  string
+	bootID string
 	// ctx ends at Close, and with it the goroutines that background counts.
 	ctx                 context.Context
 	cancel              context.CancelFunc
 	background          sync.WaitGroup
 	creations, removals *semaphore.Weighted
-	// monitorEngine sets lacksEngine after a third of Config.EngineTimeout, and hasEngineTimedOut after all of it.
-	lacksEngine, hasEngineTimedOut atomic.Bool
-	problem                        atomic.Pointer[api.WorkerProblem]
+	// monitorEngine sets lacksEngine after a third of Config.EngineTimeout, and ends engineContext after all of it.
+	lacksEngine   atomic.Bool
+	engineContext atomic.Pointer[context.Context]
+	problem       atomic.Pointer[api.WorkerProblem]
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex
@@ -95,6 +101,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 			return nil, err
 		}
 	}
+	config.procDirectory = cmp.Or(config.procDirectory, procfs.DefaultMountPoint)
 	config.MaxDiskPercent = cmp.Or(config.MaxDiskPercent, defaultMaxDiskPercent)
 	config.EngineTimeout = cmp.Or(config.EngineTimeout, defaultEngineTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -108,10 +115,14 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		tasks: map[uint64]*task{}, removedTasks: map[uint64]*task{}, pulls: map[string]chan struct{}{},
 	}
 	d.pullWatchdog.timeout = cmp.Or(config.PullTimeout, defaultPullTimeout)
+	if d.bootID, err = driver.ReadBootID(config.procDirectory); err != nil {
+		return nil, err
+	}
 	if err := d.connectEngine(); err != nil {
 		return nil, err
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
+	endEngineContext := d.renewEngineContext()
 	if err = d.openDirectory(); err == nil {
 		d.openRouter()
 		err = d.adoptContainers(ctx)
@@ -120,7 +131,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	d.problem.Store(d.findProblem(""))
-	d.background.Go(d.monitorEngine)
+	d.background.Go(func() { d.monitorEngine(endEngineContext) })
 	d.background.Go(func() { d.removeLevel2Bridge(d.ctx) })
 	return d, nil
 }
@@ -146,56 +157,7 @@ func (d *Driver) openDirectory() error {
 	if err != nil {
 		return err
 	}
-	d.owner, err = loadOwner(directory)
-	return err
-}
-
-func (d *Driver) adoptContainers(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	listed, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)})
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrEngineUnavailable, err)
-	}
-	var identities []driver.Identity
-	states := map[*task]*container.State{}
-	for _, summary := range listed.Items {
-		adopted, err := decodeRecord(summary.Labels[recordLabel])
-		if err != nil {
-			return fmt.Errorf("label %s of container %.12s: %w", recordLabel, summary.ID, err)
-		}
-		// `docker commit` copies the labels into an image, and from there into containers that are not ours.
-		if !slices.Contains(summary.Names, "/"+d.getContainerName(&adopted)) {
-			continue
-		}
-		completeLevel2Record(&adopted, summary)
-		t := d.newTask(adopted)
-		t.containerID = summary.ID
-		t.failure = d.loadFailure(t)
-		if states[t], err = d.inspectState(ctx, t); err != nil {
-			return err
-		}
-		identities = append(identities, adopted.getIdentity())
-	}
-	if d.logs, err = logstore.Open(getLogDirectory(d.config.Directory), identities); err != nil {
-		return err
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for t, state := range states {
-		d.tasks[t.ID] = t
-		switch {
-		case isRunning(state):
-			t.hasBeenStarted = true
-			d.lockFiles(t)
-			d.adoptNetwork(t, state)
-			d.superviseTask(t)
-		case state == nil || state.Status != container.StateCreated || state.Error != "":
-			t.hasBeenStarted = true
-			d.finishTask(t, state)
-		}
-	}
-	return errors.Join(d.removeOrphanedFiles(), d.removeOrphanedNetworkFiles())
+	return d.loadOwner()
 }
 
 // Close releases the directory. The containers keep running, and the next Open adopts them.
@@ -281,15 +243,25 @@ func (d *Driver) RemoveAll(ctx context.Context) error {
 	for _, t := range d.tasks {
 		d.removeTask(t)
 	}
+	for _, t := range d.removedTasks {
+		t.endRetention()
+	}
 	d.mutex.Unlock()
+	d.removeOwnerAlias()
 	if err := d.waitForRemovals(ctx); err != nil || d.router == nil {
 		return err
 	}
 	return d.router.RemoveAll(ctx)
 }
 
+// waitForRemovals skips the containers that retainVolumes keeps.
 func (d *Driver) waitForRemovals(ctx context.Context) error {
-	return d.waitForEach(ctx, d.removedTasks, func(t *task) <-chan struct{} { return t.removed })
+	return d.waitForEach(ctx, d.removedTasks, func(t *task) <-chan struct{} {
+		if t.retentionTimer != nil {
+			return t.ctx.Done()
+		}
+		return t.removed
+	})
 }
 
 // waitForEach calls begin for each of tasks, under the mutex, and waits until all the channels that it returns are

@@ -1,17 +1,22 @@
 package docker
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"slices"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/moby/moby/client"
-	"github.com/prometheus/procfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/worker/network/gate"
 )
 
 func (d *Driver) getEngine() *client.Client { return d.engine.Load() }
@@ -29,7 +34,7 @@ func (d *Driver) connectEngine() error {
 }
 
 // monitorEngine measures an outage from its first failed ping, so that a pause of the agent is none.
-func (d *Driver) monitorEngine() {
+func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
 	var firstFailureAt time.Time
 	var apiVersion, engineDirectory string
 	for wait.Sleep(d.ctx, pingInterval) == nil {
@@ -50,7 +55,11 @@ func (d *Driver) monitorEngine() {
 		} else if firstFailureAt.IsZero() {
 			firstFailureAt = time.Now()
 		}
-		d.hasEngineTimedOut.Store(err != nil && time.Since(firstFailureAt) >= d.config.EngineTimeout)
+		if err != nil && time.Since(firstFailureAt) >= d.config.EngineTimeout {
+			endEngineContext()
+		} else if err == nil && d.hasEngineTimedOut() {
+			endEngineContext = d.renewEngineContext()
+		}
 		lacksEngine := err != nil && time.Since(firstFailureAt) >= d.config.EngineTimeout/3
 		if !d.lacksEngine.Swap(lacksEngine) && lacksEngine {
 			d.config.Logger.Error("the engine does not respond; this worker gets no tasks until it does", "error", err)
@@ -58,24 +67,99 @@ func (d *Driver) monitorEngine() {
 	}
 }
 
-// findProcessID returns the PID of the container's main process, or 0 if the agent cannot see that process.
-func (d *Driver) findProcessID(t *task) int {
-	state, err := d.inspectState(t.ctx, t)
-	if err != nil || !isRunning(state) || t.hasProcessExited(state.Pid) {
-		return 0
-	}
-	return state.Pid
+// renewEngineContext replaces d.engineContext, and returns the function that ends the new one.
+func (d *Driver) renewEngineContext() context.CancelFunc {
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.engineContext.Store(&ctx)
+	return cancel
 }
 
-// hasProcessExited reports whether no process with pid is in the container's control group. It needs no engine.
-func (t *task) hasProcessExited(pid int) bool {
-	var controlGroups []procfs.Cgroup
-	process, err := procfs.NewProc(pid)
-	if err == nil {
-		controlGroups, err = process.Cgroups()
+func (d *Driver) hasEngineTimedOut() bool { return (*d.engineContext.Load()).Err() != nil }
+
+// limitToEngine returns a context for requests without a deadline, which ends when the engine has timed out.
+func (d *Driver) limitToEngine(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(*d.engineContext.Load())
+	stop := context.AfterFunc(parent, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
 	}
-	isOfContainer := func(group procfs.Cgroup) bool { return strings.Contains(group.Path, t.containerID) }
-	return errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(controlGroups, isOfContainer)
+}
+
+func (d *Driver) dialEngine(ctx context.Context) (net.Conn, error) {
+	return (&net.Dialer{}).DialContext(ctx, "unix", strings.TrimPrefix(d.config.Host, "unix://"))
+}
+
+// findEngineProcessID returns the process that serves connection, or 0.
+func findEngineProcessID(connection net.Conn) int {
+	pid, _ := gate.GetPeerProcessID(connection.(*net.UnixConn))
+	// With socket activation, systemd has opened the socket.
+	if text, err := os.ReadFile("/var/run/docker.pid"); err == nil && pid == 1 {
+		pid, _ = strconv.Atoi(strings.TrimSpace(string(text)))
+	}
+	return pid
+}
+
+// identifyEngine returns a value that changes when the engine restarts, or "" if the agent cannot see its process. It
+// fails for an engine that is shutting down, which still serves its open connections but no new one.
+func (d *Driver) identifyEngine(ctx context.Context) (instance string, _ error) {
+	var connection atomic.Pointer[net.Conn]
+	unpooled, err := client.New(client.WithHost(d.config.Host), client.WithDialContext(func(ctx context.Context, _, _ string) (net.Conn, error) {
+		dialed, err := d.dialEngine(ctx)
+		if err == nil {
+			connection.Store(&dialed)
+		}
+		return dialed, err
+	}))
+	if err != nil {
+		return "", err
+	}
+	defer unpooled.Close()
+	if _, err := unpooled.Ping(ctx, client.PingOptions{}); err != nil {
+		return "", err
+	}
+	if stat, err := d.readProcessStat(findEngineProcessID(*connection.Load())); err == nil {
+		instance = fmt.Sprint(stat.PID, "/", stat.Starttime)
+	}
+	return instance, nil
+}
+
+// isOtherInstance reports whether two results of identifyEngine are known to differ.
+func isOtherInstance(earlier, later string) bool {
+	return earlier != "" && later != "" && earlier != later
+}
+
+// checkEngineInstance fails if the engine is unavailable, or has restarted since identifyEngine returned expected.
+func (d *Driver) checkEngineInstance(ctx context.Context, expected string) error {
+	instance, err := d.identifyEngine(ctx)
+	if isOtherInstance(expected, instance) {
+		return errors.New("the engine has restarted")
+	}
+	return err
+}
+
+// waitForEngine repeats identifyEngine until it succeeds, or ctx or the driver ends.
+func (d *Driver) waitForEngine(ctx context.Context) (instance string, _ error) {
+	err := wait.Until(ctx, retryInterval, func() bool {
+		var err error
+		instance, err = d.identifyEngine(ctx)
+		return err == nil || d.ctx.Err() != nil
+	})
+	return instance, cmp.Or(err, d.ctx.Err())
+}
+
+// acquireRequestSlot bounds the concurrent requests of one kind. A request gives up its slot after slowRequestTimeout,
+// so that those that are blocked, as on a storage server, do not block all others.
+func acquireRequestSlot(ctx context.Context, slots *semaphore.Weighted) (release func(), _ error) {
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(slowRequestTimeout, func() { slots.Release(1) })
+	return func() {
+		if timer.Stop() {
+			slots.Release(1)
+		}
+	}, nil
 }
 
 // ErrEngineUnavailable matches the error of Open if the engine does not list its containers.

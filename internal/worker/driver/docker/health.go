@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
-	"os"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -49,13 +49,14 @@ func mergeHealthCheck(check *api.HealthCheck, image *imagespec.DockerOCIImageCon
 	return merged
 }
 
-func (d *Driver) runHealthCheck(t *task) {
+func (d *Driver) runHealthCheck(t *task, isHealthy bool) {
 	p := &prober{driver: d, task: t, logger: d.config.Logger}
 	probe := p.probeNetwork
 	if len(t.HealthCheck.Command) > 0 {
 		probe = p.probeCommand
 	}
-	err := driver.RunHealthCheck(t.ctx, d.shortenStartPeriod(t), probe, false, func() {
+	err := driver.RunHealthCheck(t.ctx, d.shortenStartPeriod(t), probe, isHealthy, func() {
+		d.writeMarker(t, markerHealthy)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if !t.status.Exited {
@@ -140,63 +141,67 @@ func (p *prober) probeCommand(ctx context.Context) error {
 	}
 	defer attached.Close()
 	defer context.AfterFunc(ctx, attached.Close)()
-	defer func() {
-		if ctx.Err() != nil {
-			p.killExec(created.ID)
-		}
-	}()
 	var output []byte
-	keepPrefix := writerFunc(func(data []byte) { output = append(output, data[:min(len(data), maxProbeOutputBytes-len(output))]...) })
+	keepPrefix := writerFunc(func(data []byte) { output = append(output, data[:min(len(data), maxExecErrorBytes-len(output))]...) })
 	// The exit code decides, also if the stream breaks.
-	if _, _ = stdcopy.StdCopy(keepPrefix, keepPrefix, attached.Reader); ctx.Err() != nil {
-		return ctx.Err()
+	_, _ = stdcopy.StdCopy(keepPrefix, keepPrefix, attached.Reader)
+	result, err := p.waitForExec(ctx, created.ID)
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return p.endOverdueExec(created.ID)
+	case err != nil:
+		return driver.ErrProbeUnavailable
+	case result.ExitCode == 0:
+		return nil
+	case result.PID == 0 && !commandErrorPattern.Match(output):
+		// The engine reports its own failure to start a command as that command's output and exit code.
+		return driver.ErrProbeUnavailable
 	}
-	exitCode, err := p.waitForExec(ctx, created.ID)
-	if err == nil && exitCode != 0 {
-		return fmt.Errorf("exit status %d and output %q", exitCode, bytes.TrimSpace(output))
-	}
-	return err
+	return fmt.Errorf("exit status %d and output %q", result.ExitCode, bytes.TrimSpace(output[:min(len(output), maxProbeOutputBytes)]))
 }
+
+// commandErrorPattern matches the runtime's reasons for not starting a command that lie in the container: its program,
+// working directory or user is missing or unusable.
+var commandErrorPattern = regexp.MustCompile(`exec: \\?"|executable file|exec format error|chdir to|unable to find (user|group)`)
 
 func (p *prober) isPaused(ctx context.Context) bool {
 	inspected, err := p.driver.getEngine().ContainerInspect(ctx, p.task.containerID, client.ContainerInspectOptions{})
 	return err == nil && inspected.Container.State != nil && inspected.Container.State.Paused
 }
 
-// killExec kills a probe that has timed out, with its process group. The engine has no request for that.
-func (p *prober) killExec(execID string) {
+// endOverdueExec kills a probe that has timed out, with its process group. The engine has no request for that. It
+// returns driver.ErrProbeUnavailable unless the command still ran, since otherwise the engine has caused the delay.
+func (p *prober) endOverdueExec(execID string) error {
 	ctx, cancel := context.WithTimeout(p.task.ctx, requestTimeout)
 	defer cancel()
 	inspected, err := p.driver.getEngine().ExecInspect(ctx, execID, client.ExecInspectOptions{})
+	if err != nil || !inspected.Running || inspected.PID == 0 {
+		return driver.ErrProbeUnavailable
+	}
 	// The PID is one of the engine's namespace, which need not be the agent's.
-	if err != nil || !inspected.Running || !p.task.hasProcess(inspected.PID) {
-		return
+	if !p.driver.isOfContainer(p.task, inspected.PID) {
+		if p.driver.mayHaveProcesses(p.task) {
+			return driver.ErrProbeUnavailable
+		}
+		return context.DeadlineExceeded
 	}
 	// The runtime makes each probe the leader of a session.
 	err = syscall.Kill(-inspected.PID, syscall.SIGKILL)
 	if errors.Is(err, syscall.EPERM) {
 		p.logger.Warn("the worker needs CAP_KILL to kill a health probe that has timed out", "task", p.task.ID)
 	}
-}
-
-// hasProcess reports whether the process with pid is known to be in the container's control group.
-func (t *task) hasProcess(pid int) bool {
-	controlGroups, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
-	return err == nil && bytes.Contains(controlGroups, []byte(t.containerID))
+	return context.DeadlineExceeded
 }
 
 // waitForExec polls, because the engine can close a command's output before it records the exit code.
-func (p *prober) waitForExec(ctx context.Context, execID string) (exitCode int, _ error) {
+func (p *prober) waitForExec(ctx context.Context, execID string) (client.ExecInspectResult, error) {
 	for delay := time.Millisecond; ; delay = min(2*delay, retryInterval) {
 		inspected, err := p.driver.getEngine().ExecInspect(ctx, execID, client.ExecInspectOptions{})
-		if err != nil {
-			return 0, driver.ErrProbeUnavailable
-		}
-		if !inspected.Running {
-			return inspected.ExitCode, nil
+		if err != nil || !inspected.Running {
+			return inspected, err
 		}
 		if err := wait.Sleep(ctx, delay); err != nil {
-			return 0, err
+			return inspected, err
 		}
 	}
 }

@@ -5,9 +5,13 @@ import "time"
 const (
 	// requestTimeout bounds each request to the engine other than a pull and the wait for an exit.
 	requestTimeout = 2 * time.Minute
+	// slowRequestTimeout is how long a request for one container may delay the work for the others.
+	slowRequestTimeout = 5 * time.Second
+	// volumeRetentionPeriod is the longest time for which an exited container stays to keep its volumes in use.
+	volumeRetentionPeriod = 5 * time.Minute
 	// retryInterval is the time between requests to an engine that is unavailable.
 	retryInterval = 250 * time.Millisecond
-	// defaultEngineTimeout is that of Config.EngineTimeout, after which a new task fails.
+	// defaultEngineTimeout is that of Config.EngineTimeout.
 	defaultEngineTimeout = 30 * time.Second
 	// pingInterval is the time between checks of the engine.
 	pingInterval = time.Second
@@ -32,6 +36,8 @@ const (
 	maxConcurrentRequests = 8
 	// maxProbeOutputBytes is how much of a failed health check's output the task's status holds.
 	maxProbeOutputBytes = 128
+	// maxExecErrorBytes is how much of it is searched for the reason why its command did not start.
+	maxExecErrorBytes = 1 << 10
 
 	// maxMessageBytes is the length at which the engine splits a line of output.
 	maxMessageBytes = 16 << 10

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
 	"os"
 	"path"
@@ -21,7 +20,6 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/spf13/pflag"
 
-	"github.com/quorate/quorate/internal/worker/network/gate"
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
@@ -177,17 +175,12 @@ func (d *Driver) readEngineDNS(ctx context.Context) (settings dnsSettings) {
 }
 
 func (d *Driver) readEngineArguments(ctx context.Context) []string {
-	connection, err := (&net.Dialer{}).DialContext(ctx, "unix", strings.TrimPrefix(d.config.Host, "unix://"))
+	connection, err := d.dialEngine(ctx)
 	if err != nil {
 		return nil
 	}
 	defer connection.Close()
-	pid, _ := gate.GetPeerProcessID(connection.(*net.UnixConn))
-	// With socket activation, systemd has opened the socket.
-	if text, err := os.ReadFile("/var/run/docker.pid"); err == nil && pid == 1 {
-		pid, _ = strconv.Atoi(strings.TrimSpace(string(text)))
-	}
-	process, err := procfs.NewProc(pid)
+	process, err := procfs.NewProc(findEngineProcessID(connection))
 	if err != nil {
 		return nil
 	}

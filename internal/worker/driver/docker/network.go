@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/mount"
@@ -39,6 +38,10 @@ type gatedCommand struct {
 }
 
 func (d *Driver) openRouter() {
+	if d.config.lacksRouter {
+		d.routerError = errors.New("the router is disabled")
+		return
+	}
 	d.routerError = overlay.CheckRequirements()
 	if d.routerError == nil {
 		d.router, d.routerError = overlay.Open(
@@ -173,50 +176,12 @@ func (d *Driver) getGateDirectory(t *task) string {
 	return filepath.Join(d.router.GetGatesDirectory(), strconv.FormatUint(t.ID, 10))
 }
 
-// startContainer returns the engine's error, or else gateErr if the container has started and its command never will.
-func (d *Driver) startContainer(ctx context.Context, t *task) (gateErr, _ error) {
-	if t.Attachment == nil {
-		_, err := d.getEngine().ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
-		return nil, err
-	}
-	if err := gate.Install(d.getGateDirectory(t)); err != nil {
-		return err, nil
-	}
-	listener, err := gate.Listen(d.getGateDirectory(t))
-	if err != nil {
-		return err, nil
-	}
-	gateCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	released := make(chan error, 1)
-	go func() {
-		released <- listener.Release(gateCtx, t.command.name, t.command.searchPath, func(pid int) error {
-			return d.router.ConnectTask(gateCtx, t.ID, t.command.routerVersion, pid)
-		})
-	}()
-	_, err = d.getEngine().ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
-	if err != nil {
-		cancel()
-	}
-	defer time.AfterFunc(gateTimeout, cancel).Stop()
-	gateErr = <-released
-	if err != nil {
-		return nil, err
-	}
-	return gateErr, nil
-}
-
 // adoptNetwork adds a running container to the router.
-func (d *Driver) adoptNetwork(t *task, state *container.State) {
+func (d *Driver) adoptNetwork(t *task) {
 	if t.Attachment == nil || d.router == nil {
 		return
 	}
-	pid := state.Pid
-	// The PID is one of the engine's namespace, which need not be the agent's.
-	if !t.hasProcess(pid) {
-		pid = 0
-	}
-	if err := d.router.AdoptTask(t.ID, t.Attachment, pid); err != nil {
+	if err := d.router.AdoptTask(t.ID, t.Attachment, t.pid); err != nil {
 		d.config.Logger.Warn("cannot find the network namespace of a container", "task", t.ID, "error", err)
 	}
 }

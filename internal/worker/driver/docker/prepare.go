@@ -21,19 +21,42 @@ import (
 
 // Prepare implements driver.Driver. It pulls the image, writes the task's files, and creates its volumes and container.
 func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
-	d.mutex.Lock()
-	known, previous := d.tasks[request.ID], d.removedTasks[request.ID]
-	d.mutex.Unlock()
-	if known != nil {
-		return nil
-	}
-	if previous != nil {
-		select {
-		case <-previous.removed:
-		case <-ctx.Done():
-			return ctx.Err()
+	for {
+		if isPrepared, err := d.waitForEarlierContainer(ctx, request.ID); isPrepared || err != nil {
+			return err
+		}
+		instance, err := d.waitForEngine(ctx)
+		if err != nil {
+			return err
+		}
+		// A restart of the engine is no failure of the task.
+		err = d.prepareContainer(ctx, request, instance)
+		if err == nil || ctx.Err() != nil || d.checkEngineInstance(ctx, instance) == nil {
+			return err
 		}
 	}
+}
+
+// waitForEarlierContainer waits until a removal for taskID has ended, and reports whether the task has a container.
+func (d *Driver) waitForEarlierContainer(ctx context.Context, taskID uint64) (isPrepared bool, _ error) {
+	d.mutex.Lock()
+	known, previous := d.tasks[taskID], d.removedTasks[taskID]
+	if previous != nil {
+		previous.endRetention()
+	}
+	d.mutex.Unlock()
+	if known != nil || previous == nil {
+		return known != nil, nil
+	}
+	select {
+	case <-previous.removed:
+		return false, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (d *Driver) prepareContainer(ctx context.Context, request driver.Task, engineInstance string) error {
 	if len(request.Secrets) != len(request.Spec.Secrets) {
 		return fmt.Errorf("the task has %d secret values, expected %d", len(request.Secrets), len(request.Spec.Secrets))
 	}
@@ -48,10 +71,12 @@ func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 	if err != nil {
 		return err
 	}
-	if err := d.creations.Acquire(ctx, 1); err != nil {
+	release, err := acquireRequestSlot(ctx, d.creations)
+	if err != nil {
 		return err
 	}
-	defer d.creations.Release(1)
+	defer release()
+	created.BootID, created.EngineInstance = d.bootID, engineInstance
 	t := d.newTask(created)
 	err = d.createContainer(t, request, image)
 	d.mutex.Lock()
@@ -59,6 +84,7 @@ func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 	switch {
 	case err == nil:
 		d.tasks[t.ID] = t
+		d.releaseVolumes(t)
 	case t.containerID == "":
 		d.releaseTask(t)
 	default:
@@ -92,6 +118,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			if err := d.ensureVolume(ctx, mount); err != nil {
 				return fmt.Errorf("volume %q: %s", mount.Source, describeEngineError(err))
 			}
+			t.Volumes = append(t.Volumes, mount.Source)
 		}
 	}
 	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {
@@ -159,9 +186,10 @@ func (d *Driver) ensureVolume(ctx context.Context, mount *api.Mount) error {
 	return nil
 }
 
-// describeEngineError removes the prefixes that would crowd the cause out of a task's status message.
-func describeEngineError(err error) string {
-	message := err.Error()
+func describeEngineError(err error) string { return trimEngineMessage(err.Error()) }
+
+// trimEngineMessage removes the prefixes that would crowd the cause out of a task's status message.
+func trimEngineMessage(message string) string {
 	for _, prefix := range []string{"Error response from daemon: ", "OCI runtime create failed: ", "unable to start container process: "} {
 		if _, cause, found := strings.Cut(message, prefix); found {
 			message = cause

@@ -2,14 +2,8 @@ package docker
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -49,6 +43,12 @@ type record struct {
 	FilesDirectory string `json:"files_directory,omitempty"`
 	// Attachment is nil for a container outside the overlay.
 	Attachment *overlay.Attachment `json:"attachment,omitempty"`
+	// Volumes are the container's named volumes.
+	Volumes []string `json:"volumes,omitempty"`
+	// BootID and EngineInstance are those with which the container was started or, in saveRecord's copy, last seen
+	// running. Each is empty if it is unknown.
+	BootID         string `json:"boot_id,omitempty"`
+	EngineInstance string `json:"engine_instance,omitempty"`
 }
 
 func (r *record) getIdentity() driver.Identity {
@@ -66,17 +66,4 @@ func decodeRecord(label string) (decoded record, err error) {
 // getContainerName is unique to a task of this worker, so the engine itself refuses a second container for it.
 func (d *Driver) getContainerName(r *record) string {
 	return fmt.Sprintf("%s.%d.%d.%s", r.Service, r.Slot, r.ID, d.owner)
-}
-
-// loadOwner returns the value of ownerLabel. It derives from the path of directory and is then stored there, so that the
-// worker finds its containers both after the directory was moved and after it was wiped.
-func loadOwner(directory string) (string, error) {
-	path := filepath.Join(directory, "owner")
-	stored, err := os.ReadFile(path)
-	if len(stored) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return string(stored), err
-	}
-	hash := certificate.HashTagged("quorate/container-owner/v1", []byte(directory))
-	owner := fmt.Sprintf("%x", hash[:6])
-	return owner, renameio.WriteFile(path, []byte(owner), 0o600)
 }

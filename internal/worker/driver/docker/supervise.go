@@ -1,10 +1,8 @@
 package docker
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"time"
 
 	"github.com/containerd/errdefs"
 	"github.com/moby/moby/api/types/container"
@@ -26,10 +24,15 @@ type task struct {
 	removed chan struct{}
 	output  outputCursor
 	command gatedCommand
+	// pid is that of the container's main process, or 0 if the agent has not seen it. waitForExit owns it.
+	pid int
 
 	// hasBeenStarted is set before the engine is asked to start the container.
 	hasBeenStarted, isStopping bool
+	isKnownToRun               bool
 	status                     driver.Status
+	// retentionTimer, unless nil, delays the removal of the container.
+	retentionTimer *time.Timer
 	// failure, if set, is why the driver stopped the task by itself. The task then fails whatever its exit code.
 	failure     string
 	lockedFiles memlock.Files
@@ -39,45 +42,6 @@ func (d *Driver) newTask(r record) *task {
 	t := &task{record: r, removed: make(chan struct{}), status: driver.Status{TaskID: r.ID}}
 	t.ctx, t.cancel = context.WithCancel(d.ctx)
 	return t
-}
-
-// Start implements driver.Driver.
-func (d *Driver) Start(request driver.Task) driver.Status {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	t, found := d.tasks[request.ID]
-	if !found {
-		return driver.NewFailedStatus(request.ID, errors.New("cannot start: the task was not prepared"))
-	}
-	if t.hasBeenStarted {
-		return t.status
-	}
-	t.hasBeenStarted = true
-	d.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
-	defer cancel()
-	var state *container.State
-	var inspectErr error
-	gateErr, err := d.startContainer(ctx, t)
-	if err != nil {
-		state, inspectErr = d.inspectState(ctx, t)
-	}
-	d.mutex.Lock()
-	switch {
-	case gateErr != nil:
-		t.failure = "cannot start: " + gateErr.Error()
-		d.finishTask(t, nil)
-	case err == nil:
-		d.superviseTask(t)
-	case inspectErr == nil && !isRunning(state):
-		t.failure = "cannot start: " + describeEngineError(err)
-		d.finishTask(t, state)
-	default:
-		// The container may be running, so it counts as started until the engine says that it has exited.
-		d.stopTask(t, "cannot start: "+describeEngineError(err))
-		d.superviseTask(t)
-	}
-	return t.status
 }
 
 // inspectState returns nil if the container does not exist.
@@ -95,68 +59,29 @@ func ignoreNotFound(err error) error {
 
 func isRunning(state *container.State) bool { return state != nil && state.Running }
 
-// superviseTask marks t as started, and starts its health check and the wait for its exit.
-func (d *Driver) superviseTask(t *task) {
+// superviseTask marks t as started, and begins the wait for its exit. Unless isKnownToRun is set, t is neither healthy
+// nor probed until the engine says that it runs.
+func (d *Driver) superviseTask(t *task, isKnownToRun bool) {
 	if t.failure != "" {
 		// An earlier driver may have begun the stop.
 		d.stopTask(t, t.failure)
 	}
-	t.status.Started, t.status.Healthy = true, t.HealthCheck == nil && !t.isStopping
+	if t.status.Started = true; isKnownToRun {
+		d.markRunning(t)
+	}
 	d.runInBackground(func() { d.waitForExit(t) })
-	if t.HealthCheck != nil && !t.isStopping {
-		d.runInBackground(func() { d.runHealthCheck(t) })
-	}
 }
 
-// waitForExit believes only an inspection, because a wait also ends when the engine restarts and keeps its containers.
-// If the engine does not return, the absence of the container's process decides.
-func (d *Driver) waitForExit(t *task) {
-	for pid := 0; ; {
-		if pid == 0 {
-			pid = d.findProcessID(t)
-		}
-		waiter := d.getEngine().ContainerWait(t.ctx, t.containerID, client.ContainerWaitOptions{})
-		select {
-		case <-waiter.Result:
-		case err := <-waiter.Error:
-			d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
-		}
-		state, err := d.inspectState(t.ctx, t)
-		if err == nil && !isRunning(state) || err != nil && pid != 0 && d.hasEngineTimedOut.Load() && t.hasProcessExited(pid) {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			if err != nil {
-				t.failure = cmp.Or(t.failure, "the container exited while the engine was unavailable")
-			}
-			d.finishTask(t, state)
-			return
-		}
-		if wait.Sleep(t.ctx, retryInterval) != nil {
-			return
-		}
-	}
-}
-
-// finishTask records the exit of a container whose last state is state.
-func (d *Driver) finishTask(t *task, state *container.State) {
-	exitCode, failure := int32(0), t.failure
-	switch {
-	case state == nil:
-		failure = cmp.Or(failure, "the container was removed from the engine")
-	case state.Status == container.StateCreated:
-		failure = cmp.Or(failure, "cannot start: "+describeEngineError(errors.New(state.Error)))
+// markRunning starts the health check of t.
+func (d *Driver) markRunning(t *task) {
+	t.isKnownToRun = true
+	switch isHealthy := t.status.Healthy; {
+	case t.isStopping:
+	case t.HealthCheck == nil:
+		t.status.Healthy = true
 	default:
-		// The engine also sets OOMKilled if only a child process was killed.
-		if t.status.Started, exitCode = true, int32(state.ExitCode); state.OOMKilled && exitCode != 0 {
-			failure = cmp.Or(failure, fmt.Sprintf("out of memory; exit status %d", exitCode))
-		}
+		d.runInBackground(func() { d.runHealthCheck(t, isHealthy) })
 	}
-	if failure != "" {
-		exitCode = cmp.Or(exitCode, driver.ExitCodeUnknown)
-	}
-	t.status.Exited, t.status.ExitCode, t.status.Message = true, exitCode, cmp.Or(failure, fmt.Sprintf("exit status %d", exitCode))
-	d.releaseTask(t)
-	d.publishStatus(t)
 }
 
 func (d *Driver) releaseTask(t *task) {
@@ -224,6 +149,7 @@ func (d *Driver) Remove(taskID uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if t, found := d.tasks[taskID]; found && (t.status.Exited || !t.hasBeenStarted) {
+		d.retainVolumes(t)
 		d.removeTask(t)
 	}
 }
@@ -234,13 +160,20 @@ func (d *Driver) removeTask(t *task) {
 	delete(d.tasks, t.ID)
 	d.removedTasks[t.ID] = t
 	d.releaseTask(t)
-	hasOutput := t.status.Started
+	hasOutput, retentionTimer := t.status.Started, t.retentionTimer
 	d.runInBackground(func() {
+		if retentionTimer != nil {
+			select {
+			case <-retentionTimer.C:
+			case <-d.ctx.Done():
+			}
+		}
 		d.retryRequest(d.ctx, t, "remove", func(ctx context.Context) error {
-			if err := d.removals.Acquire(ctx, 1); err != nil {
+			release, err := acquireRequestSlot(ctx, d.removals)
+			if err != nil {
 				return err
 			}
-			defer d.removals.Release(1)
+			defer release()
 			if hasOutput {
 				if err := d.copyOutput(ctx, t); client.IsErrConnectionFailed(err) {
 					return err
@@ -249,11 +182,12 @@ func (d *Driver) removeTask(t *task) {
 				}
 			}
 			// Force covers a start that the engine completed after the driver that requested it had crashed.
-			_, err := d.getEngine().ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: true, Force: true})
+			_, err = d.getEngine().ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: true, Force: true})
 			return ignoreNotFound(err)
 		})
 		if d.ctx.Err() == nil {
 			d.removeFailure(t)
+			d.removeMarkers(t)
 		}
 		if t.Attachment != nil && t.Attachment.IsOfEngine {
 			d.removeLevel2Bridge(d.ctx)

@@ -71,7 +71,7 @@ func Open(config Config) (*Driver, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	bootID, err := readBootID()
+	bootID, err := driver.ReadBootID(procfs.DefaultMountPoint)
 	if err != nil {
 		return nil, err
 	}

@@ -13,11 +13,6 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-func readBootID() (string, error) {
-	content, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return strings.TrimSpace(string(content)), err
-}
-
 func readProcessStat(pid int) (procfs.ProcStat, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {

@@ -5,6 +5,8 @@ import "time"
 const (
 	// trimIntervalBytes is the output between two trims of a log.
 	trimIntervalBytes = 256 << 10
+	// exitFileBytes is the space that is reserved for the exit file.
+	exitFileBytes = 64
 	// readBufferBytes is the default capacity of a pipe.
 	readBufferBytes = 64 << 10
 	// drainTimeout bounds the wait for the end of the output after the main process has exited. Only a process that has

@@ -6,6 +6,7 @@
 package supervisor
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -116,8 +117,11 @@ func superviseCommand() int {
 	// After these errors the agent repeats the removal, and takes the exit code from this process.
 	_ = os.RemoveAll(s.SecretsPath)
 	// A task that a shutdown has interrupted has not completed, whatever its exit code.
+	if s.isShuttingDown && status == 0 {
+		status = syscall.WaitStatus(syscall.SIGTERM)
+	}
 	if !s.isShuttingDown {
-		_ = os.WriteFile(s.ExitPath, fmt.Appendf(nil, exitFileFormat, status), 0o600)
+		_ = writeExit(s.ExitPath, status)
 	}
 	_ = s.output.SetReadDeadline(time.Now().Add(drainTimeout))
 	<-copied
@@ -144,6 +148,10 @@ func decodeCommand(reader io.Reader) (*Command, error) {
 
 func (s *supervisor) startCommand() (err error) {
 	if s.Command, err = decodeCommand(io.NewSectionReader(os.Stdin, 0, math.MaxInt64)); err != nil {
+		return err
+	}
+	// Blocks are allocated now, because the disk may be full at the exit. ReadExit fails until writeExit has run.
+	if err := os.WriteFile(s.ExitPath, bytes.Repeat([]byte{'\n'}, exitFileBytes), 0o600); err != nil {
 		return err
 	}
 	s.log = &logWriter{path: s.LogPath}
@@ -186,6 +194,16 @@ func (s *supervisor) forwardSignalsUntilExit(signals <-chan os.Signal) (status s
 	_, _ = syscall.Wait4(s.pid, &status, syscall.WNOHANG, nil)
 	killDescendants(signals)
 	return status
+}
+
+// writeExit overwrites the file at path without truncating it.
+func writeExit(path string, status syscall.WaitStatus) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, exitFileFormat, status)
+	return errors.Join(err, file.Close())
 }
 
 // ReadExit returns the status that a supervisor has written to path, its Command.ExitPath.

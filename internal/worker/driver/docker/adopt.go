@@ -1,0 +1,135 @@
+package docker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/moby/moby/api/types/container"
+	"github.com/moby/moby/client"
+
+	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/driver/logstore"
+)
+
+// adoption is a task of an earlier driver.
+type adoption struct {
+	*task
+	// summary is zero if the container has been removed.
+	summary container.Summary
+	seen    observation
+	// isFinal is set if seen is certain, and shows that the container has no process.
+	isFinal bool
+}
+
+func (d *Driver) adoptContainers(ctx context.Context) error {
+	adoptions, err := d.listAdoptions(ctx)
+	if err != nil {
+		return err
+	}
+	var identities []driver.Identity
+	var group sync.WaitGroup
+	for _, adopted := range adoptions {
+		identities = append(identities, adopted.getIdentity())
+		group.Go(func() { d.inspectAdoption(ctx, adopted) })
+	}
+	group.Wait()
+	if d.logs, err = logstore.Open(getLogDirectory(d.config.Directory), identities); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, adopted := range adoptions {
+		t, state := adopted.task, adopted.seen.state
+		d.tasks[t.ID] = t
+		isPrepared := adopted.isFinal && state != nil && state.Status == container.StateCreated && state.Error == ""
+		t.hasBeenStarted = !isPrepared && !d.isBehindGate(t)
+		switch {
+		case !t.hasBeenStarted:
+		case adopted.isFinal:
+			t.status.Started = state == nil
+			d.finishTask(t, adopted.seen)
+		default:
+			d.lockFiles(t)
+			d.adoptNetwork(t)
+			t.status.Healthy = d.hasMarker(t, markerHealthy)
+			d.superviseTask(t, isRunning(state))
+		}
+	}
+	d.removeOrphanedMarkers()
+	return errors.Join(d.removeOrphanedFiles(), d.removeOrphanedNetworkFiles())
+}
+
+// listAdoptions returns the worker's containers, and the started tasks whose container someone else has removed.
+func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	listed, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", ownerLabel+"="+d.owner)})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrEngineUnavailable, err)
+	}
+	stored, hasAllMarkers, err := d.loadRecords()
+	if err != nil {
+		return nil, err
+	}
+	isAdopted := map[uint64]bool{}
+	addAdoption := func(r record, containerID string, summary container.Summary) {
+		t := d.newTask(r)
+		t.containerID, isAdopted[r.ID] = containerID, true
+		t.failure = d.loadFailure(t)
+		adoptions = append(adoptions, &adoption{task: t, summary: summary})
+		delete(stored, containerID)
+	}
+	var uncertain []adoption
+	for _, summary := range listed.Items {
+		labelled, err := decodeRecord(summary.Labels[recordLabel])
+		if err != nil {
+			return nil, fmt.Errorf("label %s of container %.12s: %w", recordLabel, summary.ID, err)
+		}
+		completeLevel2Record(&labelled, summary)
+		// Containers that are not ours have the labels too if they are copies, as after `docker commit`.
+		if saved, isStarted := stored[summary.ID]; isStarted {
+			addAdoption(saved, summary.ID, summary)
+		} else if slices.Contains(summary.Names, "/"+d.getContainerName(&labelled)) {
+			addAdoption(labelled, summary.ID, summary)
+		} else if !hasAllMarkers && summary.State != container.StateCreated {
+			uncertain = append(uncertain, adoption{task: &task{record: labelled}, summary: summary})
+		}
+	}
+	for _, renamed := range uncertain {
+		image, err := d.getEngine().ImageInspect(ctx, renamed.summary.ImageID)
+		if ignoreNotFound(err) != nil {
+			return nil, err
+		}
+		isCommitted := image.Config != nil && image.Config.Labels[recordLabel] == renamed.summary.Labels[recordLabel]
+		if !isCommitted && !isAdopted[renamed.ID] {
+			addAdoption(renamed.record, renamed.summary.ID, renamed.summary)
+		}
+	}
+	for containerID, saved := range stored {
+		if !isAdopted[saved.ID] {
+			addAdoption(saved, containerID, container.Summary{})
+		}
+	}
+	return adoptions, nil
+}
+
+// inspectAdoption leaves the container to waitForExit if the engine is slow: it locks one whose mount blocks.
+func (d *Driver) inspectAdoption(ctx context.Context, adopted *adoption) {
+	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
+	defer cancel()
+	seen, err := d.observeContainer(ctx, adopted.task)
+	if err == nil {
+		adopted.seen, adopted.isFinal = seen, !isRunning(seen.state) && !d.mayHaveProcesses(adopted.task)
+		return
+	}
+	if adopted.summary.State == container.StateRunning {
+		adopted.seen.state = &container.State{Running: true}
+		// Any process of the container leads to its network namespace.
+		if pids, _ := d.listProcesses(adopted.task); len(pids) > 0 {
+			adopted.pid = slices.Min(pids)
+		}
+	}
+}

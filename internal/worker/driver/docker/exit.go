@@ -1,0 +1,181 @@
+package docker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/moby/moby/api/types/container"
+	"github.com/moby/moby/api/types/events"
+	"github.com/moby/moby/client"
+
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// observation is what the driver knows of a container at one moment.
+type observation struct {
+	// state is nil if the container does not exist, or the engine is unavailable.
+	state *container.State
+	// failure, if set, is why a container that does not run has failed, whatever its exit code.
+	failure string
+}
+
+// observeContainer inspects t. Only one goroutine at a time calls it for a task.
+func (d *Driver) observeContainer(ctx context.Context, t *task) (seen observation, _ error) {
+	instance, err := d.identifyEngine(ctx)
+	if err != nil {
+		return seen, err
+	}
+	if seen.state, err = d.inspectState(ctx, t); err != nil {
+		return seen, err
+	}
+	if isRunning(seen.state) {
+		if d.isOfContainer(t, seen.state.Pid) {
+			t.pid = seen.state.Pid
+		}
+		if instance = cmp.Or(instance, t.EngineInstance); t.BootID != d.bootID || t.EngineInstance != instance {
+			t.BootID, t.EngineInstance = d.bootID, instance
+			d.saveRecord(t)
+		}
+		return seen, nil
+	}
+	hasCompleted := d.hasMarker(t, markerCompleted)
+	if seen.state == nil && (hasCompleted || d.findSuccessEvent(ctx, t)) {
+		seen.state = &container.State{Status: container.StateExited}
+	}
+	if hasCompleted || seen.state == nil || seen.state.Status == container.StateCreated || seen.state.ExitCode != 0 {
+		return seen, nil
+	}
+	if seen.failure, err = d.findInterruption(ctx, t, instance); err == nil && seen.failure == "" {
+		d.writeMarker(t, markerCompleted)
+	}
+	return seen, err
+}
+
+// findInterruption returns what may have sent the stop signal to a container since it was last seen running, or "".
+// Many programs exit with 0 at that signal, and the engine does not record who caused an exit.
+func (d *Driver) findInterruption(ctx context.Context, t *task, engineInstance string) (string, error) {
+	if t.BootID != "" && t.BootID != d.bootID {
+		return "interrupted by a restart of the worker's machine", nil
+	}
+	if !isOtherInstance(t.EngineInstance, engineInstance) {
+		return "", nil
+	}
+	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
+	if err != nil || engine.Info.LiveRestoreEnabled {
+		return "", err
+	}
+	return "interrupted by a restart of the engine", nil
+}
+
+// findSuccessEvent reports whether the engine's recent events show that a removed container had exited with 0.
+func (d *Driver) findSuccessEvent(ctx context.Context, t *task) (hasSucceeded bool) {
+	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
+	defer cancel()
+	stream := d.getEngine().Events(ctx, client.EventsListOptions{
+		Since: "1", Until: time.Now().Format(time.RFC3339Nano),
+		Filters: client.Filters{}.Add("container", t.containerID).Add("event", string(events.ActionDie)),
+	})
+	for {
+		select {
+		case event := <-stream.Messages:
+			hasSucceeded = event.Actor.Attributes["exitCode"] == "0"
+		case <-stream.Err:
+			return hasSucceeded
+		}
+	}
+}
+
+// waitForExit finishes t once it has no process. It believes only an inspection, because a wait also ends when the
+// engine restarts and keeps its containers. If the engine does not return, the absence of the container's process
+// decides.
+func (d *Driver) waitForExit(t *task) {
+	d.saveRecord(t)
+	for {
+		seen, err := d.observeAfterWait(t)
+		if err != nil && t.ctx.Err() == nil && t.pid != 0 && d.hasEngineTimedOut() && !d.mayHaveProcess(t) {
+			seen, err = observation{failure: "the container exited while the engine was unavailable"}, nil
+		}
+		if err == nil && !isRunning(seen.state) {
+			d.finishAfterLastProcess(t, seen)
+			return
+		}
+		if wait.Sleep(t.ctx, retryInterval) != nil {
+			return
+		}
+	}
+}
+
+func (d *Driver) mayHaveProcess(t *task) bool {
+	found, err := d.hasProcess(t, t.pid)
+	return found || err != nil
+}
+
+// observeAfterWait observes t when it does not run or its wait has ended. It fails once the engine has timed out.
+func (d *Driver) observeAfterWait(t *task) (observation, error) {
+	ctx, cancel := d.limitToEngine(t.ctx)
+	defer cancel()
+	seen, err := d.observeContainer(ctx, t)
+	if err != nil || !isRunning(seen.state) {
+		return seen, err
+	}
+	d.mutex.Lock()
+	if !t.isKnownToRun {
+		d.markRunning(t)
+		d.publishStatus(t)
+	}
+	d.mutex.Unlock()
+	waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
+	select {
+	case <-waiter.Result:
+	case err := <-waiter.Error:
+		d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
+	}
+	return d.observeContainer(ctx, t)
+}
+
+// finishAfterLastProcess kills the processes that the engine has lost, and records the exit when none is left.
+func (d *Driver) finishAfterLastProcess(t *task, seen observation) {
+	hasLogged := false
+	err := wait.Until(t.ctx, retryInterval, func() bool {
+		hasFound, err := d.killProcesses(t)
+		if hasFound && (seen.state == nil || seen.state.Status == container.StateCreated) {
+			seen.failure = cmp.Or(seen.failure, "the engine lost track of the container's process")
+		}
+		if err != nil && !hasLogged {
+			hasLogged = true
+			d.config.Logger.Error("the engine does not run a container, and the worker cannot kill its remaining processes, which needs "+
+				"CAP_KILL; the task counts as running until they have exited", "task", t.ID, "container", t.containerID, "error", err)
+		}
+		return !hasFound && err == nil
+	})
+	if err == nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.finishTask(t, seen)
+	}
+}
+
+// finishTask records the exit of a container that has no process.
+func (d *Driver) finishTask(t *task, seen observation) {
+	exitCode, failure, state := int32(0), cmp.Or(t.failure, seen.failure), seen.state
+	switch {
+	case state == nil:
+		failure = cmp.Or(failure, "the container was removed from the engine")
+	case state.Status == container.StateCreated:
+		failure = cmp.Or(failure, "cannot start: "+cmp.Or(trimEngineMessage(state.Error), "the engine did not complete the start"))
+	default:
+		// The engine also sets OOMKilled if only a child process was killed.
+		if t.status.Started, exitCode = true, int32(state.ExitCode); state.OOMKilled && exitCode != 0 {
+			failure = cmp.Or(failure, fmt.Sprintf("out of memory; exit status %d", exitCode))
+		}
+	}
+	if failure != "" {
+		exitCode = cmp.Or(exitCode, driver.ExitCodeUnknown)
+	}
+	t.status.Exited, t.status.ExitCode, t.status.Message = true, exitCode, cmp.Or(failure, fmt.Sprintf("exit status %d", exitCode))
+	d.releaseTask(t)
+	d.publishStatus(t)
+}

@@ -1,0 +1,146 @@
+package docker
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/moby/moby/api/types/container"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+func TestGateIsReleasedOnlyAfterTheEngineHasConfirmedTheStart(t *testing.T) {
+	for _, startErr := range []error{nil, errors.New("the engine has exited")} {
+		directory, connected, command := t.TempDir(), make(chan struct{}), make(chan string, 1)
+		requestStart := func() error {
+			connection := lo.Must(net.Dial("unixpacket", filepath.Join(directory, "socket")))
+			go func() {
+				defer connection.Close()
+				buffer := make([]byte, 64)
+				length, _ := connection.Read(buffer)
+				command <- string(buffer[:length])
+			}()
+			<-connected
+			return startErr
+		}
+		result := startBehindGate(t.Context(), directory, gatedCommand{name: "/app"}, requestStart, func(context.Context, int) error {
+			close(connected)
+			return nil
+		})
+		require.Equal(t, startErr, result.err)
+		require.Equal(t, startErr == nil, result.mayHaveRun)
+		require.Equal(t, lo.Ternary(startErr == nil, "/app\x00", ""), <-command)
+		// A later driver reads from this file that the command has not run.
+		require.Len(t, lo.Must(filepath.Glob(filepath.Join(directory, unreleasedFileName))), lo.Ternary(startErr == nil, 0, 1))
+	}
+}
+
+func TestExitIsReportedOnlyAfterAProcessThatTheEngineHasLost(t *testing.T) {
+	for name, loseProcess := range map[string]func(e *fakeEngine){
+		"the engine exits during the start": func(e *fakeEngine) {
+			e.interceptRequests("/start", func(*http.Request) { panic(http.ErrAbortHandler) })
+			e.recordStatus(e.Start(createTask(1)))
+		},
+		"the engine refuses the start": func(e *fakeEngine) {
+			e.configure(func() {
+				e.routes["POST /containers/{id}/start"] = func(*http.Request) (int, any) { return http.StatusInternalServerError, "transport is closing" }
+			})
+			e.recordStatus(e.Start(createTask(1)))
+		},
+		"the agent exits too": func(e *fakeEngine) { e.restartAgent() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newFakeEngine(t)
+			process := e.startProcess(e.prepareTask(createTask(1)))
+			loseProcess(e)
+			status := e.waitForExit(1)
+			require.False(t, isAlive(process))
+			require.True(t, status.Started)
+			require.NotZero(t, status.ExitCode)
+		})
+	}
+}
+
+func TestTaskThatNeverRanIsPreparedAgain(t *testing.T) {
+	for name, interrupt := range map[string]func(*fakeEngine, *fakeContainer){
+		"the engine is down": func(e *fakeEngine, _ *fakeContainer) {
+			e.interceptRequests("", func(*http.Request) { panic(http.ErrAbortHandler) })
+		},
+		"the engine has restarted": func(e *fakeEngine, _ *fakeContainer) { e.setStartTime(2) },
+		"the container was pruned": func(e *fakeEngine, c *fakeContainer) { e.configure(func() { delete(e.containers, c.id) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newFakeEngine(t)
+			interrupt(e, e.prepareTask(createTask(1)))
+			require.Equal(t, driver.Status{TaskID: 1}, e.Start(createTask(1)))
+			e.interceptRequests("", func(*http.Request) {})
+			e.Remove(1)
+			e.launchTask(createTask(1))
+			require.Equal(t, driver.Status{Started: true, Healthy: true}, e.getStatus(1))
+		})
+	}
+}
+
+func TestPrepareOutlastsARestartOfTheEngine(t *testing.T) {
+	e := newFakeEngine(t)
+	var hasRestarted atomic.Bool
+	e.interceptRequests("/containers/create", func(*http.Request) {
+		if !hasRestarted.Swap(true) {
+			e.setStartTime(2)
+			panic(http.ErrAbortHandler)
+		}
+	})
+	e.launchTask(createTask(1))
+	require.True(t, e.getStatus(1).Healthy)
+}
+
+func TestBlockedCreationsDoNotBlockAnother(t *testing.T) {
+	t.Parallel()
+	e, unblocked := newFakeEngine(t), make(chan struct{})
+	var requestCount atomic.Int32
+	e.interceptRequests("/containers/create", func(*http.Request) {
+		if requestCount.Add(1) <= maxConcurrentRequests {
+			<-unblocked
+		}
+	})
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer close(unblocked)
+	for taskID := range uint64(maxConcurrentRequests) {
+		group.Go(func() { _ = e.Prepare(t.Context(), createTask(10+taskID)) })
+	}
+	e.waitUntil("all slots are in use", func() bool { return requestCount.Load() == maxConcurrentRequests })
+	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout/2)
+	defer cancel()
+	require.NoError(t, e.Prepare(ctx, createTask(1)))
+}
+
+func TestBlockedContainerDoesNotBlockTheAdoptionOfOthers(t *testing.T) {
+	t.Parallel()
+	e, unblocked := newFakeEngine(t), make(chan struct{})
+	e.launchTask(createTask(1))
+	blocked := e.prepareTask(createTask(2))
+	e.interceptRequests(blocked.id+"/json", func(request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		select {
+		case <-unblocked:
+		case <-request.Context().Done():
+		}
+	})
+	require.Len(t, e.restartAgent(), 2)
+	require.True(t, e.getStatus(1).Healthy)
+	require.Equal(t, driver.Status{Started: true}, e.getStatus(2))
+
+	e.configure(func() { blocked.state = container.State{Status: container.StateRunning, Running: true} })
+	close(unblocked)
+	e.waitUntil("the completed start", func() bool { return e.getStatus(2).Healthy })
+}
