@@ -38,6 +38,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -83,6 +84,8 @@ type Agent struct {
 	endRun context.CancelCauseFunc
 	// background counts the goroutines that reconcile, that prepare or start a task, and that write the mark.
 	background sync.WaitGroup
+	// trustFileMutex serializes the writes of the trust chain.
+	trustFileMutex sync.Mutex
 	// directoryResponses is nil without Config.Endpoints.
 	directoryResponses chan directoryResponse
 
@@ -90,6 +93,8 @@ type Agent struct {
 	mutex   sync.Mutex
 	running bool
 	guard   *guard.Guard
+	// trust is the chain of the guard's epoch.
+	trust *certificate.Trust
 	// updateSpecs holds the specs that came with the guard's assignment, so that they outlive their stream.
 	updateSpecs map[certificate.Hash][]byte
 	// streams holds the open streams by manager index, and dialErrors why the others are nil.
@@ -137,7 +142,7 @@ func New(config Config) (*Agent, error) {
 	case stored.ClusterID() == config.Trust.ClusterID() && stored.Current().Epoch() > config.Trust.Current().Epoch():
 		config.Trust = stored
 	}
-	agent := &Agent{config: config, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{}}
+	agent := &Agent{config: config, trust: config.Trust, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{}}
 	agent.guard = guard.New(config.Key.Public(), config.Trust.Current())
 	agent.launcher.traits = config.Driver.GetTraits()
 	for index := range agent.peers {
@@ -181,13 +186,16 @@ func (a *Agent) Run(ctx context.Context) error {
 
 	a.startDirectoryPoller(ctx)
 	link.Maintain(ctx, link.Config{
-		Network:   a.config.Network,
-		Channel:   transport.ChannelWorker,
-		GetKey:    func() *certificate.PrivateKey { return a.config.Key },
-		Trust:     a.config.Trust,
-		SaveTrust: a.enterEpoch,
-		Serve:     a.serveManager,
-		OnError:   a.recordDialError,
+		Network: a.config.Network,
+		Channel: transport.ChannelWorker,
+		GetKey:  func() *certificate.PrivateKey { return a.config.Key },
+		Trust:   a.config.Trust,
+		SaveTrust: func(trust *certificate.Trust) error {
+			a.enterEpoch(ctx, trust)
+			return nil
+		},
+		Serve:   a.serveManager,
+		OnError: a.recordDialError,
 	})
 
 	a.mutex.Lock()
@@ -211,14 +219,28 @@ func (a *Agent) Run(ctx context.Context) error {
 	return nil
 }
 
-// enterEpoch ends the old set's lease at once, and persists the reconfigurations before the new set is dialed.
-func (a *Agent) enterEpoch(trust *certificate.Trust) error {
+// enterEpoch ends the old set's lease at once, and persists the reconfigurations before the new set is dialed. If the
+// disk refuses, it retries in the background: until then a restart trusts the old set, whether or not this agent waits.
+func (a *Agent) enterEpoch(ctx context.Context, trust *certificate.Trust) {
 	a.mutex.Lock()
+	a.trust = trust
 	a.guard.SetManagers(trust.Current())
 	a.discardShares()
 	clear(a.dialErrors[:])
 	a.mutex.Unlock()
 	a.config.Logger.Info("following a manager replacement", "epoch", trust.Current().Epoch())
+	if err := a.saveNewestTrust(); err != nil {
+		a.config.Logger.Error("cannot store the new manager set; retrying", "error", err)
+		a.background.Go(func() { _ = wait.UntilNil(ctx, trustRetryInterval, a.saveNewestTrust) })
+	}
+}
+
+func (a *Agent) saveNewestTrust() error {
+	a.trustFileMutex.Lock()
+	defer a.trustFileMutex.Unlock()
+	a.mutex.Lock()
+	trust := a.trust
+	a.mutex.Unlock()
 	return SaveTrust(a.config.DataDirectory, trust)
 }
 

@@ -1,12 +1,14 @@
 package worker
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -30,13 +32,32 @@ type Identity struct {
 
 // Enrolment describes how a worker has joined. It is zero for one that an administrator has added.
 type Enrolment struct {
-	// JoinTokenKey is the public key of the last join token that the worker was started with while it was enrolled.
-	JoinTokenKey []byte `json:"join_token_key,omitzero"`
+	// JoinTokenKey is the public key of the last join token that the worker has joined with, or was started with while
+	// it was enrolled. EarlierTokenKeys are those of the ones before it.
+	JoinTokenKey     []byte   `json:"join_token_key,omitzero"`
+	EarlierTokenKeys [][]byte `json:"earlier_token_keys,omitzero"`
 	// Region is what the worker stated. Its token may have fixed another.
 	Region string `json:"region,omitzero"`
 	// DetectsCPU and DetectsMemory are set if the capacity was the machine's, and therefore follows the machine's.
 	DetectsCPU    bool `json:"detects_cpu,omitzero"`
 	DetectsMemory bool `json:"detects_memory,omitzero"`
+}
+
+// HasUsedToken reports whether AddToken was called with tokenKey.
+func (e *Enrolment) HasUsedToken(tokenKey certificate.PublicKey) bool {
+	isToken := func(used []byte) bool { return bytes.Equal(used, tokenKey[:]) }
+	return isToken(e.JoinTokenKey) || slices.ContainsFunc(e.EarlierTokenKeys, isToken)
+}
+
+// AddToken records the use of the join token with tokenKey.
+func (e *Enrolment) AddToken(tokenKey certificate.PublicKey) {
+	if e.HasUsedToken(tokenKey) {
+		return
+	}
+	if e.JoinTokenKey != nil {
+		e.EarlierTokenKeys = append(e.EarlierTokenKeys, e.JoinTokenKey)
+	}
+	e.JoinTokenKey = tokenKey[:]
 }
 
 type identityFile struct {

@@ -34,6 +34,8 @@ const (
 	// directoryPollInterval is the time between directory requests. Two intervals and a round trip must fit into the
 	// default stop delay.
 	directoryPollInterval = 500 * time.Millisecond
+	// trustRetryInterval is the time between attempts to store a trust chain that the disk has refused.
+	trustRetryInterval = time.Second
 	// markDelay coalesces the writes of the mark.
 	markDelay = 10 * time.Second
 

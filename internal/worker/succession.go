@@ -1,15 +1,23 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -46,7 +54,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if config.Trust = successor; config.Metrics != nil {
 			config.Metrics.Unregister(newCollector(agent))
 		}
-		if err := SaveTrust(config.DataDirectory, successor); err != nil {
+		if err := SaveSuccessor(config.DataDirectory, agent.config.Trust, successor); err != nil {
 			return err
 		}
 		if agent, err = New(config); err != nil {
@@ -54,6 +62,30 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		s.agent.Store(agent)
 	}
+}
+
+// ErrClusterSucceeded is the refusal to return to a cluster that a succession has replaced.
+var ErrClusterSucceeded = errors.New("this worker has left that cluster through a succession, which is final")
+
+func getSucceededPath(directory string, clusterID certificate.Hash) string {
+	return filepath.Join(directory, "succeeded-"+clusterID.String())
+}
+
+// SaveSuccessor marks the cluster of predecessor as succeeded, and then points the worker in directory at successor.
+func SaveSuccessor(directory string, predecessor, successor *certificate.Trust) error {
+	if err := storage.WriteFile(vfs.Default, getSucceededPath(directory, predecessor.ClusterID()), nil); err != nil {
+		return err
+	}
+	return SaveTrust(directory, successor)
+}
+
+// CheckNotSucceeded returns ErrClusterSucceeded if the worker in directory has followed a succession of clusterID.
+func CheckNotSucceeded(directory string, clusterID certificate.Hash) error {
+	_, err := os.Stat(getSucceededPath(directory, clusterID))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("cluster %s: %w", clusterID, ErrClusterSucceeded))
 }
 
 func (a *Agent) runUntilSuccession(ctx context.Context) (successor *certificate.Trust, err error) {
@@ -82,16 +114,9 @@ func (a *Agent) hasLease() bool {
 
 // findSuccessor asks at each manager's address. A succession certifies itself, so it does not matter who responds.
 func (a *Agent) findSuccessor(ctx context.Context) *certificate.Trust {
-	trust := a.config.Trust
-	if stored, err := loadTrust(a.config.DataDirectory); err == nil && stored.ClusterID() == trust.ClusterID() && stored.Current().Epoch() > trust.Current().Epoch() {
-		trust = stored
-	}
 	a.mutex.Lock()
-	isCurrent := a.guard.GetManagers().Epoch() == trust.Current().Epoch()
+	trust := a.trust
 	a.mutex.Unlock()
-	if !isCurrent {
-		return nil
-	}
 	for _, manager := range trust.Current().Set().Managers {
 		if succession, err := a.fetchSuccession(ctx, manager.Address); err == nil {
 			if successor, err := trust.VerifySuccession(succession); err == nil {

@@ -1,7 +1,6 @@
 package bootstrap
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -50,35 +49,43 @@ func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSp
 		return err
 	}
 	tokenKey, marker := joiner.Key.Public(), filepath.Join(directory, joiningFile)
-	identity, status, err := checkEnrolment(ctx, directory, joiner)
+	identity, status, err := checkEnrolment(ctx, directory, joiner, probeEnrolment)
 	if err != nil {
 		return err
 	}
-	if status == statusNeedsKey {
-		identity = worker.Identity{Name: spec.Name, Key: certificate.GenerateKey(), Trust: identity.Trust}
-		if err := storage.CreateDirectory(vfs.Default, directory); err != nil {
-			return err
-		}
-		if err := storage.WriteFile(vfs.Default, marker, nil); err != nil {
-			return err
-		}
-		if err := worker.SaveIdentity(directory, identity); err != nil {
-			return err
-		}
-	}
 	if status == statusNeedsKey || status == statusUnknownKey || status == statusNoResponse {
+		enrolment.JoinTokenKey, enrolment.EarlierTokenKeys = identity.JoinTokenKey, identity.EarlierTokenKeys
+		identity.Name, identity.Enrolment = spec.Name, enrolment
+		if status == statusNeedsKey {
+			identity.Key = certificate.GenerateKey()
+			identity.AddToken(tokenKey)
+			if err := beginJoin(directory, identity); err != nil {
+				return err
+			}
+		}
 		publicKey := identity.Key.Public()
 		spec = spec.CloneVT()
-		spec.Key, identity.Name, identity.Enrolment = publicKey[:], spec.Name, enrolment
+		spec.Key = publicKey[:]
 		if _, outcome := client.JoinWorker(ctx, token, spec, options...); outcome.Err != nil {
 			return outcome.Err
 		}
 	}
-	identity.JoinTokenKey = tokenKey[:]
+	identity.AddToken(tokenKey)
 	if err := worker.SaveIdentity(directory, identity); err != nil {
 		return err
 	}
 	return os.RemoveAll(marker)
+}
+
+// beginJoin stores all that a worker needs if its join applies and the response is lost.
+func beginJoin(directory string, identity worker.Identity) error {
+	if err := storage.CreateDirectory(vfs.Default, directory); err != nil {
+		return err
+	}
+	if err := storage.WriteFile(vfs.Default, filepath.Join(directory, joiningFile), nil); err != nil {
+		return err
+	}
+	return worker.SaveIdentity(directory, identity)
 }
 
 // enrolmentStatus is the membership status of a worker's key.
@@ -94,7 +101,10 @@ const (
 )
 
 // checkEnrolment returns the identity in directory, with the trust chain to use, and its status in the cluster of joiner.
-func checkEnrolment(ctx context.Context, directory string, joiner client.Config) (worker.Identity, enrolmentStatus, error) {
+// probe is probeEnrolment.
+func checkEnrolment(
+	ctx context.Context, directory string, joiner client.Config, probe func(context.Context, worker.Identity, uint64) enrolmentStatus,
+) (worker.Identity, enrolmentStatus, error) {
 	identity, err := worker.LoadIdentity(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return worker.Identity{Trust: joiner.Trust}, statusNeedsKey, nil
@@ -102,11 +112,16 @@ func checkEnrolment(ctx context.Context, directory string, joiner client.Config)
 		return identity, 0, err
 	}
 	_, loadError := LoadWorker(directory)
-	hasJoined := loadError == nil && identity.Trust.ClusterID() == joiner.Trust.ClusterID()
-	if identity.Trust, err = selectTrust(identity.Trust, joiner.Trust); err != nil {
+	isSameCluster, isTokenUsed := identity.Trust.ClusterID() == joiner.Trust.ClusterID(), identity.HasUsedToken(joiner.Key.Public())
+	if loadError == nil && isTokenUsed && !isSameCluster {
+		// The worker has moved since, and a service unit keeps its first token.
+		return identity, statusEnrolled, nil
+	}
+	hasJoined := loadError == nil && isSameCluster
+	if identity.Trust, err = selectTrust(directory, identity.Trust, joiner.Trust); err != nil {
 		return identity, 0, err
 	}
-	if tokenKey := joiner.Key.Public(); hasJoined && bytes.Equal(identity.JoinTokenKey, tokenKey[:]) {
+	if hasJoined && isTokenUsed {
 		// If the worker has been removed since, its agent learns so.
 		return identity, statusEnrolled, nil
 	}
@@ -114,7 +129,9 @@ func checkEnrolment(ctx context.Context, directory string, joiner client.Config)
 	if err != nil {
 		return identity, 0, err
 	}
-	switch status := probeEnrolment(ctx, identity, instanceID); {
+	switch status := probe(ctx, identity, instanceID); {
+	case !hasJoined && status == statusRemoved && !isTokenUsed:
+		return identity, statusNeedsKey, nil
 	case !hasJoined || status == statusEnrolled:
 		return identity, status, nil
 	case status == statusNoResponse:
@@ -178,16 +195,17 @@ func PinWorkerTrust(directory string, trust *certificate.Trust) error {
 	if err != nil {
 		return err
 	}
-	if trust, err = selectTrust(identity.Trust, trust); err != nil {
+	if trust, err = selectTrust(directory, identity.Trust, trust); err != nil {
 		return err
 	}
 	return worker.SaveTrust(directory, trust)
 }
 
-// selectTrust returns given if it is of another cluster, and otherwise the longer chain.
-func selectTrust(pinned, given *certificate.Trust) (*certificate.Trust, error) {
+// selectTrust returns given if it is of another cluster, and otherwise the longer chain. It refuses a cluster that the
+// worker in directory has left through a succession.
+func selectTrust(directory string, pinned, given *certificate.Trust) (*certificate.Trust, error) {
 	if given.ClusterID() != pinned.ClusterID() {
-		return given, nil
+		return given, worker.CheckNotSucceeded(directory, given.ClusterID())
 	}
 	return pinned.Extend(given.ListReconfigurationsSince(1)...)
 }

@@ -173,7 +173,9 @@ func enrolWorker(ctx context.Context, a *app.App, options *workerOptions, logger
 		if err == nil {
 			err = bootstrap.PinWorkerTrust(directory, trust)
 		}
-		if err != nil {
+		if errors.Is(err, worker.ErrClusterSucceeded) {
+			logger.Warn("--trust is ignored; continuing with the existing enrolment", "error", err)
+		} else if err != nil {
 			return worker.Identity{}, err
 		}
 	}

@@ -1,0 +1,16 @@
+# TOOL-1: a used token moved a worker back to its old cluster
+
+**Found by:** an independent tester of the operator's tools (a model).
+
+**How it showed:** After a succession, the old managers ran again. A restarted worker with its first token returned to them, and started a removed
+service.
+
+**Cause:** The token's trust chain won whenever its cluster differed from the worker's, before the check for a used token. `--trust` had the same
+rule.
+
+**Fix:** A used token moves no worker. A succession leaves a file for the old cluster, whose unused tokens and trust files are then ignored with a
+warning.
+
+**Test:** `TestUsedTokenDoesNotMoveAWorkerBack` and `TestSuccessionIsFinal`.
+
+**Cost and limits:** To return to a succeeded cluster, a worker has to join it as a new one.
