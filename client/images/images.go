@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"strings"
 
 	"github.com/distribution/reference"
@@ -32,7 +31,7 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 		return image, err
 	}
 	options := []remote.Option{
-		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(tlsOnlyTransport{remote.DefaultTransport}),
+		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(registry.RequireTLS(remote.DefaultTransport)),
 		remote.WithRetryStatusCodes(retriedStatuses...),
 	}
 	// HEAD does not count against pull limits, but its errors have no text, and a registry may omit the digest.
@@ -80,16 +79,4 @@ func parseImage(image string) (reference.Named, name.Reference, error) {
 	}
 	location, err := name.ParseReference(parsed.String())
 	return parsed, location, err
-}
-
-// tlsOnlyTransport refuses the library's fallback to HTTP for private addresses, through which anyone on the path could
-// choose the digest that the operator signs. As in Docker, loopback is exempt.
-type tlsOnlyTransport struct{ http.RoundTripper }
-
-func (t tlsOnlyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	host := request.URL.Hostname()
-	if address, _ := netip.ParseAddr(host); request.URL.Scheme != "https" && host != "localhost" && !address.IsLoopback() {
-		return nil, fmt.Errorf("registry %s is not on loopback, so it must use HTTPS", request.URL.Host)
-	}
-	return t.RoundTripper.RoundTrip(request)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/spec/registry"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 )
 
@@ -79,7 +80,7 @@ func TestOnlyLoopbackMayUsePlainHTTP(t *testing.T) {
 		"http://127.0.0.1:5000": true, "http://[::1]:5000": true, "http://localhost": true, "https://registry.test": true,
 		"http://registry.test": false, "http://127.0.0.1.registry.test": false,
 	} {
-		_, err := tlsOnlyTransport{refusingTransport{}}.RoundTrip(lo.Must(http.NewRequest(http.MethodGet, url, nil))) //nolint:bodyclose // There is no response.
+		_, err := registry.RequireTLS(refusingTransport{}).RoundTrip(lo.Must(http.NewRequest(http.MethodGet, url, nil))) //nolint:bodyclose // There is no response.
 		if errors.Is(err, errSent) != isSent || !isSent && !strings.Contains(err.Error(), "HTTPS") {
 			t.Errorf("%s gives %v", url, err)
 		}

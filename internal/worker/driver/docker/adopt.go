@@ -31,11 +31,18 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 	}
 	var identities []driver.Identity
 	var group sync.WaitGroup
+	servicesByImage := map[string][]string{}
 	for _, adopted := range adoptions {
+		if imageID := adopted.summary.ImageID; imageID != "" {
+			servicesByImage[imageID] = append(servicesByImage[imageID], adopted.Service)
+		}
 		identities = append(identities, adopted.getIdentity())
 		group.Go(func() { d.inspectAdoption(ctx, adopted) })
 	}
 	group.Wait()
+	if err := d.imageAccess.admitAdoptedServices(servicesByImage); err != nil {
+		d.config.Logger.Warn("cannot store which services run each image", "error", err)
+	}
 	if d.logs, err = logstore.Open(getLogDirectory(d.config.Directory), identities); err != nil {
 		return err
 	}

@@ -3,7 +3,9 @@ package docker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/moby/moby/api/types/container"
@@ -82,8 +84,8 @@ func (d *Driver) findSuccessEvent(ctx context.Context, t *task) (hasSucceeded bo
 		select {
 		case event := <-stream.Messages:
 			hasSucceeded = event.Actor.Attributes["exitCode"] == "0"
-		case <-stream.Err:
-			return hasSucceeded
+		case err := <-stream.Err:
+			return hasSucceeded && errors.Is(err, io.EOF)
 		}
 	}
 }

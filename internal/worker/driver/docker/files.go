@@ -46,14 +46,13 @@ func (d *Driver) chooseFilesDirectory(spec *api.TaskSpec) string {
 	return filepath.Join(d.config.SecretsDirectory, d.getFilesPrefix()+rand.Text())
 }
 
-// addFileMounts adds to host the mounts that depend on this machine: the submounts, and the task's secrets and configs.
+// addFileMounts adds to host the mounts that depend on this machine: masks, submounts, and the task's secrets and configs.
 func (d *Driver) addFileMounts(ctx context.Context, t *task, request driver.Task, host *container.HostConfig) error {
-	submounts, err := d.listSubmounts(ctx, host.Mounts)
-	if err != nil {
+	if err := d.completeReadOnlyBinds(ctx, host); err != nil {
 		return err
 	}
 	fileMounts, err := d.writeFiles(ctx, t, request)
-	host.Mounts = slices.Concat(host.Mounts, submounts, fileMounts)
+	host.Mounts = append(host.Mounts, fileMounts...)
 	return err
 }
 

@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"github.com/distribution/reference"
+	"github.com/google/go-containerregistry/pkg/authn"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	imagespec "github.com/moby/docker-image-spec/specs-go/v1"
 	"github.com/moby/moby/api/pkg/authconfig"
+	imagetypes "github.com/moby/moby/api/types/image"
 	registrytypes "github.com/moby/moby/api/types/registry"
 	"github.com/moby/moby/client"
 
@@ -23,14 +26,37 @@ import (
 // localImage is an image that the engine has.
 type localImage struct {
 	id, reference string
-	// isFromRegistry is false for an image that was built or loaded on this machine.
-	isFromRegistry bool
-	config         *imagespec.DockerOCIImageConfig
+	origin        imageOrigin
+	config        *imagespec.DockerOCIImageConfig
+	// layers holds diff IDs, which are the digests of the uncompressed layers.
+	layers   []string
+	platform v1.Platform
+}
+
+// imageOrigin says how an image has reached the engine.
+type imageOrigin int
+
+const (
+	// originLocal is that of an image that was built or loaded on this machine.
+	originLocal imageOrigin = iota
+	originRegistry
+	// originUnknown occurs with the containerd image store, which gives every image a repository digest.
+	originUnknown
+)
+
+func findOrigin(inspected imagetypes.InspectResponse) imageOrigin {
+	switch identity := inspected.Identity; {
+	case len(inspected.RepoDigests) == 0:
+		return originLocal
+	case inspected.Descriptor == nil || identity != nil && len(identity.Pull) > 0:
+		return originRegistry
+	}
+	return originUnknown
 }
 
 // ensureImage pulls the task's image, unless the engine has its digest and the registry has admitted the service to it
 // before. The engine verifies what it pulls against the digest. As in Swarm, an unresolved tag is pulled for every task,
-// and the engine's copy serves if that fails.
+// and the engine's copy serves if that fails and allowsFallback agrees.
 func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localImage, error) {
 	spec := request.Spec
 	if !spec.HasImageDigest() && !spec.UnresolvedImage {
@@ -56,15 +82,22 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 	}
 	defer d.releasePull(name.String())
 	d.removeUnusedImages(ctx, request)
-	credentials, pullErr := encodeCredentials(name, request)
-	if pullErr == nil {
-		pullErr = d.pullImage(ctx, name, credentials)
-	}
+	// Without usable credentials, a public image can still be pulled.
+	credentials, credentialsErr := encodeCredentials(name, request)
+	pullErr := d.pullImage(ctx, name, credentials)
 	image, err := d.inspectImage(ctx, name)
 	if pullErr == nil && err == nil && spec.HasImageDigest() {
 		// The engine pulls a digest whose manifest it has without asking the registry.
 		if cached != nil || len(d.imageAccess.getAccess(image.id).Services) > 0 {
 			pullErr = d.checkRegistryAccess(ctx, name, credentials)
+		}
+	}
+	if pullErr == nil && err == nil {
+		if err := d.checkLayerAccess(ctx, name, request, image); err != nil {
+			if cached == nil || cached.id != image.id {
+				d.removeRefusedImage(image)
+			}
+			return nil, fmt.Errorf("pull %s: %w", reference.FamiliarName(name), err)
 		}
 	}
 	switch {
@@ -75,11 +108,12 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 		}, d.listImageIDs)
 	case pullErr == nil || ignoreNotFound(err) != nil:
 		return nil, err
-	case err == nil && d.imageAccess.getAccess(image.id).allowsFallback(request.Service, image, pullErr):
+	case err == nil && d.imageAccess.getAccess(image.id).allowsFallback(request.Service, image.origin, pullErr) &&
+		(image.origin == originLocal || d.checkLayerAccess(ctx, name, request, image) == nil):
 		d.config.Logger.Warn("cannot pull an image; running the engine's copy", "image", spec.Image, "error", pullErr)
 		return image, nil
 	}
-	return nil, fmt.Errorf("pull %s: %s", reference.FamiliarName(name), abbreviateDigest(describeEngineError(pullErr), name))
+	return nil, fmt.Errorf("pull %s: %s", reference.FamiliarName(name), abbreviateDigest(describeEngineError(cmp.Or(credentialsErr, pullErr)), name))
 }
 
 // checkRegistryAccess makes the engine request the manifest of an image from its registry.
@@ -117,8 +151,9 @@ func (d *Driver) inspectImage(ctx context.Context, name reference.Named) (*local
 		inspected, err := d.getEngine().ImageInspect(ctx, familiarName)
 		if err == nil {
 			return &localImage{
-				id: inspected.ID, reference: familiarName, isFromRegistry: len(inspected.RepoDigests) > 0,
-				config: cmp.Or(inspected.Config, &imagespec.DockerOCIImageConfig{}),
+				id: inspected.ID, reference: familiarName, origin: findOrigin(inspected.InspectResponse),
+				config: cmp.Or(inspected.Config, &imagespec.DockerOCIImageConfig{}), layers: inspected.RootFS.Layers,
+				platform: v1.Platform{OS: inspected.Os, Architecture: inspected.Architecture, Variant: inspected.Variant},
 			}, nil
 		}
 		if !client.IsErrConnectionFailed(err) || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
@@ -157,6 +192,17 @@ func (d *Driver) pullImage(ctx context.Context, name reference.Named, credential
 	defer cancel(nil)
 	pull := d.pullWatchdog.watchPull(cancel)
 	defer pull.stopWatching()
+	// The engine may drop the message that a layer is queued. A second request joins the downloads of the first, and gets
+	// the newest status of each.
+	defer time.AfterFunc(d.pullWatchdog.timeout/3, func() {
+		if pull.hasUnconfirmedLayer() {
+			_ = d.requestPull(ctx, name, credentials, pull.recordRepeatedMessage)
+		}
+	}).Stop()
+	return d.requestPull(ctx, name, credentials, pull.recordMessage)
+}
+
+func (d *Driver) requestPull(ctx context.Context, name reference.Named, credentials string, onMessage func(layerID, status string)) error {
 	response, err := d.getEngine().ImagePull(ctx, name.String(), client.ImagePullOptions{RegistryAuth: credentials})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -170,19 +216,24 @@ func (d *Driver) pullImage(ctx context.Context, name reference.Named, credential
 		if message.Error != nil {
 			return message.Error
 		}
-		pull.recordMessage(message.ID, message.Status)
+		onMessage(message.ID, message.Status)
 	}
 	return nil
 }
 
-// encodeCredentials returns the X-Registry-Auth header for the task's image, which is empty for an anonymous pull.
-func encodeCredentials(name reference.Named, request driver.Task) (string, error) {
+// findCredentials returns the task's credentials for its image, which are zero for an anonymous pull.
+func findCredentials(name reference.Named, request driver.Task) (authn.AuthConfig, error) {
 	index := slices.IndexFunc(request.Spec.Secrets, (*api.SecretReference).GetRegistryCredentials)
 	if index < 0 {
-		return "", nil
+		return authn.AuthConfig{}, nil
 	}
-	found, err := registry.FindCredentials(request.Secrets[index], name)
-	if err != nil {
+	return registry.FindCredentials(request.Secrets[index], name)
+}
+
+// encodeCredentials returns the X-Registry-Auth header for the task's image, which is empty for an anonymous pull.
+func encodeCredentials(name reference.Named, request driver.Task) (string, error) {
+	found, err := findCredentials(name, request)
+	if err != nil || found == (authn.AuthConfig{}) {
 		return "", err
 	}
 	return authconfig.Encode(registrytypes.AuthConfig{

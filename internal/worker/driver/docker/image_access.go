@@ -27,28 +27,30 @@ type imageAccess struct {
 	IsPublic bool `json:"is_public,omitempty"`
 	// Services have pulled the image with credentials.
 	Services []string `json:"services,omitempty"`
+	// AdoptedServices had a container of the image when a driver opened. They say nothing about other services.
+	AdoptedServices []string `json:"adopted_services,omitempty"`
 	// DownloadedAt is zero unless the engine lacked the image before this worker pulled it.
 	DownloadedAt time.Time `json:"downloaded_at,omitzero"`
 }
 
 func (a imageAccess) admitsService(service string) bool {
-	return a.IsPublic || slices.Contains(a.Services, service)
+	return a.IsPublic || slices.Contains(a.Services, service) || slices.Contains(a.AdoptedServices, service)
 }
 
 // denialPattern matches a registry's refusal in the engine's errors, most of which have the HTTP status 500.
 var denialPattern = regexp.MustCompile(`(?i)denied|unauthorized|forbidden|authoriz\w+ failed|authentication required|` +
 	`no basic auth credentials`)
 
-// allowsFallback reports whether service may run image although its pull has failed with pullErr.
-func (a imageAccess) allowsFallback(service string, image *localImage, pullErr error) bool {
+// allowsFallback reports whether service may run the image although its pull has failed with pullErr.
+func (a imageAccess) allowsFallback(service string, origin imageOrigin, pullErr error) bool {
 	switch {
 	case a.admitsService(service):
 		return true
 	case len(a.Services) > 0:
 		return false
 	}
-	// This worker has not pulled the image. It is open to all, unless it came from a registry that refuses the service.
-	return !image.isFromRegistry || !denialPattern.MatchString(pullErr.Error())
+	// This worker has not pulled the image. If someone else has, only its registry can say that it is not private.
+	return origin == originLocal || origin == originUnknown && !denialPattern.MatchString(pullErr.Error())
 }
 
 // imageAccessFile is the stored form of an imageAccessStore.
@@ -97,6 +99,10 @@ func (s *imageAccessStore) markUsed(imageID string) {
 // getAccess also marks the image as used.
 func (s *imageAccessStore) getAccess(imageID string) imageAccess {
 	s.markUsed(imageID)
+	return s.peekAccess(imageID)
+}
+
+func (s *imageAccessStore) peekAccess(imageID string) imageAccess {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.images[imageID]
@@ -131,10 +137,10 @@ func (s *imageAccessStore) recordPull(
 	defer s.writeMutex.Unlock()
 	access := s.getAccess(pull.imageID)
 	switch {
-	case access.IsPublic, !pull.isAnonymous && access.admitsService(pull.service):
+	case access.IsPublic, !pull.isAnonymous && slices.Contains(access.Services, pull.service):
 		return nil
 	case pull.isAnonymous:
-		access.IsPublic, access.Services = true, nil
+		access.IsPublic, access.Services, access.AdoptedServices = true, nil, nil
 	default:
 		access.Services = slices.Concat(access.Services, []string{pull.service})
 	}
@@ -152,6 +158,32 @@ func (s *imageAccessStore) recordPull(
 		}
 	}
 	images[pull.imageID] = access
+	return s.saveImages(images)
+}
+
+// admitAdoptedServices admits services, by image ID, to the images that they already run. The record of their pull may
+// have been lost, or be of a release that kept none.
+func (s *imageAccessStore) admitAdoptedServices(services map[string][]string) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	images, hasChanged := map[string]imageAccess{}, false
+	maps.Copy(images, s.images)
+	for imageID, names := range services {
+		for _, service := range names {
+			if access := images[imageID]; !access.admitsService(service) {
+				access.AdoptedServices = slices.Concat(access.AdoptedServices, []string{service})
+				images[imageID], hasChanged = access, true
+			}
+		}
+	}
+	if !hasChanged {
+		return nil
+	}
+	return s.saveImages(images)
+}
+
+// saveImages replaces s.images, also if it cannot write the file. The caller holds writeMutex.
+func (s *imageAccessStore) saveImages(images map[string]imageAccess) error {
 	s.mutex.Lock()
 	s.images = images
 	s.mutex.Unlock()

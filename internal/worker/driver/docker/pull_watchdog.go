@@ -2,8 +2,16 @@ package docker
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
+)
+
+// The engine's statuses of a layer before its first byte.
+const (
+	statusAnnounced = "Pulling fs layer"
+	statusQueued    = "Waiting"
 )
 
 // pullWatchdog cancels the pulls that have stalled. The engine downloads three layers at a time, and a pull whose layers
@@ -59,13 +67,29 @@ func (p *watchedPull) recordMessage(layerID, status string) {
 	p.layerStatuses[layerID] = status
 }
 
+// hasUnconfirmedLayer reports whether a layer may be queued as well as downloading.
+func (p *watchedPull) hasUnconfirmedLayer() bool {
+	p.watchdog.mutex.Lock()
+	defer p.watchdog.mutex.Unlock()
+	return slices.Contains(slices.Collect(maps.Values(p.layerStatuses)), statusAnnounced)
+}
+
+// recordRepeatedMessage takes a message of a second request for the same image. It is no progress.
+func (p *watchedPull) recordRepeatedMessage(layerID, status string) {
+	p.watchdog.mutex.Lock()
+	defer p.watchdog.mutex.Unlock()
+	if status == statusQueued && p.layerStatuses[layerID] == statusAnnounced {
+		p.layerStatuses[layerID] = status
+	}
+}
+
 // isQueued reports whether a layer waits for a download slot, and none has one.
 func (p *watchedPull) isQueued() (hasWaitingLayer bool) {
 	for _, status := range p.layerStatuses {
 		switch status {
-		case "Waiting":
+		case statusQueued:
 			hasWaitingLayer = true
-		case "Pulling fs layer", "Downloading":
+		case statusAnnounced, "Downloading":
 			return false
 		}
 	}

@@ -128,7 +128,7 @@ func startBehindGate(
 	}()
 	if err := requestStart(); err != nil {
 		cancel()
-		<-released
+		<-released //nolint:errcheck // It is the cancellation, or a consequence of err.
 		return startResult{err: err}
 	}
 	close(started)

@@ -1,0 +1,72 @@
+package docker
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/moby/moby/api/types/mount"
+
+	"github.com/quorate/quorate/certificate"
+)
+
+// A read-only mount protects only its own files. This file closes the other paths from it into other containers.
+
+// hiddenDirectories give write access through any mount. /run has the sockets of the engine and the init system,
+// /dev/shm the secrets of all tasks, and /proc a link to the root directory of each process.
+var hiddenDirectories = []string{"/run", "/dev/shm", "/proc"}
+
+// listMasks returns mounts that hide hiddenDirectories and the engine's socket below the read-only bind mounts among
+// mounts. A mount whose own source is one of them, and so has a grant for that path, is not changed.
+func (d *Driver) listMasks(mounts []mount.Mount) (masks []mount.Mount) {
+	engineSocket := resolveSource(strings.TrimPrefix(d.config.Host, "unix://"))
+	for _, parent := range mounts {
+		if !isReadOnlyBind(parent) {
+			continue
+		}
+		source := resolveSource(parent.Source)
+		for _, hiddenPath := range append(slices.Clip(hiddenDirectories), engineSocket) {
+			target := filepath.Join(parent.Target, strings.TrimPrefix(hiddenPath, source))
+			isCovered := slices.ContainsFunc(slices.Concat(mounts, masks), func(other mount.Mount) bool { return covers(other.Target, parent.Target, target) })
+			switch {
+			case !isBelow(hiddenPath, source) || isCovered || isHidden(hiddenPath):
+			case hiddenPath != engineSocket:
+				masks = append(masks, mount.Mount{Type: mount.TypeTmpfs, Target: target, ReadOnly: true})
+			case source != filepath.Dir(engineSocket):
+				masks = append(masks, mount.Mount{Type: mount.TypeBind, Source: os.DevNull, Target: target, ReadOnly: true})
+			}
+		}
+	}
+	return masks
+}
+
+// keepBindsPrivate replaces each source of a private, read-only bind mount that overlaps engineDirectory with a
+// symbolic link to it. The engine would give that path slave propagation, through which every later mount of the host
+// arrives writable, the root file systems of other containers included. It does so to keep a recursive mount from
+// holding those file systems, and these mounts are not recursive.
+func (d *Driver) keepBindsPrivate(mounts []mount.Mount, engineDirectory string) error {
+	for index, bind := range mounts {
+		// The engine compares the strings, and not the components of the paths.
+		overlaps := strings.HasPrefix(bind.Source, engineDirectory) || strings.HasPrefix(engineDirectory, bind.Source)
+		if !isReadOnlyBind(bind) || !overlaps || bind.BindOptions == nil || !isPrivate(bind.BindOptions.Propagation) {
+			continue
+		}
+		name := certificate.HashTagged("quorate/bind-source/v1", []byte(bind.Source)).String()
+		link := filepath.Join(d.config.Directory, "bind-"+name)
+		if strings.HasPrefix(link, engineDirectory) {
+			return fmt.Errorf("cannot mount %s read-only: the path of the worker's data directory starts with the engine's, %s", bind.Source, engineDirectory)
+		}
+		if err := renameio.Symlink(bind.Source, link); err != nil {
+			return err
+		}
+		mounts[index].Source = link
+	}
+	return nil
+}
+
+func isPrivate(propagation mount.Propagation) bool {
+	return propagation == "" || propagation == mount.PropagationPrivate || propagation == mount.PropagationRPrivate
+}

@@ -1,0 +1,38 @@
+package driver_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+)
+
+func TestDockerReadOnlyBindMountGivesNoAccessToOtherContainers(t *testing.T) {
+	// A bind of / includes the mounts of parallel tests, and fails to start if one of them is gone by then.
+	f, engineSocket := newDockerFixture(t), strings.TrimPrefix(shared.engine.Host, "unix://")
+	laterMount, runtimeFile := t.TempDir(), "/run/"+filepath.Base(f.secretsDirectory)
+	require.NoError(t, os.WriteFile(runtimeFile, nil, 0o600))
+	defer os.Remove(runtimeFile)
+	settings := &api.ContainerSpec{Mounts: []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/", Target: "/host", ReadOnly: true}}}
+	f.launchContainer(1, settings, "print=ready", "wait", "write=/host"+laterMount+"/file")
+	f.waitForOutput(1, "ready")
+	require.NoError(t, syscall.Mount("tmpfs", laterMount, "tmpfs", 0, ""))
+	f.Stop(1)
+	f.waitForExit(1)
+	require.NoError(t, syscall.Unmount(laterMount, syscall.MNT_DETACH))
+	require.Contains(t, f.readOutput(1), "read-only file system")
+
+	for index, hiddenPath := range []string{runtimeFile, f.secretsDirectory, "/proc/1"} {
+		f.launchContainer(uint64(2+index), settings, "stat=/host"+hiddenPath)
+		f.waitForExit(uint64(2 + index))
+		require.Contains(t, f.readOutput(uint64(2+index)), "no such file")
+	}
+	// Unlike a socket, the null device can be read.
+	f.launchContainer(9, settings, "read=/host"+engineSocket)
+	f.expectExit(9, 0, "")
+}
