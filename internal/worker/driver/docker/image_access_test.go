@@ -2,6 +2,7 @@ package docker
 
 import (
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/google/go-containerregistry/pkg/v1/random"
 	"github.com/moby/moby/api/types/image"
+	registrytypes "github.com/moby/moby/api/types/registry"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -84,4 +86,14 @@ func TestRegistryMustHaveTheLayersThatItsImageSharesWithAPrivateOne(t *testing.T
 	require.ErrorContains(t, e.Prepare(t.Context(), createImageTask(1, "shop", imageName)), "another service's private image")
 	registry.BeforeRequest.Store(nil)
 	e.prepareTask(createImageTask(1, "shop", imageName))
+}
+
+func TestRegistryIsInsecureByNameOrAddress(t *testing.T) {
+	config := &registrytypes.ServiceConfig{
+		InsecureRegistryCIDRs: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/30")},
+		IndexConfigs:          map[string]*registrytypes.IndexInfo{"127.0.0.8:5000": {}, "127.0.0.2:5000": {Secure: true}},
+	}
+	for host, expected := range map[string]bool{"127.0.0.1:5000": true, "127.0.0.8:5000": true, "127.0.0.8": false, "127.0.0.2:5000": false} {
+		require.Equal(t, expected, isInsecureRegistry(t.Context(), config, host), host)
+	}
 }

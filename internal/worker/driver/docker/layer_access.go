@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +20,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/name"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	registrytypes "github.com/moby/moby/api/types/registry"
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/internal/spec/registry"
@@ -129,7 +133,7 @@ func (d *Driver) openRemoteImage(ctx context.Context, imageName reference.Named,
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
 	transport.TLSClientConfig = &tls.Config{RootCAs: loadRegistryAuthorities(host)}
 	nameOptions, roundTripper := []name.Option(nil), registry.RequireTLS(transport)
-	if config := engine.Info.RegistryConfig; config != nil && config.IndexConfigs[host] != nil && !config.IndexConfigs[host].Secure {
+	if isInsecureRegistry(ctx, engine.Info.RegistryConfig, host) {
 		nameOptions, roundTripper, transport.TLSClientConfig.InsecureSkipVerify = []name.Option{name.Insecure}, transport, true
 	}
 	location, err := name.ParseReference(imageName.String(), nameOptions...)
@@ -138,6 +142,22 @@ func (d *Driver) openRemoteImage(ctx context.Context, imageName reference.Named,
 	}
 	return remote.Image(location, remote.WithContext(ctx), remote.WithAuth(authn.FromConfig(credentials)),
 		remote.WithTransport(roundTripper), remote.WithPlatform(platform))
+}
+
+// isInsecureRegistry reports whether the engine's config names host as insecure, or a range with one of its addresses.
+// By default it has the ranges of loopback.
+func isInsecureRegistry(ctx context.Context, config *registrytypes.ServiceConfig, host string) bool {
+	if config == nil {
+		return false
+	}
+	if index := config.IndexConfigs[host]; index != nil {
+		return !index.Secure
+	}
+	// The download reports a name that does not resolve.
+	addresses, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", (&url.URL{Host: host}).Hostname())
+	return slices.ContainsFunc(config.InsecureRegistryCIDRs, func(prefix netip.Prefix) bool {
+		return slices.ContainsFunc(addresses, func(address netip.Addr) bool { return prefix.Contains(address.Unmap()) })
+	})
 }
 
 // loadRegistryAuthorities skips what it cannot read, which the TLS handshake then reports. nil selects the system's.

@@ -91,6 +91,9 @@ func Open(config Config) (*Driver, error) {
 	if err = d.adoptTasks(entries); err == nil {
 		err = d.removeUnusedExitFiles()
 	}
+	if err == nil && !config.SkipsScanIfEmpty {
+		d.removeOrphanedSecrets()
+	}
 	d.mutex.Unlock()
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -163,7 +166,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	}}
 	if len(request.Spec.Secrets) > 0 {
 		// Other users can list this name, so it is not the token.
-		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, "quorate-"+rand.Text())
+		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, d.getSecretsPrefix()+rand.Text())
 	}
 	d.tasks[t.ID], t.IsSupervised = t, t.RunsCommand
 	if t.RunsCommand {
