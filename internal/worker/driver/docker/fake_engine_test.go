@@ -102,7 +102,9 @@ func (e *fakeEngine) createHandler() http.Handler {
 		}
 		_, _ = response.Write([]byte("{}"))
 	})
-	mux.HandleFunc("POST /exec/probe/start", func(response http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("POST /exec/probe/start", func(response http.ResponseWriter, request *http.Request) {
+		// The client's write would fail if the connection closed before it.
+		_ = json.NewDecoder(request.Body).Decode(new(any))
 		connection, _ := lo.Must2(http.NewResponseController(response).Hijack())
 		e.configure(func() {
 			_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 UPGRADED\r\nConnection: Upgrade\r\nUpgrade: tcp\r\n\r\n\x01\x00\x00\x00\x00\x00\x00%s%s",
