@@ -43,7 +43,7 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 	if err := d.imageAccess.admitAdoptedServices(servicesByImage); err != nil {
 		d.config.Logger.Warn("cannot store which services run each image", "error", err)
 	}
-	if d.logs, err = logstore.Open(getLogDirectory(d.config.Directory), identities); err != nil {
+	if d.logs, err = logstore.OpenTimestamped(getLogDirectory(d.config.Directory), identities); err != nil {
 		return err
 	}
 	d.mutex.Lock()

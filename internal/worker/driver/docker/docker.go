@@ -64,6 +64,7 @@ type Driver struct {
 
 	imageAccess  *imageAccessStore
 	pullWatchdog pullWatchdog
+	clock        clockMonitor
 
 	// routerError, if set, is why router is nil.
 	routerError error

@@ -38,6 +38,7 @@ func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
 	var firstFailureAt time.Time
 	var apiVersion, engineDirectory string
 	for wait.Sleep(d.ctx, pingInterval) == nil {
+		d.clock.measureSetback()
 		ctx, cancel := context.WithTimeout(d.ctx, d.config.EngineTimeout/3)
 		response, err := d.getEngine().Ping(ctx, client.PingOptions{})
 		// An upgraded engine may refuse the version that its predecessor has agreed to.

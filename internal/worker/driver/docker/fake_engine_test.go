@@ -3,8 +3,10 @@ package docker
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -57,9 +59,16 @@ type fakeEngine struct {
 	images         map[string]image.InspectResponse
 	info           system.Info
 	exitEvents     map[string]events.Message
+	logLines       []logLine
 	execOutput     string
 	execInspection container.ExecInspectResponse
 	statuses       map[uint64]driver.Status
+}
+
+// logLine is a line of the output of every container.
+type logLine struct {
+	timestamp time.Time
+	text      string
 }
 
 const localImageName = "local.test/app:1"
@@ -106,11 +115,19 @@ func (e *fakeEngine) createHandler() http.Handler {
 		// The client's write would fail if the connection closed before it.
 		_ = json.NewDecoder(request.Body).Decode(new(any))
 		connection, _ := lo.Must2(http.NewResponseController(response).Hijack())
-		e.configure(func() {
-			_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 UPGRADED\r\nConnection: Upgrade\r\nUpgrade: tcp\r\n\r\n\x01\x00\x00\x00\x00\x00\x00%s%s",
-				[]byte{byte(len(e.execOutput))}, e.execOutput)
-		})
+		_, _ = io.WriteString(connection, "HTTP/1.1 101 UPGRADED\r\nConnection: Upgrade\r\nUpgrade: tcp\r\n\r\n")
+		e.configure(func() { writeFrame(connection, e.execOutput) })
 		_ = connection.Close()
+	})
+	mux.HandleFunc("GET /containers/{id}/logs", func(response http.ResponseWriter, request *http.Request) {
+		sinceSeconds, _ := strconv.ParseFloat(request.FormValue("since"), 64)
+		e.configure(func() {
+			for _, line := range e.logLines {
+				if float64(line.timestamp.Unix()) >= sinceSeconds {
+					writeFrame(response, line.timestamp.UTC().Format("2006-01-02T15:04:05.000000000Z ")+line.text)
+				}
+			}
+		})
 	})
 	for pattern := range e.routes {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
@@ -134,6 +151,11 @@ func (e *fakeEngine) createHandler() http.Handler {
 		}
 		mux.ServeHTTP(response, request)
 	})
+}
+
+// writeFrame writes text as one message of stdout.
+func writeFrame(output io.Writer, text string) {
+	_, _ = output.Write(append(binary.BigEndian.AppendUint32([]byte{1, 0, 0, 0}, uint32(len(text))), text...))
 }
 
 func findObject[T any](objects map[string]T, name string) (int, any) {
@@ -196,7 +218,6 @@ func (e *fakeEngine) addRoutes() {
 			return http.StatusCreated, container.CreateResponse{ID: c.id}
 		},
 		"GET /containers/{id}/json":  withContainer(func(c *fakeContainer) any { return container.InspectResponse{State: &c.state} }),
-		"GET /containers/{id}/logs":  withContainer(func(*fakeContainer) any { return nil }),
 		"DELETE /containers/{id}":    withContainer(func(c *fakeContainer) any { delete(e.containers, c.id); return nil }),
 		"POST /containers/{id}/exec": withContainer(func(*fakeContainer) any { return container.ExecCreateResponse{ID: "probe"} }),
 		"GET /exec/probe/json":       func(*http.Request) (int, any) { return http.StatusOK, e.execInspection },

@@ -47,7 +47,8 @@ const (
 	maxMessageBytes = 16 << 10
 	// streamSkew bounds how much later than a message of stdout an earlier one of stderr is stored, and the reverse.
 	streamSkew = time.Second
-	// The engine keeps at least two whole files of each container's output, which is more than a reader can get.
-	engineLogFileSize  = "5m"
-	engineLogFileCount = "3"
+	// The engine keeps at least four whole files of each container's output. It adds less to each line than a timestamp,
+	// so they hold about as many lines as a reader can get.
+	engineLogFileSize  = "9m"
+	engineLogFileCount = "5"
 )

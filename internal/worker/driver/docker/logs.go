@@ -41,6 +41,14 @@ type outputCursor struct {
 	hasCopied bool
 	// positions holds those of stdout and stderr.
 	positions [2]streamPosition
+	// lastStream is the position of the last copied message, or nil. The engine returns messages in the order in which
+	// it has stored them, which after a step of the clock is not that of their timestamps.
+	lastStream *streamPosition
+	// copiedAt is the wall time at which the last complete copy began, and setback the clock's total setback until then.
+	copiedAt time.Time
+	setback  time.Duration
+	// skippedCount is how many parts of the last copied message the current copy has yet to pass.
+	skippedCount int
 	// unterminatedStream, if set, is the stream whose line the file ends in.
 	unterminatedStream *streamPosition
 }
@@ -79,10 +87,29 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 	cursor := &t.output
 	cursor.mutex.Lock()
 	defer cursor.mutex.Unlock()
+	startedAt, setback := time.Now().Round(0), d.clock.measureSetback()
 	options := client.ContainerLogsOptions{ShowStdout: true, ShowStderr: true, Timestamps: true}
-	if newest := slices.MaxFunc(cursor.positions[:], compareTimestamps).timestamp; !newest.IsZero() {
-		options.Since = newest.Add(-streamSkew).Format(time.RFC3339Nano)
+	if last := cursor.lastStream; last != nil {
+		earliest := slices.MinFunc([]time.Time{last.timestamp, cursor.copiedAt}, time.Time.Compare)
+		options.Since = earliest.Add(cursor.setback - setback - streamSkew).Format(time.RFC3339Nano)
+		cursor.skippedCount = last.messageCount
+	} else {
+		cursor.skippedCount, cursor.copiedAt, cursor.setback = 0, startedAt, setback
 	}
+	err := d.appendMessages(ctx, t, options)
+	if err == nil && cursor.skippedCount > 0 {
+		// The engine has discarded the last copied message, so all that it has are newer.
+		cursor.skippedCount = 0
+		err = d.appendMessages(ctx, t, options)
+	}
+	if err == nil {
+		cursor.copiedAt, cursor.setback = startedAt, setback
+	}
+	return err
+}
+
+func (d *Driver) appendMessages(ctx context.Context, t *task, options client.ContainerLogsOptions) error {
+	cursor := &t.output
 	messages, err := d.getEngine().ContainerLogs(ctx, t.containerID, options)
 	if errdefs.IsConflict(err) {
 		return nil // The container is being removed.
@@ -91,7 +118,7 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 		return ignoreNotFound(err)
 	}
 	defer messages.Close()
-	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	flags := os.O_RDWR | os.O_CREATE | os.O_APPEND
 	if !cursor.hasCopied {
 		flags |= os.O_TRUNC
 	}
@@ -110,15 +137,13 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 	}
 	writeErr := output.Flush()
 	if cursor.hasCopied = writeErr == nil; !cursor.hasCopied {
-		cursor.positions, cursor.unterminatedStream = [2]streamPosition{}, nil
+		cursor.positions, cursor.lastStream, cursor.unterminatedStream = [2]streamPosition{}, nil, nil
 	}
-	return errors.Join(err, writeErr, logstore.Trim(file))
+	return errors.Join(err, writeErr, logstore.TrimTimestamped(file))
 }
 
-func compareTimestamps(a, b streamPosition) int { return a.timestamp.Compare(b.timestamp) }
-
 // timestampBytes is the length of a message's timestamp with its space.
-const timestampBytes = len("2006-01-02T15:04:05.000000000Z ")
+const timestampBytes = logstore.TimestampBytes
 
 // nextMessagePattern finds the end of a long line's last part, which has no newline on engine 20.10.
 var nextMessagePattern = regexp.MustCompile(`(?:^|\r)\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z `)
@@ -150,21 +175,24 @@ func copyLines(write writerFunc, messages io.Reader) error {
 
 // newStreamWriter returns a writer of the messages of one stream, which skips those that have been copied before.
 func (c *outputCursor) newStreamWriter(stream int, output *bufio.Writer) writerFunc {
-	position, copied := &c.positions[stream], c.positions[stream]
+	position := &c.positions[stream]
 	// The errors of output are sticky, and Flush returns them.
 	return func(message []byte) {
 		prefix, text, _ := bytes.Cut(message, []byte{' '})
 		timestamp, err := time.Parse(time.RFC3339Nano, string(prefix))
 		switch {
-		case err != nil || copied.messageCount > 0 && timestamp.Before(copied.timestamp):
+		case err != nil:
 			return
-		case copied.messageCount > 0 && timestamp.Equal(copied.timestamp):
-			copied.messageCount--
+		case c.skippedCount > 0:
+			if position == c.lastStream && timestamp.Equal(position.timestamp) {
+				c.skippedCount--
+			}
 			return
 		case !timestamp.Equal(position.timestamp):
 			*position = streamPosition{timestamp: timestamp}
 		}
 		position.messageCount++
+		c.lastStream = position
 		// Engine 20.10 omits the newline of a long line's last part, so only the timestamp tells a part from the next line.
 		if c.unterminatedStream == position && position.messageCount > 1 {
 			message = text

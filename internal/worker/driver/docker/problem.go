@@ -1,8 +1,14 @@
 package docker
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
@@ -20,10 +26,54 @@ func (d *Driver) findProblem(engineDirectory string) *api.WorkerProblem {
 			)
 		}
 	}
+	if err := d.checkDisksWritable(engineDirectory); err != nil {
+		return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_CONTAINERS, err)
+	}
 	if d.router == nil {
 		return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS, d.routerError)
 	}
 	return d.router.GetProblem()
+}
+
+// checkDisksWritable writes nothing, so it neither wears a disk nor blocks on a frozen one.
+func (d *Driver) checkDisksWritable(engineDirectory string) error {
+	file, err := os.OpenFile(d.lock.Path(), os.O_WRONLY, 0)
+	if err == nil {
+		_ = file.Close()
+	} else if errors.Is(err, unix.EROFS) || errors.Is(err, unix.EIO) {
+		return fmt.Errorf("the disk of %s is read-only or has failed", d.config.Directory)
+	}
+	if engineDirectory != "" && d.isFileSystemReadOnly(engineDirectory) {
+		return fmt.Errorf("the disk of %s is read-only", engineDirectory)
+	}
+	return nil
+}
+
+// isFileSystemReadOnly reads the state of the file system of directory, and not that of its mount: the agent may lack
+// access to the engine's directory, or have a read-only view of it.
+func (d *Driver) isFileSystemReadOnly(directory string) bool {
+	// In a container, the agent may lack the directory, and have a read-only root.
+	resolved, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return false
+	}
+	table, err := os.Open(filepath.Join(d.config.procDirectory, "self/mountinfo"))
+	if err != nil {
+		return false
+	}
+	defer table.Close()
+	mounts, _ := mountinfo.GetMountsFromReader(table, func(info *mountinfo.Info) (skip, stop bool) {
+		return info.Mountpoint != resolved && !isBelow(resolved, info.Mountpoint), false
+	})
+	innermost := &mountinfo.Info{}
+	for _, info := range mounts {
+		if len(info.Mountpoint) >= len(innermost.Mountpoint) {
+			innermost = info
+		}
+	}
+	// After an error, ext4 of Linux 6.15 and later shows the second option instead of the first.
+	options := strings.Split(innermost.VFSOptions, ",")
+	return slices.Contains(options, "ro") || slices.Contains(options, "emergency_ro")
 }
 
 // isDiskFull reports whether the file system of directory is known to lack the room for another container.

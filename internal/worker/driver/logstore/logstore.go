@@ -23,6 +23,8 @@ import (
 // Store is a directory of logs. It is safe for concurrent use.
 type Store struct {
 	directory string
+	// isTimestamped is set by OpenTimestamped.
+	isTimestamped bool
 
 	mutex sync.Mutex
 	// retired lists the logs of removed tasks, oldest first.
@@ -31,16 +33,20 @@ type Store struct {
 
 // Open creates directory if necessary, and retires the logs that belong to none of tasks, in the order of task IDs.
 func Open(directory string, tasks []driver.Identity) (*Store, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	return openStore(&Store{directory: directory}, tasks)
+}
+
+func openStore(s *Store, tasks []driver.Identity) (*Store, error) {
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return nil, err
 	}
-	files, err := os.ReadDir(directory)
-	s, isInUse := &Store{directory: directory}, map[string]bool{}
+	files, err := os.ReadDir(s.directory)
+	isInUse := map[string]bool{}
 	for _, task := range tasks {
 		isInUse[s.GetPath(task.Service, task.ID)] = true
 	}
 	for _, file := range files {
-		if path := filepath.Join(directory, file.Name()); !isInUse[path] {
+		if path := filepath.Join(s.directory, file.Name()); !isInUse[path] {
 			err = errors.Join(err, s.retirePath(path))
 		}
 	}
@@ -83,16 +89,21 @@ func (s *Store) Retire(task driver.Identity) error {
 }
 
 func (s *Store) retirePath(path string) error {
-	info, err := os.Stat(path)
+	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	defer file.Close()
+	oldestOffset, size, err := s.findRetainedRange(file)
+	if err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, serviceKey, _ := strings.Cut(filepath.Base(path), "-")
-	s.retired = append(s.retired, retiredLog{path, serviceKey, max(min(info.Size(), MaxLogBytes), maxRetiredBytes/MaxRetiredLogs)})
+	s.retired = append(s.retired, retiredLog{path, serviceKey, max(size-oldestOffset, maxRetiredBytes/MaxRetiredLogs)})
 	for {
 		totalBytes, serviceBytes := int64(0), map[string]int64{}
 		for _, log := range s.retired {
@@ -118,7 +129,7 @@ func (s *Store) Read(service string, taskID uint64, offset int64, maxBytes int) 
 		return nil, 0, err
 	}
 	defer file.Close()
-	size, err := file.Seek(0, io.SeekEnd)
+	oldestOffset, size, err := s.findRetainedRange(file)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -129,18 +140,27 @@ func (s *Store) Read(service string, taskID uint64, offset int64, maxBytes int) 
 		// The log has been truncated.
 		offset = 0
 	}
-	offset = max(offset, logfile.GetOldestOffset(size))
+	offset = min(max(offset, oldestOffset), size)
 	data := make([]byte, min(int64(maxBytes), size-offset))
 	count, err := file.ReadAt(data, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, 0, err
 	}
 	// A hole punched during the read has turned a prefix of data into zeros.
-	if size, err = file.Seek(0, io.SeekEnd); err != nil {
+	if oldestOffset, _, err = s.findRetainedRange(file); err != nil {
 		return nil, 0, err
 	}
-	lostBytes := min(max(0, logfile.GetOldestOffset(size)-offset), int64(count))
+	lostBytes := min(max(0, oldestOffset-offset), int64(count))
 	return data[lostBytes:count], offset + lostBytes, nil
+}
+
+// findRetainedRange returns the offset of the oldest byte of file that has not been trimmed, and its size.
+func (s *Store) findRetainedRange(file *os.File) (oldestOffset, size int64, err error) {
+	if size, err = file.Seek(0, io.SeekEnd); err != nil || !s.isTimestamped || size <= MaxLogBytes {
+		return logfile.GetOldestOffset(size), size, err
+	}
+	oldestOffset, err = findFirstByte(file, size)
+	return oldestOffset, size, err
 }
 
 // Trim is logfile.Trim, which the writer of a log calls.

@@ -19,8 +19,16 @@ func GetOldestOffset(size int64) int64 { return max(0, size-MaxBytes) }
 // a file that is larger.
 func Trim(file *os.File) error {
 	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && GetOldestOffset(size) > 0 {
-		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, GetOldestOffset(size))
+	if err != nil {
+		return err
+	}
+	return TrimBefore(file, GetOldestOffset(size))
+}
+
+// TrimBefore is Trim for the bytes before offset.
+func TrimBefore(file *os.File, offset int64) (err error) {
+	if offset > 0 {
+		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, offset)
 	}
 	if errors.Is(err, errors.ErrUnsupported) {
 		err = file.Truncate(0)
