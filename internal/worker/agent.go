@@ -104,6 +104,9 @@ type Agent struct {
 
 	heartbeatTimer    *time.Timer
 	heartbeatInterval time.Duration
+	// hasMoved is set until the first lease if the data directory's location has changed, and mayBeCopy if the agent
+	// also lacks running tasks.
+	hasMoved, mayBeCopy bool
 	// wasAuthorized is the state that was last logged.
 	wasAuthorized bool
 
@@ -174,6 +177,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		return fmt.Errorf("attach to the driver: %w", err)
 	}
 	defer a.config.Driver.Detach()
+	a.checkLocation(records)
 
 	a.mutex.Lock()
 	a.guard.RestoreMark(mark)
@@ -247,7 +251,9 @@ func (a *Agent) saveNewestTrust() error {
 func (a *Agent) recordDialError(index int, err error) {
 	a.mutex.Lock()
 	isFirst := a.dialErrors[index] == nil
-	a.dialErrors[index] = err
+	if a.dialErrors[index] = err; !errors.Is(err, ErrDuplicateAgent) {
+		a.peers[index].reachableSince = time.Time{}
+	}
 	name := a.getManager(index).Name
 	a.mutex.Unlock()
 	if isFirst {

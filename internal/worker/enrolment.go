@@ -29,14 +29,19 @@ var errRecordLost = errors.New("the task has run before, and this worker has no 
 // GetInstanceID returns the workerpb.AgentDescription.instance_id of an agent in dataDirectory. A copy of the directory has
 // another path, or is on another machine or in another container.
 func GetInstanceID(dataDirectory string) (uint64, error) {
-	path, err := filepath.Abs(dataDirectory)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
+	path, err := resolveDirectory(dataDirectory)
 	bootID, bootError := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	pidNamespace, namespaceError := os.Readlink("/proc/self/ns/pid")
 	hash := certificate.HashTagged("quorate/agent-instance/v1", []byte(strings.Join([]string{string(bootID), pidNamespace, path}, "\x00")))
 	return binary.BigEndian.Uint64(hash[:]), errors.Join(err, bootError, namespaceError)
+}
+
+func resolveDirectory(directory string) (string, error) {
+	path, err := filepath.Abs(directory)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 func describeAgent(config *Config) (*workerpb.AgentDescription, error) {

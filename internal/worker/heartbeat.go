@@ -73,7 +73,10 @@ func (a *Agent) sendHeartbeats() {
 	}
 	a.heartbeatTimer.Reset(addJitter(a.heartbeatInterval))
 	hasChanged := a.wasAuthorized != (readyError == nil)
-	a.wasAuthorized = readyError == nil
+	if a.wasAuthorized = readyError == nil; a.wasAuthorized && a.hasMoved {
+		a.hasMoved, a.mayBeCopy = false, false
+		a.background.Go(a.saveLocation)
+	}
 	a.mutex.Unlock()
 
 	if hasChanged && readyError == nil {

@@ -20,6 +20,8 @@ const (
 	unexpectedUpdateCostFactor = 32
 	// maxExpectedCopies is how many assignment updates a manager may lag behind the others without that factor.
 	maxExpectedCopies = 64
+	// copyDelay is the head start of an original agent over a copy. It exceeds the longest delay before a redial.
+	copyDelay = 3 * time.Second
 	// duplicateAgentTimeout is how long two managers refuse an agent as a duplicate before it exits.
 	duplicateAgentTimeout = 15 * time.Second
 

@@ -22,6 +22,8 @@ type peer struct {
 
 	// startedTaskIDs is from the manager's last response to a read.
 	startedTaskIDs []uint64
+	// reachableSince is the time of the first stream since a dial failed, or zero.
+	reachableSince time.Time
 	// These bound the manager's consecutive refusals of the agent as a duplicate.
 	firstRefusalAt, lastRefusalAt time.Time
 }

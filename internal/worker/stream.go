@@ -55,6 +55,9 @@ type managerStream struct {
 
 // serveManager handles the messages of manager index, whose key package link has checked.
 func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index int, stream transport.Stream) {
+	if a.yieldToOriginal(ctx, index) {
+		return
+	}
 	s := &managerStream{index: index, stream: stream}
 	a.openStream(s)
 	defer a.closeStream(s)
