@@ -78,6 +78,8 @@ type Task struct {
 	Secrets [][]byte
 	// Address is that of workerpb.AssignedTask.
 	Address uint32
+	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
+	RequiredVolumeMask, AdoptedVolumeMask uint64
 }
 
 // Record is what a driver knows of a task.

@@ -6,15 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/containerd/errdefs"
-	"github.com/moby/moby/client"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/spec/taskspec"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -113,13 +109,8 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	if err != nil {
 		return err
 	}
-	for _, mount := range request.Spec.GetContainer().GetMounts() {
-		if mount.Type == api.MountType_MOUNT_TYPE_VOLUME && mount.Source != "" {
-			if err := d.ensureVolume(ctx, mount); err != nil {
-				return fmt.Errorf("volume %q: %s", mount.Source, describeEngineError(err))
-			}
-			t.Volumes = append(t.Volumes, mount.Source)
-		}
+	if t.Volumes, err = d.ensureVolumes(ctx, request); err != nil {
+		return err
 	}
 	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {
 		return err
@@ -149,41 +140,11 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			return fmt.Errorf("the engine cannot enforce a limit: %s", warning)
 		}
 	}
-	return nil
-}
-
-var volumeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]*$`)
-
-// ensureVolume creates a named volume if it does not exist. It refuses an existing one that would give the task more than
-// its spec says: the data of another application, or a host path that is mounted through the volume's options.
-func (d *Driver) ensureVolume(ctx context.Context, mount *api.Mount) error {
-	// The managers cannot check what placeholders expand to, and the name becomes part of a request's path.
-	if !volumeNamePattern.MatchString(mount.Source) {
-		return errors.New("the name must start with a letter or digit, and hold only those and _.-")
+	if request.RequiredVolumeMask != 0 {
+		// The engine itself creates a volume that was removed after the first check, without the label.
+		_, err = d.ensureVolumes(ctx, request)
 	}
-	if mount.External {
-		_, err := d.getEngine().VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
-		return err
-	}
-	volumeDriver, options := cmp.Or(mount.VolumeDriver, "local"), convertLabels(mount.VolumeOptions)
-	inspected, err := d.getEngine().VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
-	volume := inspected.Volume
-	if errdefs.IsNotFound(err) {
-		var created client.VolumeCreateResult
-		created, err = d.getEngine().VolumeCreate(ctx, client.VolumeCreateOptions{
-			Name: mount.Source, Driver: volumeDriver, DriverOpts: options, Labels: map[string]string{ownerLabel: d.owner},
-		})
-		volume = created.Volume
-	}
-	switch {
-	case err != nil:
-		return err
-	case volume.Labels[ownerLabel] == "":
-		return errors.New("it exists and was not created by a worker; mark it as external to use it")
-	case strings.TrimSuffix(volume.Driver, ":latest") != strings.TrimSuffix(volumeDriver, ":latest") || !maps.Equal(volume.Options, options):
-		return errors.New("it exists with another driver or other options; remove it from the worker, or use another name")
-	}
-	return nil
+	return err
 }
 
 func describeEngineError(err error) string { return trimEngineMessage(err.Error()) }
