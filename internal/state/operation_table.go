@@ -89,6 +89,9 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			action: "service.move", featureLevel: 3, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks,
 			getTarget: (*api.MoveTask).GetService,
 			apply: func(s *State, r *request, move *api.MoveTask) error {
+				if isAdministrator(r.signer.operator) {
+					return s.orchestrator.MoveTaskAndAdoptVolumes(r.command.ID, move)
+				}
 				return s.orchestrator.MoveTask(r.command.ID, move)
 			},
 			summarize: func(move *api.MoveTask) string { return "slot " + formatNumber(move.Slot) + ", without its data" },

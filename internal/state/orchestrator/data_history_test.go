@@ -311,6 +311,11 @@ func (h *dataHistory) moveTask(o *Orchestrator, slot uint32, worker string) {
 }
 
 func TestRandomHistoriesKeepTheDataInvariants(t *testing.T) {
+	t.Run("level 3", func(t *testing.T) { checkDataHistories(t, func(t *testing.T) reporter { return level3Reporter{t} }) })
+	t.Run("newest level", func(t *testing.T) { checkDataHistories(t, func(t *testing.T) reporter { return t }) })
+}
+
+func checkDataHistories(t *testing.T, newReporter func(*testing.T) reporter) {
 	shardCount := uint64(runtime.GOMAXPROCS(0))
 	for shard := range shardCount {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
@@ -319,12 +324,12 @@ func TestRandomHistoriesKeepTheDataInvariants(t *testing.T) {
 			defer func() { t.Logf("last seed: %d", currentSeed) }()
 			for seed := *firstSeed + shard; seed < *firstSeed+*historyCount; seed += shardCount {
 				currentSeed = seed
-				h := newDataHistory(t, seed)
+				h := newDataHistory(newReporter(t), seed)
 				if h.run(); len(h.checker.violations) > 0 {
-					recorded := newDataHistory(t, seed)
+					recorded := newDataHistory(newReporter(t), seed)
 					recorded.trace = new(strings.Builder)
 					recorded.run()
-					t.Fatalf("%s\nspec: %v\nseed %d violates %v", recorded.trace, newDataHistory(t, seed).db, seed,
+					t.Fatalf("%s\nspec: %v\nseed %d violates %v", recorded.trace, newDataHistory(newReporter(t), seed).db, seed,
 						h.checker.violations)
 				}
 			}

@@ -24,6 +24,9 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 		// Nothing can replace the task before its worker returns.
 		return true
 	}
+	if t.IsServing() && c.scheduler.FindAffinity(r, t.Slot).AwaitsOthers() {
+		return true
+	}
 	if !t.IsServing() || !r.Template.IsContainer || !c.tasks.holdsSuccessor(s, id, r) {
 		return false
 	}
@@ -195,5 +198,6 @@ func (c *rolloutController) releaseTask(t *store.Task) {
 		released.UpdatedAtMs = c.store.TimeMs
 	}
 	c.store.WriteTask(t, &released)
+	c.tasks.claimVolumes(c.store.FindService(t.Template.ServiceID), &released)
 	c.store.MarkAssignmentChanged(c.store.EditWorker(store.GetWorkerIndex(t.ID)))
 }

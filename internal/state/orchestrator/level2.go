@@ -12,6 +12,13 @@ import (
 // EndBlock.
 func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3
+	if level >= 4 && o.store.IsBelowLevel4() {
+		// The migration to level 4 starts from the records of level 3.
+		o.RaiseFeatureLevel(3)
+		o.store.FeatureLevel = level
+		o.migrateLevel3Volumes()
+		return
+	}
 	if reachesLevel3 {
 		o.store.UnblockServices()
 	}

@@ -51,7 +51,7 @@ const (
 	evictionRateDivisor = 20
 	minEvictionRate     = 10
 	// restoreGraceMs replaces RecoveryGraceMs after a restore from a backup.
-	restoreGraceMs = 300_000
+	restoreGraceMs = store.RestoreGraceMs
 	// minManagerOutageMs is the smallest jump of cluster time that counts as an outage of the managers.
 	minManagerOutageMs = 5000
 

@@ -101,6 +101,7 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
 	o.workers.checkTimeouts()
+	o.workers.endVolumeDelays()
 	o.rollouts.endHolds()
 	o.fireTimers()
 	o.reconcileServices()

@@ -18,6 +18,7 @@ func (c *revisionController) setReplicas(s *store.Service, replicas uint32, caus
 		// No task will be left to show that the revision works.
 		s.Proven = s.Proven || c.evaluateRevision(s) == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
 	}
+	c.store.MarkVolumeUseChanged(s)
 	c.store.Totals.Replicas += int(replicas) - int(s.Replicas)
 	s.Replicas, s.Rollout.Replicas = replicas, min(s.Rollout.Replicas, replicas)
 	reached := uint32(s.Slots.Len())

@@ -32,7 +32,7 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 		return &next, store.PhaseFinished
 	}
 	next.DueClockMs = o.store.ClockMs + computeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)
-	if o.store.IsRecovering() && o.store.Recovery.GraceMs == restoreGraceMs && o.store.UsesData(t) && t.Template.Data.WritesShared {
+	if o.store.IsBelowLevel4() && o.store.IsInRestoreGrace() && o.store.UsesData(t) && t.Template.Data.WritesShared {
 		// The old cluster may have replaced t after the backup. That task runs until its worker has joined this cluster.
 		next.DueClockMs = max(next.DueClockMs, o.store.Recovery.EndClockMs)
 	}

@@ -66,6 +66,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	if statusUpdate.GetExitCode() == 0 {
 		o.tasks.recordVolumes(t)
 	}
+	o.tasks.withdrawClaims(t)
 	o.store.WriteTask(t, nil)
 	o.effects.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
 	o.store.Queues.Enqueue(s)
@@ -93,6 +94,9 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		}
 		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
 		o.emitFailureEvent(s, next, description)
+	}
+	if isPinned(o.store, t) && !o.store.IsBelowLevel4() {
+		next.Reservation = store.NewReservation(t)
 	}
 	o.store.WriteSlot(s, t.Slot, next)
 

@@ -116,10 +116,14 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 		Address: c.store.AllocateAddress(workerIndex, r.Template.Spec),
 		Held:    c.holdsSuccessor(s, next.PredecessorID, r),
 	}
+	c.setVolumeMasks(t)
 	c.store.WriteTask(nil, t)
 	c.effects.recordStart(t, c.store.LocateNewestTask(s.GetSlot(number)))
 	next.TaskID, next.Revision, next.Exempt = t.ID, r.Number, false
 	c.store.WriteSlot(s, number, next.Settle())
+	if !t.Held {
+		c.claimVolumes(s, t)
+	}
 	if r != s.Config.ParsedRevision {
 		c.revisions.revisitSlot(s, number, t.Cause)
 	}

@@ -63,7 +63,11 @@ func (c *taskController) isOverdue(t *store.Task) bool {
 		timeoutMs <<= min(len(sl.Restart.FailedWorkers), maxTimeoutDoublings)
 	}
 	timeoutMs += spec.GetMaxStopMs(t.Template.Spec) + int64(t.Template.Spec.GetHealthCheck().GetStartPeriodMs())
-	return c.store.TimeMs-t.UpdatedAtMs > timeoutMs
+	if c.store.IsBelowLevel4() {
+		return c.store.TimeMs-t.UpdatedAtMs > timeoutMs
+	}
+	// An outage of the managers does not count, because a worker without a lease neither starts nor stops a task.
+	return c.store.ClockMs-t.UpdatedClockMs > timeoutMs
 }
 
 // replaceOverdueTask gives the slot of the unready task t to another worker, if one has room.

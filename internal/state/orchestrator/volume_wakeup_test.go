@@ -30,8 +30,15 @@ const labelConstraint = "node.labels.excluded!=true"
 
 func TestSlotWithVolumesOnTwoWorkersWakesWhenOneRestrictionEnds(t *testing.T) {
 	for name, endRestriction := range map[string]func(*simulation, string){
-		"worker removal": (*simulation).removeWorker,
-		"label change":   (*simulation).excludeWorkerByLabel,
+		"worker removal and move": func(s *simulation, name string) {
+			s.removeWorker(name)
+			s.runFor(30)
+			s.requireContains(s.listTasks("merged")[0].GetMessage(), "on two workers")
+			s.runBlock(func(o *Orchestrator) {
+				s.requireNoError(o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "merged", Slot: 1, Worker: "worker-1"}))
+			})
+		},
+		"label change": (*simulation).excludeWorkerByLabel,
 	} {
 		t.Run(name, func(t *testing.T) {
 			logMount := &api.Mount{Source: "log", Target: "/log"}

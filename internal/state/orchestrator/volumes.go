@@ -29,13 +29,14 @@ func isPinned(st *store.Store, t *store.Task) bool {
 	return st.UsesData(t) && t.Template.Data.IsPinned()
 }
 
-// hasPinnedSlots reports whether the slots of s are told apart by their local volumes.
+// hasPinnedSlots reports whether the slots of s are told apart by their volumes: local ones, or a shared one for each slot.
 func hasPinnedSlots(st *store.Store, s *store.Service) bool {
 	if st.IsBelowLevel3() || s.IsGlobal() {
 		return false
 	}
 	for r := range s.Config.ListSlotRevisions() {
-		if r.Template.Data.IsPinned() {
+		isPerSlot := func(mount store.VolumeMount) bool { return mount.IsPerSlot }
+		if r.Template.Data.IsPinned() || (!st.IsBelowLevel4() && slices.ContainsFunc(r.Template.Data.Mounts, isPerSlot)) {
 			return true
 		}
 	}
@@ -56,9 +57,14 @@ func findHighestSlot(s *store.Service) (number uint32) {
 // the high end, so that the replicas that stay in a scale-down are the oldest, and a scale-up returns to the same
 // volumes.
 func (c *replicaController) selectNewSlot(s *store.Service) uint32 {
-	if hasPinnedSlots(c.store, s) {
+	// A service that has dropped its mounts for a while keeps the number of its first slot.
+	if hasPinnedSlots(c.store, s) || (s.Slots.Len() == 0 && c.store.CountClaims() > 0) {
 		next := findHighestSlot(s) + 1
-		if next = cmp.Or(c.store.Volumes.SeekLocatedSlot(s.GetName(), next), next); next < 1<<store.SlotNumberBits {
+		located := c.store.Volumes.SeekLocatedSlot(s.GetName(), next)
+		if !c.store.IsBelowLevel4() {
+			located = c.store.SeekClaimedSlot(s.GetNewSlotRevision().Template, next)
+		}
+		if next = cmp.Or(located, next); next < 1<<store.SlotNumberBits {
 			return next
 		}
 	}
@@ -68,6 +74,14 @@ func (c *replicaController) selectNewSlot(s *store.Service) uint32 {
 // placeRestrictedSlot gives a vacant slot a task or makes it unplaced, if its data restricts it. It reports whether it
 // did.
 func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32, next store.Slot) bool {
+	if next.Reservation != nil {
+		if w := c.scheduler.FindVolumeAffinity(s.GetSlotRevision(&next), number).Worker; w == nil || w.Index != next.Reservation.GetWorkerIndex() {
+			// An update has dropped the volumes. The caller visits the slot again.
+			c.store.DropReservation(s, number)
+			c.store.Queues.Enqueue(s)
+			return true
+		}
+	}
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(&next), number)
 	if !affinity.IsRestricted {
 		return false
@@ -142,6 +156,7 @@ func (c *replicaController) wakeAllRestrictedSlots() {
 	for _, index := range c.store.Volumes.ListAwaitedWorkers() {
 		c.wakeRestrictedSlots(index)
 	}
+	c.wakeGlobalWriters()
 }
 
 // retryUnplacedSlots makes the unplaced slots of a replicated service vacant, because their revisions may have changed.
@@ -155,6 +170,9 @@ func retryUnplacedSlots(st *store.Store, s *store.Service) {
 
 // recordVolumes records where t, which may have run, has used its volumes. Local ones pin its slot to that worker.
 func (c *taskController) recordVolumes(t *store.Task) {
+	if !c.store.IsBelowLevel4() && !t.DataDiscarded {
+		c.confirmClaims(t)
+	}
 	if c.store.UsesData(t) && !t.DataDiscarded {
 		c.store.SetVolumeLocations(t.Template, t.Slot, c.store.GetWorkerOf(t.ID))
 	}
@@ -186,6 +204,15 @@ func (c *taskController) delaySuccessor(t *store.Task, cause *api.Cause) {
 
 // MoveTask restarts a slot that has local volumes on another worker, with the volumes that it finds or creates there.
 func (o *Orchestrator) MoveTask(commandID certificate.Hash, operation *api.MoveTask) error {
+	return o.moveTask(commandID, operation, false)
+}
+
+// MoveTaskAndAdoptVolumes is MoveTask for an administrator, whose task may use volumes that no worker has created.
+func (o *Orchestrator) MoveTaskAndAdoptVolumes(commandID certificate.Hash, operation *api.MoveTask) error {
+	return o.moveTask(commandID, operation, true)
+}
+
+func (o *Orchestrator) moveTask(commandID certificate.Hash, operation *api.MoveTask, adoptsVolumes bool) error {
 	s, err := o.findReplicatedService(operation.GetService(), "moved")
 	if err != nil {
 		return err
@@ -214,8 +241,13 @@ func (o *Orchestrator) MoveTask(commandID certificate.Hash, operation *api.MoveT
 	}
 	o.store.WriteSlot(s, number, next)
 	for _, t := range slices.Collect(o.store.ListVolumeUsers(s.GetName(), number)) {
-		o.tasks.recordVolumes(t)
+		if o.store.IsBelowLevel4() {
+			o.tasks.recordVolumes(t)
+		}
 		o.tasks.discardData(t)
+	}
+	if !o.store.IsBelowLevel4() {
+		o.moveClaims(s, number, target, adoptsVolumes)
 	}
 	for other := range s.Config.ListSlotRevisions() {
 		o.store.SetVolumeLocations(other.Template, number, target)
@@ -261,6 +293,8 @@ func (o *Orchestrator) selectMoveTarget(s *store.Service, r *store.ParsedRevisio
 	switch {
 	case err != nil:
 		return nil, err
+	case slices.Contains(excluded, w.Index) && o.awaitsVolume(s, number):
+		// The operator accepts the volume as it is there now: empty, or filled by hand.
 	case slices.Contains(excluded, w.Index):
 		return nil, rejection.New(conflict, "the volumes of slot %d of service %q are already on worker %q", number,
 			s.GetName(), workerName)
@@ -268,4 +302,11 @@ func (o *Orchestrator) selectMoveTarget(s *store.Service, r *store.ParsedRevisio
 		return nil, rejection.New(conflict, "worker %q %s", workerName, o.scheduler.ExplainRefusal(w, r, number))
 	}
 	return w, nil
+}
+
+// awaitsVolume reports whether a move of the slot with number to its own worker can help: no task of it has started, as after
+// the loss of a volume.
+func (o *Orchestrator) awaitsVolume(s *store.Service, number uint32) bool {
+	t := o.store.FindTask(s.GetSlot(number).TaskID)
+	return !o.store.IsBelowLevel4() && (t == nil || !t.Started)
 }

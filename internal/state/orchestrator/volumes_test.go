@@ -373,13 +373,15 @@ func TestRestoredClusterDelaysTheRestartOfAWriterOfASharedVolume(t *testing.T) {
 }
 
 func TestTaskPinsItsSlotBeforeItsStartIsConfirmed(t *testing.T) {
-	s, other := newContainerSimulation(t, 2), makeDatabaseSpec("v1", 1)
-	s.deployService(makeDatabaseSpec("v1", 1, readOnlyMount))
-	s.scaleService("db", 0)
-	other.Name = "other"
-	s.deployService(other)
-	s.scaleService("db", 1)
-	s.requirePlacement("1@0")
+	for _, start := range []reporter{t, level3Reporter{t}} {
+		s, other := newContainerSimulation(start, 2), makeDatabaseSpec("v1", 1)
+		s.deployService(makeDatabaseSpec("v1", 1, readOnlyMount))
+		s.scaleService("db", 0)
+		other.Name = "other"
+		s.deployService(other)
+		s.scaleService("db", 1)
+		s.requirePlacement("1@0")
+	}
 }
 
 func TestUpdateThatFitsOnNoWorkerKeepsTheTaskUntilItFits(t *testing.T) {

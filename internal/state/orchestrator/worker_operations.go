@@ -110,13 +110,17 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	w = o.store.EditWorker(w.Index)
 	var writers []*store.Task
 	for _, t := range slices.Clone(w.Tasks) {
-		// The task may have run without a confirmed start.
-		o.tasks.recordVolumes(t)
+		if o.store.IsBelowLevel4() {
+			// The task may have run without a confirmed start.
+			o.tasks.recordVolumes(t)
+		} else if !w.Down {
+			o.tasks.fenceVolumes(t)
+		}
 		if !t.IsStopping() {
 			o.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
 		}
 		o.tasks.deleteStoppedTask(t.ID)
-		if !w.Down && o.store.UsesData(t) && t.Template.Data.WritesShared {
+		if o.store.IsBelowLevel4() && !w.Down && o.store.UsesData(t) && t.Template.Data.WritesShared {
 			writers = append(writers, t)
 		}
 	}
@@ -128,6 +132,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 			o.tasks.removeSlotAndSchedule(o.store.EditService(serviceIndex), w.Index+1, cause)
 		}
 	}
+	o.store.DropReservationsOf(w)
 	o.store.MarkAssignmentChanged(w)
 	o.store.RecordRemoval(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})

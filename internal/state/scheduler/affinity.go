@@ -20,7 +20,14 @@ type Affinity struct {
 	// volume is the local volume that restricts the slot, if one does. workerName is where it is, and otherName is a
 	// second worker that has a local volume of the slot.
 	volume, workerName, otherName string
+	// isAmbiguous is set if both workers have a copy of volume, and isOtherSlot if Blocker belongs to another slot.
+	isAmbiguous, isOtherSlot bool
+	// delayReason is set while no worker may get the task, whatever the tasks do.
+	delayReason string
 }
+
+// AwaitsOthers reports whether the slot waits for something that the stop of its own task does not end.
+func (a Affinity) AwaitsOthers() bool { return a.isOtherSlot || a.delayReason != "" }
 
 // GetAwaitedWorker returns the Slot.AwaitedWorker of a slot that a cannot place.
 func (a *Affinity) GetAwaitedWorker() uint32 {
@@ -53,6 +60,12 @@ func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) 
 	template := r.Template
 	if !template.Data.IsPinned() || template.Global || sc.store.IsBelowLevel3() {
 		return affinity
+	}
+	if !sc.store.IsBelowLevel4() {
+		if number == 0 {
+			return affinity
+		}
+		return sc.locateVolumes(r, number)
 	}
 	for _, volume := range template.Data.LocalVolumes {
 		location := sc.store.Volumes.FindLocation(template.ServiceName, number, volume)
@@ -135,6 +148,18 @@ func findCommonVolume(first, second *store.Template) (common store.Volume, found
 // A worker starts a task only after the previous one of its slot has exited, so the worker of a stopping task may get
 // the next one at once. An assigned task restricts nothing while its worker can stop it, because its successor is held.
 func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affinity {
+	affinity := sc.findSlotAffinity(r, number)
+	if sc.store.IsBelowLevel4() || len(r.Template.Data.Mounts) == 0 {
+		return affinity
+	}
+	if r.Template.Global {
+		affinity.Worker = sc.store.Workers.Get(number - 1)
+	}
+	sc.restrictByWriters(&affinity, r, number)
+	return affinity
+}
+
+func (sc *Scheduler) findSlotAffinity(r *store.ParsedRevision, number uint32) Affinity {
 	affinity := sc.FindVolumeAffinity(r, number)
 	if !r.Template.Data.IsExclusive || r.Template.Global || sc.store.IsBelowLevel3() {
 		return affinity
@@ -152,6 +177,9 @@ func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affini
 			affinity.IsRestricted, affinity.Blocker = true, t
 		}
 	}
+	if !sc.store.IsBelowLevel4() {
+		return affinity
+	}
 	writer := sc.findRemovedWriter(r, number, r.Template.Data.SharedVolumes)
 	local := sc.findRemovedWriter(r, number, r.Template.Data.LocalVolumes)
 	if local != nil && sc.store.GetWorkerOf(local.ID) == affinity.Worker {
@@ -163,15 +191,20 @@ func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affini
 	return affinity
 }
 
-// explainAffinity says why the slot with number of a replicated service is unplaced.
+// explainAffinity says why its data keeps the slot with number unplaced.
 func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 	r := s.GetSlotRevision(s.GetSlot(number))
 	a := sc.FindAffinity(r, number)
 	hint := formatMoveHint(r.Template, number)
-	isInherited := a.Blocker != nil && a.Blocker.Template.ServiceName != s.GetName()
+	isInherited := a.Blocker != nil && (a.Blocker.Template.ServiceName != s.GetName() || a.isOtherSlot)
 	switch {
+	case a.delayReason != "":
+		return a.delayReason
 	case isInherited, a.Blocker != nil && (a.volume == "" || a.Blocker.DataDiscarded || a.Blocker.Template.Data.WritesShared):
 		return sc.explainBlocker(a.Blocker)
+	case a.isAmbiguous:
+		return fmt.Sprintf("volume %s has different copies on the workers %s and %s; 'service move %s.%d --without-data --to WORKER' "+
+			"selects the one on that worker", a.volume, a.workerName, a.otherName, s.GetName(), number)
 	case a.otherName != "":
 		return fmt.Sprintf("its local volumes are on two workers, %s and %s; %s", a.workerName, a.otherName, hint)
 	case a.volume != "":

@@ -91,6 +91,9 @@ func (sc *Scheduler) explainUnplaced(s *store.Service, number uint32) string {
 		return sc.explainAffinity(s, number)
 	}
 	w := sc.store.Workers.Get(number - 1)
+	if sc.FindAffinity(s.GetSlotRevision(s.GetSlot(number)), number).AwaitsOthers() {
+		return sc.explainAffinity(s, number)
+	}
 	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(s.GetSlot(number), w), number); kind != ShortageNone {
 		return fmt.Sprintf("%s on worker %s", shortageDescriptions[kind], w.Spec.GetName())
 	}

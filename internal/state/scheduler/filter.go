@@ -29,7 +29,10 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 	isReplaced := func(t *store.Task) bool {
 		return t.IsStopping() && t.Slot == slotNumber && t.Template.ServiceID == requested.ServiceID
 	}
+	w = w.CopyWithoutReservation(requested.ServiceID, slotNumber)
 	switch {
+	case w.HasReservedPort(requested.Ports):
+		return ShortagePort
 	case w.Free.CPUMillis < requested.Demand.CPUMillis:
 		return ShortageCPU
 	case w.Free.MemoryMiB < requested.Demand.MemoryMiB:
@@ -86,6 +89,10 @@ func (sc *Scheduler) HasRoom(w *store.Worker, r *store.ParsedRevision, slotNumbe
 // tasks whose local volumes it has.
 func (sc *Scheduler) AcceptsInSlot(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) bool {
 	affinity := sc.FindVolumeAffinity(r, slotNumber)
+	if r.Template.Global {
+		// A global slot has no other check of its volumes.
+		affinity = sc.FindAffinity(r, slotNumber)
+	}
 	isOwnTask := (r.Template.Global && !sc.ReleasesGlobalSlots(w)) || (affinity.IsRestricted && !w.IsDraining())
 	isAvailable := w.IsSchedulable() || (isOwnTask && w.CanAct())
 	return isAvailable && affinity.Permits(w) && r.Placement.Admits(w.Terms) && sc.HasRoom(w, r, slotNumber)

@@ -24,6 +24,7 @@ import (
 //	worker count; for each: WorkerRecord, task count, TaskRecords
 //	the keys of removed workers, as many as FleetRecord.removal_count implies
 //	VolumeLocationRecords, as many as FleetRecord.volume_location_count
+//	VolumeClaimRecords, as many as FleetRecord.volume_claim_count
 const formatVersion = 1
 
 // templateKey identifies a template in a snapshot.
@@ -99,7 +100,7 @@ func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
 		reader.Fail(l.readWorker())
 	}
 	l.store.Trees.Removals.ReadSnapshot(reader)
-	l.store.Volumes.ReadSnapshot(reader, record.GetVolumeLocationCount())
+	l.store.Volumes.ReadSnapshot(reader, &record)
 	if reader.Err() == nil {
 		reader.Fail(l.checkAllSlots())
 	}
@@ -242,6 +243,7 @@ func (l *loader) checkSlots(s *store.Service) error {
 			awaited := l.store.FindTask(id)
 			dangling = dangling || awaited == nil || !awaited.IsStopping() || sl.TaskID == 0 || sl.PredecessorID != 0
 		}
+		dangling = dangling || (sl.Reservation != nil && l.store.Workers.Get(sl.Reservation.GetWorkerIndex()) == nil)
 		if dangling || s.IsGlobal() && !s.Removed && l.store.Workers.Get(index) == nil {
 			return stable.Errorf("slot %d of service %q refers to a missing task or worker", index+1, s.GetName())
 		}

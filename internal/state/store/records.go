@@ -18,7 +18,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
 		SubnetOffset: st.subnetOffset, Network: st.Network,
-		VolumeLocationCount: uint64(st.Volumes.locations.Len()),
+		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 	}
 }
 
@@ -61,7 +61,8 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 		Failing: t.Failing,
 		Rollout: t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
-		DataDiscarded: t.DataDiscarded,
+		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs,
+		RequiredVolumeMask: t.RequiredVolumeMask, AdoptedVolumeMask: t.AdoptedVolumeMask,
 	}
 }
 
@@ -73,7 +74,8 @@ func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 		Started: record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
 		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),
 		Held:          record.GetHeld(),
-		DataDiscarded: record.GetDataDiscarded(),
+		DataDiscarded: record.GetDataDiscarded(), UpdatedClockMs: record.GetUpdatedClockMs(),
+		RequiredVolumeMask: record.GetRequiredVolumeMask(), AdoptedVolumeMask: record.GetAdoptedVolumeMask(),
 	}
 }
 
@@ -82,7 +84,7 @@ func FillSlotRecord(record *statepb.SlotRecord, serviceID uint64, number uint32,
 	*record = statepb.SlotRecord{
 		ServiceId: serviceID, Number: number, Phase: uint32(sl.Phase), TaskId: sl.TaskID, PredecessorId: sl.PredecessorID,
 		Moving: sl.Moving, Rollout: sl.Rollout, Cause: sl.Cause, Revision: sl.Revision, Exempt: sl.Exempt,
-		AwaitedTaskId: sl.AwaitedTaskID, AwaitedWorker: sl.AwaitedWorker,
+		AwaitedTaskId: sl.AwaitedTaskID, AwaitedWorker: sl.AwaitedWorker, Reservation: sl.Reservation,
 	}
 	if last := sl.lastTask; last != nil {
 		record.LastTaskId, record.LastWorker = last.ID, last.Worker
@@ -100,7 +102,7 @@ func ParseSlotRecord(record *statepb.SlotRecord) *Slot {
 	sl := &Slot{
 		Phase: Phase(record.GetPhase()), TaskID: record.GetTaskId(), PredecessorID: record.GetPredecessorId(),
 		Moving: record.GetMoving(), Rollout: record.GetRollout(), Cause: record.GetCause(), Revision: record.GetRevision(), Exempt: record.GetExempt(),
-		AwaitedTaskID: record.GetAwaitedTaskId(), AwaitedWorker: record.GetAwaitedWorker(),
+		AwaitedTaskID: record.GetAwaitedTaskId(), AwaitedWorker: record.GetAwaitedWorker(), Reservation: record.GetReservation(),
 	}
 	if id := record.GetLastTaskId(); id != 0 {
 		sl.lastTask = &TaskLocation{id, record.GetLastWorker()}

@@ -160,6 +160,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	if next != nil {
 		s.name = next.Template.ServiceName
 		st.Log.logConfig(s)
+		st.noteVolumeConfig(s)
 	}
 }
 

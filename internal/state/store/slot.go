@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Slot is an immutable record of one replica. It has at most two assigned tasks: its task and a predecessor.
@@ -18,6 +19,8 @@ type Slot struct {
 	// Cause is why the slot needs another task.
 	Cause   *api.Cause
 	Restart *RestartState
+	// Reservation is set only while the slot waits for its next task on the worker that has its local volumes.
+	Reservation *statepb.ReservationRecord
 	// Revision selects the spec of the slot's tasks. Only a rollout changes that spec.
 	Revision uint64
 	// Rollout is the number of the rollout whose batch waits for the slot, or 0.
@@ -107,6 +110,9 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 		if next.Phase != PhaseUnplaced {
 			next.AwaitedWorker = 0
 		}
+		if next.TaskID != 0 || next.PredecessorID != 0 || next.Phase == PhaseFinished {
+			next.Reservation = nil
+		}
 		after = *next
 		s.indexSlot(number, next, 1)
 		st.Volumes.indexWaiter(s, number, next, 1)
@@ -117,7 +123,17 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 	if before.TaskID != after.TaskID && after.TaskID != 0 {
 		s.TaskCounts.Add(GetWorkerIndex(after.TaskID), 1)
 	}
+	if before.Reservation != after.Reservation {
+		st.indexReservation(SlotReservation{before.Reservation, s.ID, number}, false)
+		st.indexReservation(SlotReservation{after.Reservation, s.ID, number}, true)
+	}
 	s.Slots.Set(number-1, next)
+	if (previous == nil) != (next == nil) || (before.Phase == PhaseFinished) != (after.Phase == PhaseFinished) {
+		st.MarkVolumeUseChanged(s)
+	}
+	if next == nil && st.CountClaims() > 0 {
+		st.ReleaseClaims(s, number, nil)
+	}
 	st.Block.Cost += SlotWriteCost
 	st.Log.logSlot(s.ID, number, next)
 }

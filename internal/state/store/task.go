@@ -16,7 +16,12 @@ type Task struct {
 	RemovedAt      uint64
 	UpdatedAtMs    int64
 	RunningClockMs int64
-	Slot           uint32
+	// UpdatedClockMs is UpdatedAtMs on the orchestration clock, if the task was unready or stopping then. WriteTask sets it from
+	// feature level 4.
+	UpdatedClockMs int64
+	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
+	RequiredVolumeMask, AdoptedVolumeMask uint64
+	Slot                                  uint32
 	// Rollout is the number of the rollout that started the task, or 0.
 	Rollout uint32
 	// Address is that of workerpb.AssignedTask.
@@ -76,6 +81,9 @@ func (st *Store) WriteTask(previous, next *Task) {
 	subject := previous
 	if next != nil {
 		subject = next
+		if next.UpdatedAtMs == st.TimeMs && (next.IsStopping() || !next.IsReady()) && !st.IsBelowLevel4() && !st.Log.isDisabled {
+			next.UpdatedClockMs = st.ClockMs
+		}
 	}
 	w, s := st.EditWorker(GetWorkerIndex(subject.ID)), st.EditServiceOf(subject)
 	holder := s.GetSlot(subject.Slot)
@@ -122,6 +130,9 @@ func (st *Store) WriteTask(previous, next *Task) {
 	}
 	if subject.Template.Data.IsStateful() {
 		st.Volumes.replaceUser(previous, next)
+		st.Volumes.indexWriter(previous, w, false)
+		st.Volumes.indexWriter(next, w, true)
+		st.MarkVolumeUseChanged(s)
 	}
 	if !subject.Template.Global {
 		st.markSlotAffinityChanged(subject.Template.ServiceName, subject.Slot)

@@ -19,7 +19,11 @@ const NoWorker = MaxWorkers
 
 // DataUse says what the mounts of a template demand of the orchestrator.
 type DataUse struct {
-	// LocalVolumes holds the local mounts. They pin a slot to the worker that has their data.
+	// Mounts holds the mounts that feature level 4 tracks. Level 3 tracks LocalVolumes and SharedVolumes.
+	Mounts []VolumeMount
+	// programHash is VolumeClaimRecord.program_hash, if there are Mounts.
+	programHash string
+	// LocalVolumes holds the first local mounts. They pin a slot to the worker that has their data.
 	LocalVolumes []Volume
 	// SharedVolumes holds the writable shared mounts. They pin nothing.
 	SharedVolumes []Volume
@@ -88,9 +92,13 @@ func identifyVolume(mount *api.Mount) Volume {
 type volumes struct {
 	// locations is keyed by makeSlotPrefix and Volume.hash. Its records are immutable.
 	locations table.Map[string, *statepb.VolumeLocationRecord]
+	// claims replaces locations from feature level 4, and is keyed by the volume.
+	claims claimTable
 
 	// Derived.
 
+	// writers holds the tasks that may write a volume, by makeWriterPrefix and task ID.
+	writers table.Map[string, *Task]
 	// users holds the stateful tasks of replicated services that may have a process, by makeSlotPrefix and task ID.
 	users table.Map[string, struct{}]
 	// waiters holds the unplaced slots of replicated services, by awaited worker, service index and slot number.
@@ -101,7 +109,7 @@ type volumes struct {
 
 func (v *volumes) fork() volumes {
 	return volumes{locations: v.locations.Fork(), users: v.users.Fork(), waiters: v.waiters.Fork(),
-		lostCount: v.lostCount}
+		lostCount: v.lostCount, claims: v.claims.fork(), writers: v.writers.Fork()}
 }
 
 const slotPrefixSuffixBytes = 1 + 4
@@ -199,6 +207,15 @@ func (st *Store) markSlotAffinityChanged(serviceName string, number uint32) {
 	}
 }
 
+// MarkVolumeUseChanged sets Block.HasAffinityChange after a write of s, its slots or its tasks that can change HasLeftVolume
+// or IsIdle, on which the slots of other services depend.
+func (st *Store) MarkVolumeUseChanged(s *Service) {
+	if !st.Block.HasAffinityChange && !st.IsBelowLevel4() && st.CountClaims() > 0 && s.Config != nil {
+		prefix := s.Config.Template.GetOwner().makeKey()
+		st.Block.HasAffinityChange = s.HasVolumes() || seekClaim(&st.Volumes.claims.bySlot, prefix, prefix) != nil
+	}
+}
+
 // MarkPolicyChanged notes that GetRolloutPolicy of s may have changed, which decides whether the next task of an
 // unplaced slot may be held beside its predecessor.
 func (st *Store) MarkPolicyChanged(s *Service) {
@@ -229,13 +246,14 @@ const anyServiceName = "*"
 // FindOrphanedLocation returns where the slot with number of a service that has been removed has used volume, or nil.
 func (st *Store) FindOrphanedLocation(number uint32, volume Volume) *statepb.VolumeLocationRecord {
 	location := st.Volumes.FindLocation(anyServiceName, number, volume)
-	if location == nil || !volume.isInheritable || st.hasService(location.GetServiceId()) {
+	if location == nil || !volume.isInheritable || st.HasService(location.GetServiceId()) {
 		return nil
 	}
 	return location
 }
 
-func (st *Store) hasService(id uint64) bool {
+// HasService reports whether the service with id exists, and has not been removed.
+func (st *Store) HasService(id uint64) bool {
 	s := st.FindService(id)
 	return s != nil && !s.Removed
 }
@@ -251,7 +269,7 @@ func (v *volumes) SeekLocatedSlot(serviceName string, first uint32) uint32 {
 
 // SetVolumeLocations records that w has the local volumes of template for the slot with number.
 func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker) {
-	if st.IsBelowLevel3() || template.Global {
+	if st.IsBelowLevel3() || !st.IsBelowLevel4() || template.Global {
 		return
 	}
 	st.markSlotAffinityChanged(template.ServiceName, number)
@@ -261,7 +279,7 @@ func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker
 	for _, volume := range slices.Concat(template.Data.LocalVolumes, template.Data.SharedVolumes) {
 		// A second service that names the volume, such as a backup job, must not hide where the first has its data.
 		ownerID := st.Volumes.FindLocation(anyServiceName, number, volume).GetServiceId()
-		isOwned := st.hasService(ownerID) || st.isOrphanAwaited(template.ServiceID, number, volume)
+		isOwned := st.HasService(ownerID) || st.isOrphanAwaited(template.ServiceID, number, volume)
 		if volume.isInheritable && (ownerID == template.ServiceID || !isOwned) {
 			st.setLocation(makeSlotPrefix(anyServiceName, number)+volume.hash, template, w)
 		}
@@ -338,16 +356,17 @@ func (st *Store) isMounted(key string) bool {
 	return false
 }
 
-// WriteSnapshot writes the locations, whose count is in the fleet record.
+// WriteSnapshot writes the locations and the claims, whose counts are in the fleet record.
 func (v *volumes) WriteSnapshot(writer *table.Writer) {
 	for _, location := range v.locations.All() {
 		writer.WriteMessage(location)
 	}
+	v.claims.writeSnapshot(writer)
 }
 
-// ReadSnapshot reads count locations.
-func (v *volumes) ReadSnapshot(reader *table.Reader, count uint64) {
-	for ; count > 0 && reader.Err() == nil; count-- {
+// ReadSnapshot reads as many locations and claims as fleet says.
+func (v *volumes) ReadSnapshot(reader *table.Reader, fleet *statepb.FleetRecord) {
+	for count := fleet.GetVolumeLocationCount(); count > 0 && reader.Err() == nil; count-- {
 		location := new(statepb.VolumeLocationRecord)
 		reader.ReadMessage(location)
 		key := string(location.GetKey())
@@ -358,4 +377,5 @@ func (v *volumes) ReadSnapshot(reader *table.Reader, count uint64) {
 		}
 		v.locations.Set(key, location)
 	}
+	v.claims.readSnapshot(reader, fleet.GetVolumeClaimCount())
 }

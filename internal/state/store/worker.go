@@ -25,6 +25,8 @@ type Worker struct {
 	Terms          []spec.Term
 	Reserved, Free Resources
 	AssignedCount  uint32
+	// Reservations is immutable and in no particular order. Reserved includes it.
+	Reservations []SlotReservation
 
 	// changedIn identifies the block that last changed the assignment.
 	changedIn uint64
@@ -134,6 +136,7 @@ func (st *Store) SetWorkerStatus(w *Worker, next WorkerStatus) {
 	}
 	st.publishRoute(w, &previous)
 	st.Log.logWorker(w)
+	st.Block.HasAffinityChange = st.Block.HasAffinityChange || !st.IsBelowLevel4()
 }
 
 // MarkAssignmentChanged raises the change counter, once per block, and charges for hashing the assignment.

@@ -51,9 +51,11 @@ type FleetRecord struct {
 	// The number of VolumeLocationRecords.
 	VolumeLocationCount uint64 `protobuf:"varint,50,opt,name=volume_location_count,json=volumeLocationCount,proto3" json:"volume_location_count,omitempty"`
 	// From feature level 3.
-	Network       *api.NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Network *api.NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
+	// The number of VolumeClaimRecords. From feature level 4.
+	VolumeClaimCount uint64 `protobuf:"varint,70,opt,name=volume_claim_count,json=volumeClaimCount,proto3" json:"volume_claim_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FleetRecord) Reset() {
@@ -196,6 +198,13 @@ func (x *FleetRecord) GetNetwork() *api.NetworkSettings {
 		return x.Network
 	}
 	return nil
+}
+
+func (x *FleetRecord) GetVolumeClaimCount() uint64 {
+	if x != nil {
+		return x.VolumeClaimCount
+	}
+	return 0
 }
 
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
@@ -465,8 +474,13 @@ type TaskRecord struct {
 	Held    bool   `protobuf:"varint,15,opt,name=held,proto3" json:"held,omitempty"`
 	// An operator has moved the slot away from this task's local volumes.
 	DataDiscarded bool `protobuf:"varint,50,opt,name=data_discarded,json=dataDiscarded,proto3" json:"data_discarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The fields of AssignedTask with these names. From feature level 4.
+	RequiredVolumeMask uint64 `protobuf:"varint,70,opt,name=required_volume_mask,json=requiredVolumeMask,proto3" json:"required_volume_mask,omitempty"`
+	AdoptedVolumeMask  uint64 `protobuf:"varint,71,opt,name=adopted_volume_mask,json=adoptedVolumeMask,proto3" json:"adopted_volume_mask,omitempty"`
+	// updated_at_ms on the orchestration clock, while the task is unready or stopping. From feature level 4.
+	UpdatedClockMs int64 `protobuf:"varint,72,opt,name=updated_clock_ms,json=updatedClockMs,proto3" json:"updated_clock_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskRecord) Reset() {
@@ -625,6 +639,27 @@ func (x *TaskRecord) GetDataDiscarded() bool {
 	return false
 }
 
+func (x *TaskRecord) GetRequiredVolumeMask() uint64 {
+	if x != nil {
+		return x.RequiredVolumeMask
+	}
+	return 0
+}
+
+func (x *TaskRecord) GetAdoptedVolumeMask() uint64 {
+	if x != nil {
+		return x.AdoptedVolumeMask
+	}
+	return 0
+}
+
+func (x *TaskRecord) GetUpdatedClockMs() int64 {
+	if x != nil {
+		return x.UpdatedClockMs
+	}
+	return 0
+}
+
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
 type SlotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -648,6 +683,8 @@ type SlotRecord struct {
 	AwaitedTaskId uint64 `protobuf:"varint,50,opt,name=awaited_task_id,json=awaitedTaskId,proto3" json:"awaited_task_id,omitempty"`
 	// The index of the worker that an unplaced slot of a replicated service waits for. From feature level 3.
 	AwaitedWorker uint32 `protobuf:"varint,51,opt,name=awaited_worker,json=awaitedWorker,proto3" json:"awaited_worker,omitempty"`
+	// From feature level 4.
+	Reservation   *ReservationRecord `protobuf:"bytes,70,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,7 +824,265 @@ func (x *SlotRecord) GetAwaitedWorker() uint32 {
 	return 0
 }
 
-// VolumeLocationRecord names the worker that has one local volume of one slot. A record with only a key is a deletion.
+func (x *SlotRecord) GetReservation() *ReservationRecord {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+// ReservationRecord is what a slot without a task keeps of the worker that has its local volumes.
+type ReservationRecord struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkerIndex uint32                 `protobuf:"varint,1,opt,name=worker_index,json=workerIndex,proto3" json:"worker_index,omitempty"`
+	CpuMillis   uint32                 `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib   uint32                 `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	// The host ports, in the form 80/tcp.
+	Ports         []string `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservationRecord) Reset() {
+	*x = ReservationRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservationRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservationRecord) ProtoMessage() {}
+
+func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservationRecord.ProtoReflect.Descriptor instead.
+func (*ReservationRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReservationRecord) GetWorkerIndex() uint32 {
+	if x != nil {
+		return x.WorkerIndex
+	}
+	return 0
+}
+
+func (x *ReservationRecord) GetCpuMillis() uint32 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *ReservationRecord) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *ReservationRecord) GetPorts() []string {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+// VolumeClaimRecord says on which worker one slot uses one volume. From feature level 4, at which it replaces
+// VolumeLocationRecord. A record with only a key is a deletion.
+type VolumeClaimRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the volume's expanded name, the service's name, a zero byte, 1 for a global service or else 0, and the
+	// slot number.
+	Key        []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	WorkerKey  []byte `protobuf:"bytes,2,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
+	WorkerName string `protobuf:"bytes,3,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
+	ServiceId  uint64 `protobuf:"varint,4,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// The hash of the volume's name with {{.Task.Slot}} unexpanded, if the name has that placeholder.
+	PatternHash []byte `protobuf:"bytes,5,opt,name=pattern_hash,json=patternHash,proto3" json:"pattern_hash,omitempty"`
+	// A hash of the driver and the options of a volume with the scope shared, which is on no particular worker.
+	SharedDriverHash []byte `protobuf:"bytes,6,opt,name=shared_driver_hash,json=sharedDriverHash,proto3" json:"shared_driver_hash,omitempty"`
+	// A task of the slot has mounted the volume writable.
+	IsWriter bool `protobuf:"varint,7,opt,name=is_writer,json=isWriter,proto3" json:"is_writer,omitempty"`
+	IsJob    bool `protobuf:"varint,8,opt,name=is_job,json=isJob,proto3" json:"is_job,omitempty"`
+	// A task of the service is known to have run with the volume on the worker.
+	IsConfirmed bool `protobuf:"varint,9,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// An administrator has selected the volume on the worker, whoever created it.
+	IsAdopted bool `protobuf:"varint,10,opt,name=is_adopted,json=isAdopted,proto3" json:"is_adopted,omitempty"`
+	// The slot is deleted or no longer mounts the volume, so the claim may be evicted.
+	IsReleased bool `protobuf:"varint,11,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// Another service has since used the volume on another worker, so this copy may be outdated.
+	IsContested bool `protobuf:"varint,12,opt,name=is_contested,json=isContested,proto3" json:"is_contested,omitempty"`
+	// FleetRecord.service_sequence at the time when another service took the volume over, or 0.
+	TakeoverSequence uint64 `protobuf:"varint,13,opt,name=takeover_sequence,json=takeoverSequence,proto3" json:"takeover_sequence,omitempty"`
+	// The task whose assignment created the volume, until that task is known to have run.
+	ProvisionalTaskId uint64 `protobuf:"varint,14,opt,name=provisional_task_id,json=provisionalTaskId,proto3" json:"provisional_task_id,omitempty"`
+	// The time until which a task on a removed worker may write the shared volume, or 0.
+	FenceClockMs int64 `protobuf:"varint,15,opt,name=fence_clock_ms,json=fenceClockMs,proto3" json:"fence_clock_ms,omitempty"`
+	// A hash of the service's image without its tag, and of its command. It is cleared when a service with the same hash
+	// takes the volume over.
+	ProgramHash   []byte `protobuf:"bytes,16,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeClaimRecord) Reset() {
+	*x = VolumeClaimRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeClaimRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeClaimRecord) ProtoMessage() {}
+
+func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeClaimRecord.ProtoReflect.Descriptor instead.
+func (*VolumeClaimRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *VolumeClaimRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *VolumeClaimRecord) GetWorkerKey() []byte {
+	if x != nil {
+		return x.WorkerKey
+	}
+	return nil
+}
+
+func (x *VolumeClaimRecord) GetWorkerName() string {
+	if x != nil {
+		return x.WorkerName
+	}
+	return ""
+}
+
+func (x *VolumeClaimRecord) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *VolumeClaimRecord) GetPatternHash() []byte {
+	if x != nil {
+		return x.PatternHash
+	}
+	return nil
+}
+
+func (x *VolumeClaimRecord) GetSharedDriverHash() []byte {
+	if x != nil {
+		return x.SharedDriverHash
+	}
+	return nil
+}
+
+func (x *VolumeClaimRecord) GetIsWriter() bool {
+	if x != nil {
+		return x.IsWriter
+	}
+	return false
+}
+
+func (x *VolumeClaimRecord) GetIsJob() bool {
+	if x != nil {
+		return x.IsJob
+	}
+	return false
+}
+
+func (x *VolumeClaimRecord) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *VolumeClaimRecord) GetIsAdopted() bool {
+	if x != nil {
+		return x.IsAdopted
+	}
+	return false
+}
+
+func (x *VolumeClaimRecord) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *VolumeClaimRecord) GetIsContested() bool {
+	if x != nil {
+		return x.IsContested
+	}
+	return false
+}
+
+func (x *VolumeClaimRecord) GetTakeoverSequence() uint64 {
+	if x != nil {
+		return x.TakeoverSequence
+	}
+	return 0
+}
+
+func (x *VolumeClaimRecord) GetProvisionalTaskId() uint64 {
+	if x != nil {
+		return x.ProvisionalTaskId
+	}
+	return 0
+}
+
+func (x *VolumeClaimRecord) GetFenceClockMs() int64 {
+	if x != nil {
+		return x.FenceClockMs
+	}
+	return 0
+}
+
+func (x *VolumeClaimRecord) GetProgramHash() []byte {
+	if x != nil {
+		return x.ProgramHash
+	}
+	return nil
+}
+
+// VolumeLocationRecord names the worker that has one local volume of one slot, at feature level 3. A record with only a
+// key is a deletion.
 type VolumeLocationRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The service's name, a zero byte, the slot number and a hash of the volume's source.
@@ -801,7 +1096,7 @@ type VolumeLocationRecord struct {
 
 func (x *VolumeLocationRecord) Reset() {
 	*x = VolumeLocationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1108,7 @@ func (x *VolumeLocationRecord) String() string {
 func (*VolumeLocationRecord) ProtoMessage() {}
 
 func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1121,7 @@ func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLocationRecord.ProtoReflect.Descriptor instead.
 func (*VolumeLocationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VolumeLocationRecord) GetKey() []byte {
@@ -875,7 +1170,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1182,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1195,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestartRecord) GetDueClockMs() int64 {
@@ -982,7 +1277,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1289,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1302,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ServiceRecord) GetId() uint64 {
@@ -1140,7 +1435,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1447,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1460,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -1208,7 +1503,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1515,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1528,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -1348,7 +1643,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1655,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1668,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -1431,7 +1726,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1738,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1751,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -1506,7 +1801,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xb4\x05\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xe2\x05\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -1524,7 +1819,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
 	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x122\n" +
 	"\x15volume_location_count\x182 \x01(\x04R\x13volumeLocationCount\x125\n" +
-	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"\xb7\x05\n" +
+	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x12,\n" +
+	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\"\xb7\x05\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1550,7 +1846,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xc3\x04\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xcf\x05\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -1572,7 +1868,10 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
 	"\aaddress\x18\x1e \x01(\aR\aaddress\x12\x12\n" +
 	"\x04held\x18\x0f \x01(\bR\x04held\x12%\n" +
-	"\x0edata_discarded\x182 \x01(\bR\rdataDiscarded\"\xef\x03\n" +
+	"\x0edata_discarded\x182 \x01(\bR\rdataDiscarded\x120\n" +
+	"\x14required_volume_mask\x18F \x01(\x04R\x12requiredVolumeMask\x12.\n" +
+	"\x13adopted_volume_mask\x18G \x01(\x04R\x11adoptedVolumeMask\x12(\n" +
+	"\x10updated_clock_ms\x18H \x01(\x03R\x0eupdatedClockMs\"\xb0\x04\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -1593,7 +1892,38 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\vlast_worker\x18) \x01(\tR\n" +
 	"lastWorker\x12&\n" +
 	"\x0fawaited_task_id\x182 \x01(\x04R\rawaitedTaskId\x12%\n" +
-	"\x0eawaited_worker\x183 \x01(\rR\rawaitedWorker\"\x87\x01\n" +
+	"\x0eawaited_worker\x183 \x01(\rR\rawaitedWorker\x12?\n" +
+	"\vreservation\x18F \x01(\v2\x1d.quorate.v1.ReservationRecordR\vreservation\"\x8a\x01\n" +
+	"\x11ReservationRecord\x12!\n" +
+	"\fworker_index\x18\x01 \x01(\rR\vworkerIndex\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xb5\x04\n" +
+	"\x11VolumeClaimRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"worker_key\x18\x02 \x01(\fR\tworkerKey\x12\x1f\n" +
+	"\vworker_name\x18\x03 \x01(\tR\n" +
+	"workerName\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x04 \x01(\x04R\tserviceId\x12!\n" +
+	"\fpattern_hash\x18\x05 \x01(\fR\vpatternHash\x12,\n" +
+	"\x12shared_driver_hash\x18\x06 \x01(\fR\x10sharedDriverHash\x12\x1b\n" +
+	"\tis_writer\x18\a \x01(\bR\bisWriter\x12\x15\n" +
+	"\x06is_job\x18\b \x01(\bR\x05isJob\x12!\n" +
+	"\fis_confirmed\x18\t \x01(\bR\visConfirmed\x12\x1d\n" +
+	"\n" +
+	"is_adopted\x18\n" +
+	" \x01(\bR\tisAdopted\x12\x1f\n" +
+	"\vis_released\x18\v \x01(\bR\n" +
+	"isReleased\x12!\n" +
+	"\fis_contested\x18\f \x01(\bR\visContested\x12+\n" +
+	"\x11takeover_sequence\x18\r \x01(\x04R\x10takeoverSequence\x12.\n" +
+	"\x13provisional_task_id\x18\x0e \x01(\x04R\x11provisionalTaskId\x12$\n" +
+	"\x0efence_clock_ms\x18\x0f \x01(\x03R\ffenceClockMs\x12!\n" +
+	"\fprogram_hash\x18\x10 \x01(\fR\vprogramHash\"\x87\x01\n" +
 	"\x14VolumeLocationRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1677,58 +2007,61 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),          // 0: quorate.v1.FleetRecord
 	(*WorkerRecord)(nil),         // 1: quorate.v1.WorkerRecord
 	(*TemplateRecord)(nil),       // 2: quorate.v1.TemplateRecord
 	(*TaskRecord)(nil),           // 3: quorate.v1.TaskRecord
 	(*SlotRecord)(nil),           // 4: quorate.v1.SlotRecord
-	(*VolumeLocationRecord)(nil), // 5: quorate.v1.VolumeLocationRecord
-	(*RestartRecord)(nil),        // 6: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),        // 7: quorate.v1.ServiceRecord
-	(*ResizeRecord)(nil),         // 8: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),        // 9: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),           // 10: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil), // 11: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),  // 12: quorate.v1.NetworkSettings
-	(*api.WorkerSpec)(nil),       // 13: quorate.v1.WorkerSpec
-	(api.Availability)(0),        // 14: quorate.v1.Availability
-	(*api.Cause)(nil),            // 15: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),     // 16: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),    // 17: quorate.v1.WorkerProblem
-	(api.RolloutState)(0),        // 18: quorate.v1.RolloutState
-	(*api.Revision)(nil),         // 19: quorate.v1.Revision
-	(*api.TaskInfo)(nil),         // 20: quorate.v1.TaskInfo
+	(*ReservationRecord)(nil),    // 5: quorate.v1.ReservationRecord
+	(*VolumeClaimRecord)(nil),    // 6: quorate.v1.VolumeClaimRecord
+	(*VolumeLocationRecord)(nil), // 7: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),        // 8: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),        // 9: quorate.v1.ServiceRecord
+	(*ResizeRecord)(nil),         // 10: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),        // 11: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),           // 12: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil), // 13: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),  // 14: quorate.v1.NetworkSettings
+	(*api.WorkerSpec)(nil),       // 15: quorate.v1.WorkerSpec
+	(api.Availability)(0),        // 16: quorate.v1.Availability
+	(*api.Cause)(nil),            // 17: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),     // 18: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),    // 19: quorate.v1.WorkerProblem
+	(api.RolloutState)(0),        // 20: quorate.v1.RolloutState
+	(*api.Revision)(nil),         // 21: quorate.v1.Revision
+	(*api.TaskInfo)(nil),         // 22: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	12, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	13, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	14, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	15, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	15, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	16, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	17, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	14, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	15, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	16, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	17, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	17, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	18, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	19, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	2,  // 7: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	15, // 8: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	15, // 9: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	6,  // 10: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	8,  // 11: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	9,  // 12: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	10, // 13: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	15, // 14: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	18, // 15: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	15, // 16: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	15, // 17: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	19, // 18: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	19, // 19: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	20, // 20: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	19, // 21: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 8: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	17, // 9: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	8,  // 10: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	5,  // 11: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	10, // 12: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	11, // 13: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	12, // 14: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	17, // 15: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	20, // 16: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	17, // 17: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	17, // 18: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	21, // 19: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	21, // 20: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	22, // 21: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	21, // 22: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -1736,14 +2069,14 @@ func file_internal_wire_statepb_fleet_proto_init() {
 	if File_internal_wire_statepb_fleet_proto != nil {
 		return
 	}
-	file_internal_wire_statepb_fleet_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_wire_statepb_fleet_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,9 +107,15 @@ type AssignedTask struct {
 	// The IPv4 address of a container that is not on the host's network, or 0 if the worker's subnet is full.
 	Address uint32 `protobuf:"fixed32,5,opt,name=address,proto3" json:"address,omitempty"`
 	// The worker prepares the task, reports that, and does not start it yet. Only a container is held.
-	Held          bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Held bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	// In both masks, bit n stands for ContainerSpec.mounts[n]. From feature level 4.
+	// The volumes that have held the slot's data on this worker. The worker fails the task instead of creating one.
+	RequiredVolumeMask uint64 `protobuf:"varint,20,opt,name=required_volume_mask,json=requiredVolumeMask,proto3" json:"required_volume_mask,omitempty"`
+	// The volumes that belong to the task even if they lack a worker's label: another worker has created the shared
+	// volume, or an administrator has moved the slot to this one.
+	AdoptedVolumeMask uint64 `protobuf:"varint,21,opt,name=adopted_volume_mask,json=adoptedVolumeMask,proto3" json:"adopted_volume_mask,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AssignedTask) Reset() {
@@ -182,6 +188,20 @@ func (x *AssignedTask) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *AssignedTask) GetRequiredVolumeMask() uint64 {
+	if x != nil {
+		return x.RequiredVolumeMask
+	}
+	return 0
+}
+
+func (x *AssignedTask) GetAdoptedVolumeMask() uint64 {
+	if x != nil {
+		return x.AdoptedVolumeMask
+	}
+	return 0
 }
 
 // AssignmentUpdate is an assignment with its proof.
@@ -1113,14 +1133,16 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12.\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x18.quorate.v1.AssignedTaskR\x05tasks\x12\x18\n" +
-	"\aremoved\x18\x04 \x01(\bR\aremoved\"\x97\x01\n" +
+	"\aremoved\x18\x04 \x01(\bR\aremoved\"\xf9\x01\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tspec_hash\x18\x04 \x01(\fR\bspecHash\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\aR\aaddress\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\bR\x04held\"\xb6\x01\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\x120\n" +
+	"\x14required_volume_mask\x18\x14 \x01(\x04R\x12requiredVolumeMask\x12.\n" +
+	"\x13adopted_volume_mask\x18\x15 \x01(\x04R\x11adoptedVolumeMask\"\xb6\x01\n" +
 	"\x10AssignmentUpdate\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\fR\n" +

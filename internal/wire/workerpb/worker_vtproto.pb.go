@@ -62,6 +62,8 @@ func (m *AssignedTask) CloneVT() *AssignedTask {
 	r.Slot = m.Slot
 	r.Address = m.Address
 	r.Held = m.Held
+	r.RequiredVolumeMask = m.RequiredVolumeMask
+	r.AdoptedVolumeMask = m.AdoptedVolumeMask
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -443,6 +445,12 @@ func (this *AssignedTask) EqualVT(that *AssignedTask) bool {
 		return false
 	}
 	if this.Held != that.Held {
+		return false
+	}
+	if this.RequiredVolumeMask != that.RequiredVolumeMask {
+		return false
+	}
+	if this.AdoptedVolumeMask != that.AdoptedVolumeMask {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -967,6 +975,20 @@ func (m *AssignedTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdoptedVolumeMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdoptedVolumeMask))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.RequiredVolumeMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredVolumeMask))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Held {
 		i--
@@ -1918,6 +1940,12 @@ func (m *AssignedTask) SizeVT() (n int) {
 	if m.Held {
 		n += 2
 	}
+	if m.RequiredVolumeMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredVolumeMask))
+	}
+	if m.AdoptedVolumeMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdoptedVolumeMask))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2580,6 +2608,44 @@ func (m *AssignedTask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Held = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredVolumeMask", wireType)
+			}
+			m.RequiredVolumeMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredVolumeMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdoptedVolumeMask", wireType)
+			}
+			m.AdoptedVolumeMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdoptedVolumeMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

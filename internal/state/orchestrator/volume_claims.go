@@ -1,0 +1,216 @@
+package orchestrator
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// From feature level 4, a task claims each of its volumes at the moment at which its worker may start it. The functions of
+// this file are the only writers of claims, apart from their release and the raise.
+
+// setVolumeMasks tells the worker of the new task t what the cluster knows about its volumes.
+func (c *taskController) setVolumeMasks(t *store.Task) {
+	if c.store.IsBelowLevel4() {
+		return
+	}
+	for index := range t.Template.Data.Mounts {
+		mount := &t.Template.Data.Mounts[index]
+		if mount.IsBind {
+			continue
+		}
+		w, own := c.store.GetWorkerOf(t.ID), c.store.FindClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot)
+		isRequired := own != nil && own.IsConfirmed && own.ServiceId == t.Template.ServiceID && own.IsOn(w) &&
+			!own.IsShared() && !mount.IsShared && mount.OutlastsTask()
+		t.RequiredVolumeMask |= uint64(store.CountIf(isRequired)) << mount.Index
+		t.AdoptedVolumeMask |= uint64(store.CountIf(c.store.IsVolumeAdopted(t.Slot, mount, w))) << mount.Index
+	}
+}
+
+// claimVolumes records that t, which is not held, may use its volumes from now on.
+func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
+	if c.store.IsBelowLevel4() || (c.store.CountClaims() == 0 && len(t.Template.Data.Mounts) == 0) {
+		return
+	}
+	w := c.store.GetWorkerOf(t.ID)
+	for index := range t.Template.Data.Mounts {
+		mount := &t.Template.Data.Mounts[index]
+		previous := c.store.FindClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot)
+		next := c.store.DraftClaim(t.Template, t.Slot, mount, w)
+		if previous == nil || previous.IsSuperseded() || (mount.IsWritable && !previous.IsWriter) {
+			if hasData := c.supersedeClaims(s.Config.ResolveRevision(t.Revision), t.Slot, mount, w); previous == nil && !hasData {
+				next.ProvisionalTaskId = t.ID
+			}
+		}
+		if previous != nil && previous.ProvisionalTaskId != t.ID {
+			next.ProvisionalTaskId = 0
+		}
+		next.IsJob = s.Config.Spec.GetJob()
+		next.IsAdopted = next.IsAdopted || t.AdoptedVolumeMask>>mount.Index&1 != 0
+		c.store.WriteClaim(next)
+	}
+	c.store.ReleaseClaims(s, t.Slot, t.Template)
+}
+
+// supersedeClaims marks the idle claims of other services on the volume that a slot begins to use on w, and reports whether
+// one of them has left data there.
+func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32, mount *store.VolumeMount, w *store.Worker) (hasData bool) {
+	template := r.Template
+	var obsolete []*store.Claim
+	hasTakeover := false
+	for _, claim := range c.store.ListCounterparts(template, number, mount) {
+		if !c.store.IsIdle(claim) || (claim.IsWriter && !mount.IsWritable) {
+			continue
+		}
+		next := claim.Clone()
+		isSameCopy := mount.IsShared || claim.IsOn(w)
+		if isSameCopy && claim.HasProgramOf(template) && !c.store.HasService(claim.ServiceId) {
+			next.ProgramHash = nil
+		}
+		switch {
+		case !isSameCopy:
+			// The operator may have copied the data by hand, and directed its service to the copy.
+			maySucceed := mount.IsWritable && (claim.HasProgramOf(template) || !c.store.AdmitsClaim(r, claim))
+			next.IsContested = claim.IsContested || maySucceed
+		case c.store.HasService(claim.ServiceId):
+			next.TakeoverSequence, hasData = store.TakeoverOfExistingService, true
+		case claim.TakeoverSequence == 0 || claim.TakeoverSequence == store.TakeoverOfExistingService:
+			next.TakeoverSequence, hasTakeover, hasData = c.store.ServiceSequence, true, true
+		case claim.IsReleased && claim.FenceClockMs == 0 && (claim.IsJob || len(next.ProgramHash) == 0):
+			obsolete, hasData = append(obsolete, next), true
+		default:
+			hasData = true
+		}
+		c.store.WriteClaim(next)
+	}
+	// One claim of a removed service is enough for the others of this deploy to find the copy.
+	for index := 0; hasTakeover && index < len(obsolete); index++ {
+		c.store.DeleteClaim(obsolete[index])
+	}
+	return hasData
+}
+
+// listTaskClaims returns the claims that describe the volumes of t.
+func (c *taskController) listTaskClaims(t *store.Task) (claims []*store.Claim) {
+	for _, mount := range t.Template.Data.Mounts {
+		claim := c.store.FindClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot)
+		isOwn := claim != nil && claim.ServiceId == t.Template.ServiceID && claim.IsOn(c.store.GetWorkerOf(t.ID))
+		if isOwn && !t.Held && !slices.ContainsFunc(claims, func(other *store.Claim) bool { return other.Volume == claim.Volume }) {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
+
+// confirmClaims records that t has run.
+func (c *taskController) confirmClaims(t *store.Task) {
+	for _, claim := range c.listTaskClaims(t) {
+		next := claim.Clone()
+		next.IsConfirmed, next.ProvisionalTaskId = true, 0
+		c.store.WriteClaim(next)
+	}
+}
+
+// withdrawClaims deletes the claims that only t has made, which has failed before it had a process. The exit of a task that
+// was told to stop does not show that.
+func (c *taskController) withdrawClaims(t *store.Task) {
+	for _, claim := range c.listTaskClaims(t) {
+		if claim.ProvisionalTaskId == t.ID {
+			c.store.DeleteClaim(claim)
+		}
+	}
+}
+
+// fenceVolumes keeps the successors of t, whose worker is being removed while it is up, off its shared volumes until that
+// worker has had the time to stop t. No status update can confirm the stop, because the worker's key is revoked.
+func (c *taskController) fenceVolumes(t *store.Task) {
+	for index := range t.Template.Data.Mounts {
+		if mount := &t.Template.Data.Mounts[index]; mount.IsShared && !t.Held {
+			c.store.FenceVolume(t.Template, t.Slot, mount, c.store.GetWorkerOf(t.ID),
+				c.store.ClockMs+spec.GetMaxStopMs(t.Template.Spec)+removalMarginMs)
+		}
+	}
+}
+
+// moveClaims makes target the worker of the local volumes that the slot with number of s mounts in any revision.
+func (o *Orchestrator) moveClaims(s *store.Service, number uint32, target *store.Worker, adoptsVolumes bool) {
+	for r := range s.Config.ListSlotRevisions() {
+		for index := range r.Template.Data.Mounts {
+			mount := &r.Template.Data.Mounts[index]
+			if mount.IsShared {
+				continue
+			}
+			if mount.IsWritable {
+				o.moveOtherClaims(r, number, mount, target)
+			}
+			next := o.store.DraftClaim(r.Template, number, mount, target)
+			next.IsConfirmed, next.ProvisionalTaskId, next.IsJob = false, 0, s.Config.Spec.GetJob()
+			next.IsAdopted = next.IsAdopted || (adoptsVolumes && !mount.IsBind)
+			o.store.WriteClaim(next)
+		}
+	}
+}
+
+// moveOtherClaims updates the claims of other services on a volume whose writer moves to target.
+func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, mount *store.VolumeMount, target *store.Worker) {
+	copies, _ := o.scheduler.ListCopies(r, number, mount)
+	own := o.store.FindClaim(mount.GetID(number), r.Template.GetOwner(), number)
+	for _, claim := range o.store.ListCounterparts(r.Template, number, mount) {
+		next, isIdle := claim.Clone(), o.store.IsIdle(claim)
+		wasShared := own != nil && string(claim.WorkerKey) == string(own.WorkerKey)
+		switch {
+		case claim.IsOn(target) || (!wasShared && !slices.Contains(copies, claim)):
+		case wasShared && claim.TakeoverSequence != 0 && !o.store.HasService(claim.ServiceId):
+			// An earlier name of the service must not lead back to the outdated copy.
+			next.SetWorker(target)
+		case !wasShared && !o.store.HasService(claim.ServiceId) && (mount.IsBind || claim.Owner.IsGlobal):
+			// The operator has chosen among copies that later services need not choose among again.
+			next.TakeoverSequence, next.IsContested, next.ProgramHash = 1, true, nil
+		case isIdle || (wasShared && (claim.IsJob || !claim.IsWriter)):
+			next.IsContested = true
+		}
+		o.store.WriteClaim(next)
+	}
+	o.tasks.supersedeClaims(r, number, mount, target)
+}
+
+// endVolumeDelays ends the waits of volumes whose time has come.
+func (c *workerController) endVolumeDelays() {
+	if c.store.IsBelowLevel4() {
+		return
+	}
+	c.store.ExpireFences()
+	if endClockMs := c.store.Recovery.EndClockMs; c.work.previousClockMs < endClockMs && endClockMs <= c.store.ClockMs {
+		c.store.Block.HasAffinityChange = true
+	}
+}
+
+// wakeGlobalWriters makes the unplaced slots of global services vacant whose volumes no longer keep them waiting.
+func (c *replicaController) wakeGlobalWriters() {
+	if c.store.IsBelowLevel4() {
+		return
+	}
+	for index := range c.store.GlobalServices.All() {
+		s := c.store.Services.Get(index)
+		if s.PhaseCounts[store.PhaseUnplaced] == 0 || !s.HasVolumes() {
+			continue
+		}
+		var numbers []uint32
+		for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseUnplaced)) {
+			if key >= store.MakePhaseKey(store.PhaseUnplaced+1) {
+				break
+			}
+			numbers = append(numbers, store.GetSlotNumber(key))
+		}
+		for _, number := range numbers {
+			sl, w := s.GetSlot(number), c.store.Workers.Get(number-1)
+			r := s.GetGlobalSlotRevision(sl, w)
+			if c.scheduler.AcceptsInSlot(w, r, number) || c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(sl)) != nil {
+				s = c.store.EditService(index)
+				c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
+				c.store.Queues.Enqueue(s)
+			}
+		}
+	}
+}

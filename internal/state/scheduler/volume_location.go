@@ -1,0 +1,95 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// locateVolumes is FindVolumeAffinity from feature level 4, at which the claims on each volume decide.
+func (sc *Scheduler) locateVolumes(r *store.ParsedRevision, number uint32) Affinity {
+	var binding, optional Affinity
+	for index := range r.Template.Data.Mounts {
+		mount := &r.Template.Data.Mounts[index]
+		if mount.IsShared {
+			continue
+		}
+		copies, isBinding := sc.ListCopies(r, number, mount)
+		affinity := &optional
+		if isBinding {
+			affinity = &binding
+		}
+		for _, claim := range copies {
+			if string(claim.WorkerKey) != string(copies[0].WorkerKey) && affinity.otherName == "" {
+				*affinity = Affinity{IsRestricted: true, isAmbiguous: true, volume: mount.GetName(number),
+					workerName: copies[0].WorkerName, otherName: claim.WorkerName}
+			}
+			affinity.addVolume(mount.GetName(number), claim.WorkerName, sc.store.FindClaimedWorker(claim))
+		}
+	}
+	if binding.IsRestricted {
+		return binding
+	}
+	return optional
+}
+
+// ListCopies returns the claims that may name the data for mount in the slot with number. If they name several workers, only
+// an operator can choose. isBinding is false if they count only where no other mount restricts the slot: unrelated services
+// use the same host paths, and a reader has left no data.
+func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *store.VolumeMount) (copies []*store.Claim, isBinding bool) {
+	template := r.Template
+	own := sc.store.FindClaim(mount.GetID(number), template.GetOwner(), number)
+	if own != nil && own.IsShared() && sc.store.FindClaimedWorker(own) == nil {
+		own = nil
+	}
+	if own != nil && !own.IsSuperseded() {
+		return []*store.Claim{own}, true
+	}
+	var readers []*store.Claim
+	for _, claim := range sc.store.ListCounterparts(template, number, mount) {
+		switch {
+		case !sc.followsClaim(r, mount, claim) || !sc.store.AdmitsClaim(r, claim):
+		case claim.IsWriter:
+			copies = append(copies, claim)
+		default:
+			readers = append(readers, claim)
+		}
+	}
+	copies = store.PreferSameProgram(copies, template)
+	if own != nil && (len(copies) == 0 || own.ServiceId == template.ServiceID || sc.store.AdmitsClaim(r, own)) {
+		copies = append(copies, own)
+	}
+	// A copy that may be outdated is no alternative once its worker is gone.
+	isGivenUp := func(claim *store.Claim) bool { return claim.IsContested && sc.store.FindClaimedWorker(claim) == nil }
+	if remaining := slices.DeleteFunc(slices.Clone(copies), isGivenUp); len(remaining) > 0 {
+		copies = remaining
+	}
+	if len(copies) > 0 {
+		return copies, own != nil || !mount.IsBind
+	}
+	isElsewhere := func(claim *store.Claim) bool {
+		return string(claim.WorkerKey) != string(readers[0].WorkerKey) || sc.store.FindClaimedWorker(claim) == nil
+	}
+	if slices.ContainsFunc(readers, isElsewhere) {
+		return nil, false
+	}
+	return readers, false
+}
+
+// followsClaim reports whether a slot of r without a copy of its own starts where another service has made claim.
+//
+// An idle claim passes its data on, as in a rename. A job or a reader also joins a running service, and a service joins the
+// job or the reader that was placed before it. Two running writers are not drawn together: they may be two databases.
+func (sc *Scheduler) followsClaim(r *store.ParsedRevision, mount *store.VolumeMount, claim *store.Claim) bool {
+	switch {
+	case !claim.Attracts(r.Template) || (claim.IsShared() && sc.store.FindClaimedWorker(claim) == nil):
+		return false
+	case sc.store.IsIdle(claim):
+		return true
+	case mount.IsBind:
+		return false
+	case !mount.IsWritable:
+		return claim.IsWriter
+	}
+	return r.Spec.GetJob() || claim.IsJob || !claim.IsWriter
+}

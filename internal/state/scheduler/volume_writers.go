@@ -1,0 +1,121 @@
+package scheduler
+
+import (
+	"fmt"
+
+	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// Services may share a volume on purpose, so a slot waits only for the writers that are leaving it: those of a service that
+// is removed, scaled down or updated to other mounts. A slot that has shared the volume with them does not wait.
+
+// restrictByWriters adds to affinity what the other users of its volumes demand of the slot with number.
+func (sc *Scheduler) restrictByWriters(affinity *Affinity, r *store.ParsedRevision, number uint32) {
+	s := sc.store.FindService(r.Template.ServiceID)
+	for index := range r.Template.Data.Mounts {
+		use := volumeUse{store: sc.store, service: s, revision: r, number: number, mount: &r.Template.Data.Mounts[index]}
+		use.volume = use.mount.GetID(number)
+		use.own = sc.store.FindClaim(use.volume, r.Template.GetOwner(), number)
+		if !use.mount.IsShared {
+			use.worker = affinity.Worker
+		}
+		if reason := use.explainDelay(); reason != "" {
+			*affinity = Affinity{IsRestricted: true, delayReason: reason}
+			return
+		}
+		isUndecided := affinity.IsRestricted && affinity.Worker == nil
+		if affinity.Blocker == nil && use.mount.IsWritable && (use.mount.IsShared || !isUndecided) {
+			if writer := use.findLeavingWriter(); writer != nil {
+				affinity.IsRestricted, affinity.Blocker, affinity.isOtherSlot = true, writer, true
+			}
+		}
+	}
+}
+
+// volumeUse is one mount of the next task of a slot.
+type volumeUse struct {
+	store    *store.Store
+	service  *store.Service
+	revision *store.ParsedRevision
+	number   uint32
+	mount    *store.VolumeMount
+	volume   store.VolumeID
+	// own is the slot's claim on the volume, or nil.
+	own *store.Claim
+	// worker is the one whose copy the task gets. It is nil for a shared volume, and if the scheduler chooses.
+	worker *store.Worker
+}
+
+// explainDelay returns why the task may not start for now on any worker, or "".
+func (u *volumeUse) explainDelay() string {
+	name := u.mount.GetName(u.number)
+	switch {
+	case u.own == nil && u.store.CountClaims() >= store.MaxClaims:
+		return fmt.Sprintf("the cluster tracks its limit of %d volumes of replicas; scale down a service with volumes", store.MaxClaims)
+	case !u.mount.IsWritable:
+		return ""
+	case u.mount.IsShared && u.store.IsInRestoreGrace():
+		return fmt.Sprintf("a task of the cluster before the restore may still write volume %s; the wait ends in %s",
+			name, u.formatRemainingTime(u.store.Recovery.EndClockMs))
+	}
+	for _, claim := range u.store.ListFencedClaims(u.volume) {
+		isOwn := claim.Owner == u.revision.Template.GetOwner() && claim.Slot == u.number
+		if isOwn || (u.store.HasLeftVolume(claim.ServiceId, claim.Slot, u.volume, true) && !u.sharesVolume()) {
+			return fmt.Sprintf("a task on the removed worker %s may still write volume %s; the wait ends in %s",
+				claim.WorkerName, name, u.formatRemainingTime(claim.FenceClockMs))
+		}
+	}
+	return ""
+}
+
+func (u *volumeUse) formatRemainingTime(endClockMs int64) string {
+	const secondMs = 1000
+	return stable.FormatDuration((endClockMs - u.store.ClockMs + secondMs - 1) / secondMs * secondMs)
+}
+
+// sharesVolume reports whether the slot, or another one of its service, has been writing the volume beside its other users.
+func (u *volumeUse) sharesVolume() bool {
+	hasHadTask := u.store.LocateNewestTask(u.service.GetSlot(u.number)).ID != 0
+	if hasHadTask && u.own != nil && u.own.ServiceId == u.service.ID && u.own.IsWriter && u.own.IsConfirmed && !u.own.IsSuperseded() {
+		return true
+	}
+	return u.store.HasAssignedWriter(u.volume, u.service.ID, u.worker)
+}
+
+// findLeavingWriter returns a task of another slot whose exit the next task waits for, or nil.
+func (u *volumeUse) findLeavingWriter() *store.Task {
+	isShared, isAnyWorker := u.sharesVolume(), !u.mount.IsShared && u.worker == nil
+	// A slot of an earlier revision does not return to a volume that its service has passed on.
+	isPassedOn := u.own != nil && u.own.TakeoverSequence != 0 && u.service.Config.Template.Data.FindMount(u.volume, u.number) == nil
+	if isShared && !isAnyWorker && !isPassedOn {
+		return nil
+	}
+	for t := range u.store.ListWriters(u.volume, u.worker, !isPassedOn) {
+		switch {
+		case u.isSibling(t):
+		case isAnyWorker && !u.mayStartOn(u.store.GetWorkerOf(t.ID)):
+		case isAnyWorker && isShared && !u.store.FindService(t.Template.ServiceID).Removed:
+		default:
+			return t
+		}
+	}
+	return nil
+}
+
+// isSibling reports whether t has the slot's service name, and is no reason to wait here. FindAffinity and the worker order
+// the tasks of one slot, and several replicas share their volume on purpose.
+func (u *volumeUse) isSibling(t *store.Task) bool {
+	if t.Template.GetOwner() != u.revision.Template.GetOwner() {
+		return false
+	}
+	hasSlot := t.Template.ServiceID == u.service.ID && u.service.GetSlot(t.Slot) != nil
+	return t.Slot == u.number || hasSlot || u.service.IsGlobal() || u.service.Replicas > 1
+}
+
+// mayStartOn reports whether the scheduler may choose w for the slot, or has done so for its held task.
+func (u *volumeUse) mayStartOn(w *store.Worker) bool {
+	sl := u.service.GetSlot(u.number)
+	isChosen := sl != nil && sl.TaskID != 0 && store.GetWorkerIndex(sl.TaskID) == w.Index
+	return isChosen || (w.IsSchedulable() && u.revision.Placement.Admits(w.Terms))
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/quorate/quorate/internal/state/table"
+)
+
+// The limits of the claims. A claim that a slot uses is never evicted.
+const (
+	// MaxReleasedClaims is the number of claims that are kept without a slot that uses them.
+	MaxReleasedClaims = 1 << 18
+	// MaxClaims is the number of all claims from which a slot that needs another one waits.
+	MaxClaims = 1 << 21
+)
+
+// releasedClaims orders the released claims for eviction. They are grouped by the first part of their service's name, which
+// a key with a prefix cannot choose. The largest group loses its highest slots first, and among those its oldest services, so
+// a tenant that fills the table evicts only its own claims.
+type releasedClaims struct {
+	claims claimMap
+	// counts is keyed by group, and groupsByCount by the count followed by the group.
+	counts        table.Map[string, uint32]
+	groupsByCount table.Map[string, string]
+}
+
+func (r *releasedClaims) fork() releasedClaims {
+	return releasedClaims{claims: r.claims.Fork(), counts: r.counts.Fork(), groupsByCount: r.groupsByCount.Fork()}
+}
+
+func (r *releasedClaims) indexClaim(c *Claim, isPresent bool) {
+	group := c.Owner.ServiceName
+	if end := strings.IndexAny(group, "-_."); end >= 0 {
+		group = group[:end]
+	}
+	group += "\x00"
+	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte(group), ^c.Slot), c.ServiceId)
+	setClaim(&r.claims, string(append(key, c.Key...)), c, isPresent)
+
+	makeCountKey := func(count uint32) string { return string(binary.BigEndian.AppendUint32(nil, count)) + group }
+	count, _ := r.counts.Get(group)
+	r.groupsByCount.Delete(makeCountKey(count))
+	if count += uint32(2*CountIf(isPresent) - 1); count == 0 {
+		r.counts.Delete(group)
+		return
+	}
+	r.counts.Set(group, count)
+	r.groupsByCount.Set(makeCountKey(count), group)
+}
+
+// ReleaseClaims releases the claims of the slot with number of s, except those on the volumes that kept mounts. kept may be
+// nil.
+func (st *Store) ReleaseClaims(s *Service, number uint32, kept *Template) {
+	for _, c := range st.ListSlotClaims(s.Config.Template.GetOwner(), number) {
+		if !c.IsReleased && c.ServiceId <= s.ID && (kept == nil || kept.Data.FindMount(c.Volume, number) == nil) {
+			next := c.Clone()
+			next.IsReleased = true
+			st.WriteClaim(next)
+		}
+	}
+	released := &st.Volumes.claims.released
+	for released.claims.Len() > MaxReleasedClaims {
+		_, group, _ := released.groupsByCount.Max()
+		st.DeleteClaim(seekClaim(&released.claims, group, group))
+	}
+}
+
+// CountClaims returns the number of all claims.
+func (st *Store) CountClaims() int { return st.Volumes.claims.byVolume.Len() }
