@@ -210,7 +210,8 @@ type Genesis struct {
 	Nonce       []byte `protobuf:"bytes,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// SHA-256 of the state snapshot that a restored cluster starts from. Empty for a new cluster.
 	RestoredSnapshotDigest []byte `protobuf:"bytes,6,opt,name=restored_snapshot_digest,json=restoredSnapshotDigest,proto3" json:"restored_snapshot_digest,omitempty"`
-	// The feature level at which a new cluster starts; 0 means 1. A restored cluster keeps the level of its backup.
+	// The feature level at which a new cluster starts; 0 means 1. A restored cluster keeps the level of its backup,
+	// unless this is 4 or more and the backup has an earlier level and a service with volumes. It then has level 4.
 	FeatureLevel  uint32 `protobuf:"varint,7,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -209,6 +209,12 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 				manager.Name, level, reportLifetimeMs/1000)
 		}
 	}
+	s.raiseFeatureLevel(request, level)
+	return nil
+}
+
+// raiseFeatureLevel activates level, and migrates the state.
+func (s *State) raiseFeatureLevel(request *request, level uint32) {
 	wasLevel1, wasBelowLevel3 := s.IsLevel1(), s.IsBelowLevel3()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
@@ -220,5 +226,4 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 	if wasLevel1 && !s.IsLevel1() {
 		s.fitQuotasToUsage()
 	}
-	return nil
 }

@@ -452,3 +452,17 @@ func TestOutageOfTheManagersDoesNotEndTheWaitForAStop(t *testing.T) {
 	}
 	s.requireAssigned(1, "v1(held)")
 }
+
+func TestManyWaitingSlotsWakeOverSeveralBlocks(t *testing.T) {
+	s := newContainerSimulation(t, 40)
+	s.checked = false
+	service := makeNamedSpec("db", sharedMount)
+	service.Replicas, service.Task.CpuMillis, service.Task.MemoryMib = new(uint32(maxScannedMounts)), 0, 0
+	s.runBlock((*Orchestrator).PrepareRestore)
+	s.deployAndSettle(service)
+	s.runUntil(1000, func() bool { return !s.fleet.store.IsInRestoreGrace() })
+	waitingCount := s.fleet.store.Volumes.CountWaiting()
+	s.require(waitingCount == maxScannedMounts/2 && s.fleet.HasWork(), "%d slots still wait after one block", waitingCount)
+	s.runUntilSettled()
+	s.require(s.getService("db").GetRunningTasks() == maxScannedMounts, "the service is %v", s.getService("db"))
+}

@@ -14,7 +14,8 @@ import (
 // Two rules protect data, and scheduler.Affinity states both for one slot:
 //
 //   - A slot that has used a local volume gets tasks only on the worker that has it.
-//   - A task that writes a local or shared mount starts only when no other task of its slot can be running.
+//   - A task that writes a local or shared mount starts only when no other task of its slot can be running, nor one of a
+//     service that passes the volume on. docs/internals/volume-claims.md has the details.
 //
 // A slot that these rules keep from starting a task is unplaced, and waits for one worker. Each start of a stateful
 // task passes through placeRestrictedSlot or endHold, or else checks the affinity itself.
@@ -134,21 +135,29 @@ func (c *replicaController) findRestrictedWorker(s *store.Service, number uint32
 // wakeRestrictedSlots makes the unplaced slots vacant that need not wait for the worker with index any longer.
 func (c *replicaController) wakeRestrictedSlots(index uint32) {
 	for _, waiter := range c.store.Volumes.ListWaiters(index) {
-		s := c.store.Services.Get(waiter.ServiceIndex)
-		sl := s.GetSlot(waiter.Number)
-		affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
-		awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
-		if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil {
-			s = c.store.EditService(waiter.ServiceIndex)
-			c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
-			c.store.Queues.Enqueue(s)
-		}
+		c.wakeRestrictedSlot(waiter, index)
+	}
+}
+
+func (c *replicaController) wakeRestrictedSlot(waiter store.SlotReference, index uint32) {
+	s := c.store.Services.Get(waiter.ServiceIndex)
+	sl := s.GetSlot(waiter.Number)
+	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
+	awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
+	if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil {
+		s = c.store.EditService(waiter.ServiceIndex)
+		c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
+		c.store.Queues.Enqueue(s)
 	}
 }
 
 // wakeAllRestrictedSlots is wakeRestrictedSlots for every awaited worker, if Block.HasAffinityChange is set. A slot is
 // indexed by one worker, but its affinity also depends on other workers, on other services and on the locations.
 func (c *replicaController) wakeAllRestrictedSlots() {
+	if !c.store.IsBelowLevel4() {
+		c.scanWaiters()
+		return
+	}
 	if !c.store.Block.HasAffinityChange {
 		return
 	}
@@ -156,7 +165,6 @@ func (c *replicaController) wakeAllRestrictedSlots() {
 	for _, index := range c.store.Volumes.ListAwaitedWorkers() {
 		c.wakeRestrictedSlots(index)
 	}
-	c.wakeGlobalWriters()
 }
 
 // retryUnplacedSlots makes the unplaced slots of a replicated service vacant, because their revisions may have changed.

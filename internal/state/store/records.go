@@ -19,6 +19,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
 		SubnetOffset: st.subnetOffset, Network: st.Network,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
+		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
 	}
 }
 

@@ -94,6 +94,7 @@ type volumes struct {
 	locations table.Map[string, *statepb.VolumeLocationRecord]
 	// claims replaces locations from feature level 4, and is keyed by the volume.
 	claims claimTable
+	Scan   waiterScan
 
 	// Derived.
 
@@ -109,7 +110,7 @@ type volumes struct {
 
 func (v *volumes) fork() volumes {
 	return volumes{locations: v.locations.Fork(), users: v.users.Fork(), waiters: v.waiters.Fork(),
-		lostCount: v.lostCount, claims: v.claims.fork(), writers: v.writers.Fork()}
+		lostCount: v.lostCount, claims: v.claims.fork(), Scan: v.Scan, writers: v.writers.Fork()}
 }
 
 const slotPrefixSuffixBytes = 1 + 4
@@ -191,6 +192,25 @@ func (v *volumes) ListWaiters(workerIndex uint32) (slots []SlotReference) {
 		slots = append(slots, SlotReference{GetServiceIndex(key >> SlotNumberBits), GetSlotNumber(key)})
 	}
 	return slots
+}
+
+// waiterScan is the progress of a check of all unplaced slots, from feature level 4.
+type waiterScan struct {
+	// Cursor is the lowest key of volumes.waiters that is left to check, or 0 between scans.
+	Cursor uint64
+	// IsRequested is set if a scan has to begin.
+	IsRequested bool
+}
+
+// IsPending reports whether the next block checks unplaced slots.
+func (scan waiterScan) IsPending() bool { return scan.Cursor != 0 || scan.IsRequested }
+
+// AdvanceScan returns the next unplaced slot of the scan and the worker that it waits for, or ends the scan.
+func (v *volumes) AdvanceScan() (waiter SlotReference, awaitedWorker uint32, found bool) {
+	key, found := v.waiters.Seek(v.Scan.Cursor)
+	v.Scan.Cursor = (key + 1) * uint64(CountIf(found))
+	waiter = SlotReference{GetServiceIndex(key >> SlotNumberBits), GetSlotNumber(key)}
+	return waiter, uint32(key >> (ServiceIndexBits + SlotNumberBits)), found
 }
 
 // markSlotAffinityChanged sets Block.HasAffinityChange if the slot with number of the service serviceName is unplaced.
@@ -377,5 +397,6 @@ func (v *volumes) ReadSnapshot(reader *table.Reader, fleet *statepb.FleetRecord)
 		}
 		v.locations.Set(key, location)
 	}
+	v.Scan = waiterScan{fleet.GetWaiterScanCursor(), fleet.GetIsWaiterScanRequested()}
 	v.claims.readSnapshot(reader, fleet.GetVolumeClaimCount())
 }

@@ -54,8 +54,11 @@ type FleetRecord struct {
 	Network *api.NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
 	// The number of VolumeClaimRecords. From feature level 4.
 	VolumeClaimCount uint64 `protobuf:"varint,70,opt,name=volume_claim_count,json=volumeClaimCount,proto3" json:"volume_claim_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The position of the scan of unplaced slots or 0, and whether another scan follows it. From feature level 4.
+	WaiterScanCursor      uint64 `protobuf:"varint,71,opt,name=waiter_scan_cursor,json=waiterScanCursor,proto3" json:"waiter_scan_cursor,omitempty"`
+	IsWaiterScanRequested bool   `protobuf:"varint,72,opt,name=is_waiter_scan_requested,json=isWaiterScanRequested,proto3" json:"is_waiter_scan_requested,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FleetRecord) Reset() {
@@ -205,6 +208,20 @@ func (x *FleetRecord) GetVolumeClaimCount() uint64 {
 		return x.VolumeClaimCount
 	}
 	return 0
+}
+
+func (x *FleetRecord) GetWaiterScanCursor() uint64 {
+	if x != nil {
+		return x.WaiterScanCursor
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetIsWaiterScanRequested() bool {
+	if x != nil {
+		return x.IsWaiterScanRequested
+	}
+	return false
 }
 
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
@@ -1801,7 +1818,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xe2\x05\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xc9\x06\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -1820,7 +1837,9 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x122\n" +
 	"\x15volume_location_count\x182 \x01(\x04R\x13volumeLocationCount\x125\n" +
 	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x12,\n" +
-	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\"\xb7\x05\n" +
+	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\x12,\n" +
+	"\x12waiter_scan_cursor\x18G \x01(\x04R\x10waiterScanCursor\x127\n" +
+	"\x18is_waiter_scan_requested\x18H \x01(\bR\x15isWaiterScanRequested\"\xb7\x05\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +

@@ -43,6 +43,8 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.VolumeLocationCount = m.VolumeLocationCount
 	r.Network = m.Network.CloneVT()
 	r.VolumeClaimCount = m.VolumeClaimCount
+	r.WaiterScanCursor = m.WaiterScanCursor
+	r.IsWaiterScanRequested = m.IsWaiterScanRequested
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -528,6 +530,12 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if this.VolumeClaimCount != that.VolumeClaimCount {
+		return false
+	}
+	if this.WaiterScanCursor != that.WaiterScanCursor {
+		return false
+	}
+	if this.IsWaiterScanRequested != that.IsWaiterScanRequested {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1253,6 +1261,25 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWaiterScanRequested {
+		i--
+		if m.IsWaiterScanRequested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.WaiterScanCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaiterScanCursor))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.VolumeClaimCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeClaimCount))
@@ -2889,6 +2916,12 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.VolumeClaimCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VolumeClaimCount))
 	}
+	if m.WaiterScanCursor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaiterScanCursor))
+	}
+	if m.IsWaiterScanRequested {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3846,6 +3879,45 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaiterScanCursor", wireType)
+			}
+			m.WaiterScanCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaiterScanCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWaiterScanRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWaiterScanRequested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
