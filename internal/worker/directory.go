@@ -113,13 +113,18 @@ func (p *directoryPoller) acceptUpdate(response directoryResponse) {
 	if !hasLease {
 		return
 	}
+	// Around a manager replacement, an honest manager's newest certificate can be of another epoch.
+	checkpoint, err := certificate.DecodeCheckpoint(response.update.GetCertificate().GetCheckpoint())
+	if err == nil && checkpoint.Epoch != managers.Epoch() {
+		return
+	}
 	hasChanged, err := p.mirror.AcceptUpdate(response.update, managers)
 	if hasChanged {
 		p.publishView()
 	}
 	if errors.Is(err, directory.ErrUnknownReference) {
 		p.sendRequest()
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, discovery.ErrOutdatedReference) {
 		p.recordInvalidUpdate(response.sender, err)
 	}
 }

@@ -11,6 +11,10 @@ import (
 	"github.com/quorate/quorate/internal/worker/guard"
 )
 
+// ErrOutdatedReference is the error of a proof with an unknown reference while the current query has no base height. An
+// honest manager sends one in response to an earlier query.
+var ErrOutdatedReference = errors.New("the directory proof has a reference, and its query has no base height")
+
 // View maps each selection of which the worker has a copy to its directory.Selection.FindContent. It is immutable.
 type View map[directory.Selection]*directory.Node
 
@@ -119,7 +123,7 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 		root, err := query.Verify(rootHash, proof.Nodes, held.root)
 		if errors.Is(err, directory.ErrUnknownReference) {
 			if held.needsWholeProof || held.root == nil {
-				err = errors.New("the directory proof has a reference, and its query had no base height")
+				err = ErrOutdatedReference
 			}
 			held.needsWholeProof = true
 		}
