@@ -54,14 +54,17 @@ func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
 }
 
 // admitAgent returns the first request of the stream, unless another agent uses the worker's key.
-func (d *Dispatcher) admitAgent(worker *workerStream, receiver *workerReceiver) (*workerpb.WorkerRequest, error) {
+func (d *Dispatcher) admitAgent(ctx context.Context, worker *workerStream, receiver *workerReceiver) (*workerpb.WorkerRequest, error) {
 	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
 	request, err := receiver.receiveRequest()
 	if err != nil {
 		return nil, err
 	}
 	worker.instanceID = request.Agent.GetInstanceId()
-	if err = d.config.Witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now()); errors.Is(err, witness.ErrDuplicateAgent) {
+	if err = d.waitForEarlierStream(ctx, worker); err == nil {
+		err = d.config.Witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now())
+	}
+	if errors.Is(err, witness.ErrDuplicateAgent) {
 		d.config.Metrics.DuplicateAgents.Inc()
 		worker.stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true})
 	}

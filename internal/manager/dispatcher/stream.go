@@ -26,6 +26,8 @@ type workerStream struct {
 	endEpoch func(*certificate.Trust)
 	// instanceID is that of the workerpb.AgentDescription.
 	instanceID uint64
+	// lastHeartbeatAt is when the stream opened or last carried a heartbeat.
+	lastHeartbeatAt atomic.Pointer[time.Time]
 	// These belong to the goroutine that reads the stream. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
 
@@ -75,7 +77,7 @@ func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream)
 	if isRemoved {
 		return d.serveRemovedWorker(ctx, receiver, worker.epoch)
 	}
-	request, err := d.admitAgent(worker, receiver)
+	request, err := d.admitAgent(ctx, worker, receiver)
 	if err != nil {
 		return err
 	}
@@ -129,6 +131,7 @@ func (d *Dispatcher) handleWorkerRequest(
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
 		d.config.Metrics.Heartbeats.Inc()
+		worker.lastHeartbeatAt.Store(new(time.Now()))
 		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {
 			return err
 		}

@@ -1,0 +1,43 @@
+package dispatcher
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/manager/witness"
+	"github.com/quorate/quorate/internal/wire/streampb"
+)
+
+// A clone of a running machine has the original's instance ID. An agent opens a stream only after it has closed its
+// previous one, so two streams that both carry heartbeats belong to two agents.
+
+const (
+	// lateHeartbeatDelay is how long after the next stream has opened a heartbeat of a closed one may still arrive.
+	lateHeartbeatDelay = 500 * time.Millisecond
+	// earlierStreamPollInterval is the time between the checks of waitForEarlierStream.
+	earlierStreamPollInterval = 10 * time.Millisecond
+)
+
+// waitForEarlierStream returns once the worker has no other stream with the same instance ID that could support a lease.
+// It returns witness.ErrDuplicateAgent if such a stream is in use.
+func (d *Dispatcher) waitForEarlierStream(ctx context.Context, worker *workerStream) error {
+	openedAt := time.Now()
+	worker.lastHeartbeatAt.Store(&openedAt)
+	for {
+		earlier := d.workers.find(worker.index)
+		if earlier == nil || worker.instanceID == 0 || earlier.instanceID != worker.instanceID {
+			return nil
+		}
+		switch lastHeartbeatAt := *earlier.lastHeartbeatAt.Load(); {
+		case time.Since(lastHeartbeatAt) >= streampb.LeaseDuration:
+			return nil
+		case lastHeartbeatAt.Sub(openedAt) > lateHeartbeatDelay:
+			d.config.Witness.RecordDuplicateAgent(worker.stream.PeerKey(), time.Now())
+			return witness.ErrDuplicateAgent
+		}
+		if err := wait.Sleep(ctx, earlierStreamPollInterval); err != nil {
+			return err
+		}
+	}
+}
