@@ -54,11 +54,7 @@ func openDaemon(a *app.App, options *daemonOptions) (*daemon, error) {
 	if options.enablePprof && options.metricsAddress == "" {
 		return nil, app.NewUsageError("--pprof needs --metrics-address")
 	}
-	handlerOptions := &slog.HandlerOptions{Level: options.logLevel}
-	d := &daemon{logger: slog.New(slog.NewTextHandler(a.Stderr, handlerOptions)), registry: prometheus.NewRegistry(), options: options}
-	if a.UseJSON {
-		d.logger = slog.New(slog.NewJSONHandler(a.Stderr, handlerOptions))
-	}
+	d := &daemon{logger: newDaemonLogger(a.Stderr, options.logLevel, a.UseJSON), registry: prometheus.NewRegistry(), options: options}
 	if memlock.CanSwap() {
 		if err := memlock.LockProcess(); err != nil {
 			d.logger.Warn("cannot lock memory, so keys and secrets can reach swap", "error", err)

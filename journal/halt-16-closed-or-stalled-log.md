@@ -1,0 +1,16 @@
+# HALT-16: a closed or stalled log stopped a daemon
+
+**Found by:** an independent tester of the agent and its host (a model).
+
+**How it showed:** A manager and an agent died of SIGPIPE when their log's reader exited. With a full pipe, an agent did not reconnect, and was marked
+down.
+
+**Cause:** Go ends a program that writes to a closed standard error unless it handles the signal. Each line was written by the goroutine that logged
+it.
+
+**Fix:** Both daemons handle the signal. A write waits for 100 ms at most. Later lines are queued, up to 1 MiB, and the number of dropped ones is
+logged when the reader returns.
+
+**Test:** `TestClosedLogDoesNotEndADaemon` and `TestStalledLogDelaysADaemonOnlyOnce`.
+
+**Cost and limits:** Lines that are queued at the exit are lost.
