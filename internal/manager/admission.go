@@ -211,15 +211,13 @@ func (m *Manager) canSignCommands(key certificate.PublicKey) bool {
 	return isOperator || committed.State.IsJoinToken(key)
 }
 
-// ReceiveGossip pauses the peer's gossip while decoding takes more than the peer's share of time.
-func (a application) ReceiveGossip(from int, encoded []byte) {
+func (a application) ReceiveGossip(from int, encoded []byte) time.Duration {
 	cost, err := a.receiveGossip(from, encoded)
 	if err != nil {
 		a.metrics.invalidGossip.Inc()
 		a.config.Logger.Debug("dropped gossip", "peer", from, "error", err)
 	}
-	// One message costs too little for the wait to need cancellation.
-	_ = a.resources.peerGossipTime.ChargeAndWait(context.Background(), from, float64(cost))
+	return cost
 }
 
 func (m *Manager) receiveGossip(from int, encoded []byte) (cost time.Duration, _ error) {

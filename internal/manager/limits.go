@@ -62,7 +62,6 @@ var (
 	forwardedCommandLimits = fairshare.RateLimits{TotalPerSecond: 4096 * float64(commandTime), KeyBurst: 256 * float64(commandTime)}
 	forwardedTotalLimits   = fairshare.RateLimits{KeyPerSecond: 5120 * float64(commandTime), KeyBurst: 3072 * float64(commandTime)}
 
-	peerGossipTimeLimits = fairshare.RateLimits{KeyPerSecond: float64(time.Second / 8), KeyBurst: float64(time.Second / 4)}
 	// Reports and commands beyond these rates are dropped before any signature is verified.
 	peerReportLimits  = fairshare.RateLimits{KeyPerSecond: 100, KeyBurst: 100}
 	peerCommandLimits = fairshare.RateLimits{KeyPerSecond: 6144 * float64(commandTime), KeyBurst: 6144 * float64(commandTime)}

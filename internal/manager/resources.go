@@ -24,8 +24,8 @@ type resources struct {
 	// secretComparisons bounds a deployer's guesses of secret values.
 	secretComparisons *fairshare.Rate[certificate.PublicKey]
 
-	// These are indexed by peer.
-	peerGossipTime, peerReports, peerCommands *fairshare.Rate[int]
+	// These are indexed by peer. Work beyond them is dropped, so a debt never exceeds the cost of one message or batch.
+	peerReports, peerCommands *fairshare.Rate[int]
 }
 
 func newResources(monitor *fairshare.Monitor) resources {
@@ -37,7 +37,6 @@ func newResources(monitor *fairshare.Monitor) resources {
 		forwardedCommands: fairshare.NewRate[key](monitor.NewResource("forwarded_commands"), forwardedCommandLimits),
 		forwardedTotal:    fairshare.NewRate[string](monitor.NewResource("forwarded_total"), forwardedTotalLimits),
 		secretComparisons: fairshare.NewRate[key](monitor.NewResource("secret_comparisons"), secretComparisonLimits),
-		peerGossipTime:    fairshare.NewRate[int](monitor.NewResource("peer_gossip_time"), peerGossipTimeLimits),
 		peerReports:       fairshare.NewRate[int](monitor.NewResource("peer_reports"), peerReportLimits),
 		peerCommands:      fairshare.NewRate[int](monitor.NewResource("peer_commands"), peerCommandLimits),
 	}

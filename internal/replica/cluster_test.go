@@ -47,11 +47,12 @@ func (a *testApplication) ReadSnapshot(reader io.Reader) (ledger.Execution, erro
 // blockingGossip makes ReceiveGossip block until the test ends.
 const blockingGossip = "block"
 
-func (a *testApplication) ReceiveGossip(from int, gossip []byte) {
+func (a *testApplication) ReceiveGossip(from int, gossip []byte) time.Duration {
 	a.gossip.Store(new(fmt.Sprintf("%d: %s", from, gossip)))
 	if string(gossip) == blockingGossip {
 		<-a.cluster.t.Context().Done()
 	}
+	return 0
 }
 
 func (a *testApplication) IsLearner(key certificate.PublicKey) bool {

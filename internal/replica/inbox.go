@@ -26,6 +26,8 @@ type peerShares struct {
 	messages, bytes, signatures, syncRequests *fairshare.Rate[string]
 	// loopTime counts the seconds in which the event loop has handled the peer's messages.
 	loopTime *fairshare.Rate[string]
+	// gossipTime counts the seconds that the application has estimated for the peer's gossip.
+	gossipTime *fairshare.Rate[string]
 }
 
 func newPeerShares(monitor *fairshare.Monitor) *peerShares {
@@ -38,6 +40,7 @@ func newPeerShares(monitor *fairshare.Monitor) *peerShares {
 		signatures:   newRate("peer_signatures", maxSignaturesPerSecond, maxSignaturesPerMessage),
 		syncRequests: newRate("peer_sync_requests", maxSyncRequestsPerSecond, maxSyncRequestsPerSecond/4),
 		loopTime:     newRate("peer_loop_time", maxLoopTimeFraction, maxLoopTimeBurst.Seconds()),
+		gossipTime:   newRate("peer_gossip_time", maxGossipTimeFraction, maxGossipTimeBurst.Seconds()),
 	}
 }
 
@@ -114,26 +117,23 @@ func (m *mesh) deliverMessages(receiver *node.Node) (resumeAt time.Time) {
 func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transport.Stream) (err error) {
 	defer panics.Recover(&err)
 	replica, shares, key := m.loop.replica, source.inbox.shares, source.inbox.key
-	ctx, cancel := context.WithCancel(ctx)
-	gossip := startGossipQueue(ctx, func(message []byte) { replica.hooks.ReceiveGossip(source.peer, message) }, func() {
-		cancel()
-		stream.Close()
-	})
-	defer func() {
-		cancel()
-		err = errors.Join(gossip.waitUntilStopped(), err)
-	}()
 	for {
-		message := &peerpb.PeerMessage{}
-		size, fieldCount, err := link.ReceiveCounted(stream, message)
+		// The wait precedes the read, and a malformed message is charged too. Otherwise each new stream would get one
+		// message decoded for free.
+		err = errors.Join(shares.messages.ChargeAndWait(ctx, key, 1), shares.bytes.ChargeAndWait(ctx, key, 0))
 		if err != nil {
 			return err
 		}
-		restoredBytes, err := m.restoreBlock(source.peer, message)
-		if err != nil {
-			return err
+		message, restoredBytes := &peerpb.PeerMessage{}, 0
+		size, fieldCount, err := link.ReceiveCounted(stream, message)
+		if err == nil {
+			restoredBytes, err = m.restoreBlock(source.peer, message)
 		}
 		next := arrival{message: message, size: int64(api.EstimateMemory(size+restoredBytes, fieldCount))}
+		shares.bytes.Charge(key, float64(next.size), time.Now())
+		if err != nil {
+			return err
+		}
 		kind := classifyMessage(message)
 		replica.metrics.receivedBytes[kind].Add(float64(size))
 		switch {
@@ -142,12 +142,8 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		case source.peer == node.LearnerPeerIndex && !replica.hooks.IsLearner(stream.PeerKey()):
 			return errors.New("the replacement of this learner has ended")
 		}
-		err = errors.Join(shares.messages.ChargeAndWait(ctx, key, 1), shares.bytes.ChargeAndWait(ctx, key, float64(next.size)))
-		if err != nil {
-			return err
-		}
 		if kind == trafficGossip {
-			err = gossip.pushMessage(ctx, message.Gossip)
+			err = source.gossip.pushMessage(ctx, queuedGossip{message.Gossip, stream})
 		} else {
 			err = m.queueMessage(ctx, source.inbox, next)
 		}
@@ -180,15 +176,20 @@ func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) er
 
 // pushArrival waits for space in the queue.
 func (i *inbox) pushArrival(ctx context.Context, next arrival) error {
-	err := i.queuedBytes.Acquire(ctx, next.size)
+	return pushWeighted(ctx, i.queue, i.queuedBytes, next, next.size)
+}
+
+// pushWeighted acquires size from queuedBytes and sends item to queue, or does neither if ctx ends first.
+func pushWeighted[T any](ctx context.Context, queue chan<- T, queuedBytes *semaphore.Weighted, item T, size int64) error {
+	err := queuedBytes.Acquire(ctx, size)
 	if err != nil {
 		return err
 	}
 	select {
-	case i.queue <- next:
+	case queue <- item:
 		return nil
 	case <-ctx.Done():
-		i.queuedBytes.Release(next.size)
+		queuedBytes.Release(size)
 		return ctx.Err()
 	}
 }

@@ -22,8 +22,11 @@ const (
 	// maxBytesPerSecond, are those of api.EstimateMemory.
 	maxQueuedMessages = 256
 	maxQueuedBytes    = 32 << 20
-	// maxQueuedGossipBytes limits the encoded gossip that waits for the application, for each stream.
+	// maxQueuedGossipBytes limits the encoded gossip that waits for the application.
 	maxQueuedGossipBytes = 8 << 20
+	// maxGossipTimeFraction is the share of one processor for gossip, and maxGossipTimeBurst what may be used ahead of it.
+	maxGossipTimeFraction = 0.125
+	maxGossipTimeBurst    = 250 * time.Millisecond
 )
 
 const (

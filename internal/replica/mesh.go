@@ -32,6 +32,8 @@ type route struct {
 	peer    int
 	channel transport.Channel
 	inbox   *inbox
+	// gossip is nil on the Sync channel, which carries none.
+	gossip *gossipQueue
 
 	mutex sync.Mutex
 	// streams has at most one dialed and one accepted stream. The last is the newest.
@@ -42,6 +44,8 @@ type openStream struct {
 	transport.Stream
 	isDialed bool
 	openedAt time.Time
+	// cancel ends the waits of the stream's reader, which hold a message, and closes the stream.
+	cancel context.CancelFunc
 }
 
 // chooseStream returns the stream to send message on, or nil.
@@ -76,7 +80,7 @@ func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
 		if peer != node.LearnerPeerIndex {
 			name = status.Trust.Current().Set().Managers[peer].Name
 		}
-		routes.peer = &route{peer: peer, channel: transport.ChannelPeer, inbox: newInbox(shares, name)}
+		routes.peer = &route{peer: peer, channel: transport.ChannelPeer, inbox: newInbox(shares, name), gossip: newGossipQueue()}
 		routes.sync = &route{peer: peer, channel: transport.ChannelSync, inbox: newInbox(shares, name+"/sync")}
 		if isRetired || peer == status.Index || peer == node.LearnerPeerIndex {
 			continue
@@ -84,6 +88,7 @@ func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
 		loop.goroutines.Go(func() { opened.maintainStream(routes.sync) })
 		if status.Index >= 0 {
 			loop.goroutines.Go(func() { opened.maintainStream(routes.peer) })
+			loop.goroutines.Go(func() { opened.deliverGossip(routes.peer) })
 		}
 	}
 	return opened
@@ -102,7 +107,7 @@ func (m *mesh) maintainStream(target *route) {
 			config.Logger.Debug("dialing a peer failed", "peer", target.peer, "channel", target.channel, "error", err)
 		} else {
 			openedAt := time.Now()
-			if m.serveStream(m.ctx, target, &openStream{stream, true, openedAt}); time.Since(openedAt) > maxRedialDelay {
+			if m.serveStream(m.ctx, target, &openStream{Stream: stream, isDialed: true, openedAt: openedAt}); time.Since(openedAt) > maxRedialDelay {
 				delay = minRedialDelay
 			}
 		}
@@ -124,7 +129,7 @@ func (r *Replica) ServeStream(ctx context.Context, channel transport.Channel, st
 		return err
 	})
 	if err == nil {
-		current.serveStream(ctx, target, &openStream{stream, false, time.Now()})
+		current.serveStream(ctx, target, &openStream{Stream: stream, openedAt: time.Now()})
 	}
 }
 
@@ -144,13 +149,13 @@ func (m *mesh) findRoute(channel transport.Channel, key certificate.PublicKey) (
 }
 
 func (m *mesh) serveStream(ctx context.Context, target *route, stream *openStream) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(m.ctx, cancel)()
+	ctx, stream.cancel = context.WithCancel(ctx)
+	defer stream.cancel()
+	defer context.AfterFunc(m.ctx, stream.cancel)()
 	context.AfterFunc(ctx, stream.Close)
 	m.updateStreams(target, func(streams []*openStream) []*openStream {
 		if index := slices.IndexFunc(streams, func(other *openStream) bool { return other.isDialed == stream.isDialed }); index >= 0 {
-			streams[index].Close()
+			streams[index].cancel()
 			streams = slices.Delete(streams, index, index+1)
 		}
 		return append(streams, stream)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,8 +35,9 @@ type Application[State, Effects any] interface {
 
 // Hooks is the part of an Application that the replica calls, and consensus does not.
 type Hooks interface {
-	// ReceiveGossip is called in order for each stream of peer from. While it blocks, other messages pass.
-	ReceiveGossip(from int, gossip []byte)
+	// ReceiveGossip is called for one message of peer from at a time, in order. While it runs, other messages pass. It
+	// returns its estimated processing time, which the replica charges to the peer's share.
+	ReceiveGossip(from int, gossip []byte) (cost time.Duration)
 	// IsLearner reports whether key belongs to the learner of a replacement, which may copy snapshots and blocks.
 	IsLearner(key certificate.PublicKey) bool
 	// StatusChanged is called after the result of GetStatus has changed. It must not block.

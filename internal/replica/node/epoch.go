@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
@@ -53,6 +54,8 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 	for peer := range n.peers {
 		n.peers[peer] = peerState{client: n.peers[peer].client, source: syncSource{download: n.peers[peer].source.download}}
 	}
+	// Each index has a new key, which must not inherit the debt of the old one.
+	n.servedBytes = fairshare.NewRate[servedPeer](n.config.Throttling.NewResource("catch_up_bytes"), n.getServingLimits())
 	n.recovery.check = startupCheck{}
 	n.pingAt = time.Time{}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/storage"
 )
 
@@ -63,7 +62,6 @@ func Open(config Config, now time.Time) (*Node, error) {
 	}
 	node := &Node{config: config, now: now, openedAt: now, journal: signingJournal{clusterID: trust.ClusterID()}}
 	node.recovery.isReplaying = true
-	node.servedBytes = fairshare.NewRate[servedPeer](config.Throttling.NewResource("catch_up_bytes"), node.getServingLimits())
 	node.snapshots = snapshotStore{fs: config.FS, directory: config.FS.PathJoin(config.DataDirectory, replicaDirectoryName, "snapshots")}
 	node.adoptTrust(trust)
 	if err := errors.Join(node.restoreFromDisk(), node.renewNonce()); err != nil {

@@ -165,10 +165,11 @@ func (*application) ReadSnapshot(reader io.Reader) (execution, error) {
 	return execution{State: read, StateHash: read.Chain}, err
 }
 
-func (a *application) ReceiveGossip(from int, gossip []byte) {
+func (a *application) ReceiveGossip(from int, gossip []byte) time.Duration {
 	if len(gossip) > 0 && len(gossip)%payloadBytes == 0 {
 		a.addBatch(from, gossip)
 	}
+	return 0
 }
 
 func (*application) EnterEpoch(reconfiguration state, _ *certificate.Managers) state {
