@@ -888,12 +888,15 @@ func (x *PeerStatus) GetLeadershipNote() string {
 // BackupRequest asks for part of the state snapshot at a recent height. Administrators only.
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 asks only for BackupReply.certificate, which needs no quorum.
-	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	DigestOnly    bool   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// 0 without salvaged_blocks asks only for BackupReply.certificate and votes, which need no quorum.
+	Height     uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Offset     uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	DigestOnly bool   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
+	// If set, replaces height: the snapshot is the state after the first block, which need not have committed, with the
+	// commands of the other blocks and their ancestors that it lacks.
+	SalvagedBlocks []*VotedBlock `protobuf:"bytes,4,rep,name=salvaged_blocks,json=salvagedBlocks,proto3" json:"salvaged_blocks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupRequest) Reset() {
@@ -947,6 +950,146 @@ func (x *BackupRequest) GetDigestOnly() bool {
 	return false
 }
 
+func (x *BackupRequest) GetSalvagedBlocks() []*VotedBlock {
+	if x != nil {
+		return x.SalvagedBlocks
+	}
+	return nil
+}
+
+// VotedBlock names a block of the current epoch, and the index of a manager that holds it.
+type VotedBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Voter         uint32                 `protobuf:"varint,1,opt,name=voter,proto3" json:"voter,omitempty"`
+	View          uint64                 `protobuf:"varint,2,opt,name=view,proto3" json:"view,omitempty"`
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VotedBlock) Reset() {
+	*x = VotedBlock{}
+	mi := &file_api_client_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VotedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VotedBlock) ProtoMessage() {}
+
+func (x *VotedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_api_client_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VotedBlock.ProtoReflect.Descriptor instead.
+func (*VotedBlock) Descriptor() ([]byte, []int) {
+	return file_api_client_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VotedBlock) GetVoter() uint32 {
+	if x != nil {
+		return x.Voter
+	}
+	return 0
+}
+
+func (x *VotedBlock) GetView() uint64 {
+	if x != nil {
+		return x.View
+	}
+	return 0
+}
+
+func (x *VotedBlock) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *VotedBlock) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// ManagerVotes is what a manager's signing journal says about the newest blocks.
+type ManagerVotes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest certificate that the manager has seen. Its state may not have reached it.
+	HighestCommit *CommitCertificate `protobuf:"bytes,1,opt,name=highest_commit,json=highestCommit,proto3" json:"highest_commit,omitempty"`
+	// The headers of its block votes in the last view in which it has any, oldest first.
+	Headers [][]byte `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty"`
+	// False if the manager may have cast votes that its journal lacks.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManagerVotes) Reset() {
+	*x = ManagerVotes{}
+	mi := &file_api_client_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManagerVotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManagerVotes) ProtoMessage() {}
+
+func (x *ManagerVotes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_client_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManagerVotes.ProtoReflect.Descriptor instead.
+func (*ManagerVotes) Descriptor() ([]byte, []int) {
+	return file_api_client_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ManagerVotes) GetHighestCommit() *CommitCertificate {
+	if x != nil {
+		return x.HighestCommit
+	}
+	return nil
+}
+
+func (x *ManagerVotes) GetHeaders() [][]byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *ManagerVotes) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // BackupReply is the response to BackupRequest.
 type BackupReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -956,13 +1099,14 @@ type BackupReply struct {
 	Chunk  []byte `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// The certificate of the manager's latest state, without the read wait.
 	Certificate   *CommitCertificate `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Votes         *ManagerVotes      `protobuf:"bytes,5,opt,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_api_client_proto_msgTypes[11]
+	mi := &file_api_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1118,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[11]
+	mi := &file_api_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1131,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{11}
+	return file_api_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupReply) GetDigest() []byte {
@@ -1018,6 +1162,13 @@ func (x *BackupReply) GetCertificate() *CommitCertificate {
 	return nil
 }
 
+func (x *BackupReply) GetVotes() *ManagerVotes {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
 // RelayMessage is an opaque request from an operator to a worker, or its response.
 type RelayMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1032,7 +1183,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_api_client_proto_msgTypes[12]
+	mi := &file_api_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1195,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[12]
+	mi := &file_api_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1208,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{12}
+	return file_api_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayMessage) GetId() uint64 {
@@ -1171,17 +1322,30 @@ const file_api_client_proto_rawDesc = "" +
 	"\rround_trip_us\x18\x03 \x01(\x04R\vroundTripUs\x12#\n" +
 	"\rturnaround_us\x18\x04 \x01(\x04R\fturnaroundUs\x12\x1c\n" +
 	"\tsuspicion\x18\x05 \x01(\tR\tsuspicion\x12'\n" +
-	"\x0fleadership_note\x18\x06 \x01(\tR\x0eleadershipNote\"`\n" +
+	"\x0fleadership_note\x18\x06 \x01(\tR\x0eleadershipNote\"\xa1\x01\n" +
 	"\rBackupRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vdigest_only\x18\x03 \x01(\bR\n" +
-	"digestOnly\"\x90\x01\n" +
+	"digestOnly\x12?\n" +
+	"\x0fsalvaged_blocks\x18\x04 \x03(\v2\x16.quorate.v1.VotedBlockR\x0esalvagedBlocks\"b\n" +
+	"\n" +
+	"VotedBlock\x12\x14\n" +
+	"\x05voter\x18\x01 \x01(\rR\x05voter\x12\x12\n" +
+	"\x04view\x18\x02 \x01(\x04R\x04view\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\fR\x04hash\"\x8f\x01\n" +
+	"\fManagerVotes\x12D\n" +
+	"\x0ehighest_commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\rhighestCommit\x12\x18\n" +
+	"\aheaders\x18\x02 \x03(\fR\aheaders\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"\xc0\x01\n" +
 	"\vBackupReply\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05chunk\x18\x03 \x01(\fR\x05chunk\x12?\n" +
-	"\vcertificate\x18\x04 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\"`\n" +
+	"\vcertificate\x18\x04 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12.\n" +
+	"\x05votes\x18\x05 \x01(\v2\x18.quorate.v1.ManagerVotesR\x05votes\"`\n" +
 	"\fRelayMessage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x12\n" +
@@ -1200,7 +1364,7 @@ func file_api_client_proto_rawDescGZIP() []byte {
 	return file_api_client_proto_rawDescData
 }
 
-var file_api_client_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_client_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_client_proto_goTypes = []any{
 	(*ClientRequest)(nil),     // 0: quorate.v1.ClientRequest
 	(*SecretComparison)(nil),  // 1: quorate.v1.SecretComparison
@@ -1213,37 +1377,42 @@ var file_api_client_proto_goTypes = []any{
 	(*ManagerStatus)(nil),     // 8: quorate.v1.ManagerStatus
 	(*PeerStatus)(nil),        // 9: quorate.v1.PeerStatus
 	(*BackupRequest)(nil),     // 10: quorate.v1.BackupRequest
-	(*BackupReply)(nil),       // 11: quorate.v1.BackupReply
-	(*RelayMessage)(nil),      // 12: quorate.v1.RelayMessage
-	(*SignedCommand)(nil),     // 13: quorate.v1.SignedCommand
-	(*KeyOffer)(nil),          // 14: quorate.v1.KeyOffer
-	(*CheckpointProof)(nil),   // 15: quorate.v1.CheckpointProof
-	(*Receipt)(nil),           // 16: quorate.v1.Receipt
-	(*CommitCertificate)(nil), // 17: quorate.v1.CommitCertificate
+	(*VotedBlock)(nil),        // 11: quorate.v1.VotedBlock
+	(*ManagerVotes)(nil),      // 12: quorate.v1.ManagerVotes
+	(*BackupReply)(nil),       // 13: quorate.v1.BackupReply
+	(*RelayMessage)(nil),      // 14: quorate.v1.RelayMessage
+	(*SignedCommand)(nil),     // 15: quorate.v1.SignedCommand
+	(*KeyOffer)(nil),          // 16: quorate.v1.KeyOffer
+	(*CheckpointProof)(nil),   // 17: quorate.v1.CheckpointProof
+	(*Receipt)(nil),           // 18: quorate.v1.Receipt
+	(*CommitCertificate)(nil), // 19: quorate.v1.CommitCertificate
 }
 var file_api_client_proto_depIdxs = []int32{
-	13, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
+	15, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
 	5,  // 1: quorate.v1.ClientRequest.read:type_name -> quorate.v1.ReadRequest
-	12, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
+	14, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
 	10, // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
 	1,  // 4: quorate.v1.ClientRequest.secret_comparison:type_name -> quorate.v1.SecretComparison
 	3,  // 5: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
 	4,  // 6: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
 	7,  // 7: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
 	8,  // 8: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
-	14, // 9: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
-	12, // 10: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
-	11, // 11: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
-	15, // 12: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
-	16, // 13: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
-	17, // 14: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
+	16, // 9: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
+	14, // 10: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
+	13, // 11: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
+	17, // 12: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
+	18, // 13: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
+	19, // 14: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
 	9,  // 15: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
-	17, // 16: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 16: quorate.v1.BackupRequest.salvaged_blocks:type_name -> quorate.v1.VotedBlock
+	19, // 17: quorate.v1.ManagerVotes.highest_commit:type_name -> quorate.v1.CommitCertificate
+	19, // 18: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
+	12, // 19: quorate.v1.BackupReply.votes:type_name -> quorate.v1.ManagerVotes
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_client_proto_init() }
@@ -1259,7 +1428,7 @@ func file_api_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_client_proto_rawDesc), len(file_api_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

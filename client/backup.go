@@ -25,13 +25,32 @@ func (c *Client) CreateBackup(ctx context.Context, path string) (info *BackupInf
 		if err != nil {
 			return err
 		}
-		info, err = c.downloadBackup(ctx, current, fresh, path)
+		info, err = c.downloadBackup(ctx, current, backupSource{height: fresh.height, proof: fresh.proof}, path)
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("create backup %s: %w", path, err)
 	}
 	return info, nil
+}
+
+// backupSource names a state as api.BackupRequest does.
+type backupSource struct {
+	// height is 0 unless proof certifies the state itself. Otherwise proof certifies an ancestor.
+	height uint64
+	proof  *api.CheckpointProof
+	blocks []*api.VotedBlock
+}
+
+func (s backupSource) getHeight() uint64 {
+	if len(s.blocks) > 0 {
+		return s.blocks[0].Height
+	}
+	return s.height
+}
+
+func (s backupSource) buildRequest(offset uint64, isDigestOnly bool) *api.ClientRequest {
+	return &api.ClientRequest{Backup: &api.BackupRequest{Height: s.height, SalvagedBlocks: s.blocks, Offset: offset, DigestOnly: isDigestOnly}}
 }
 
 // snapshotClaim is a manager's description of the snapshot at one height.
@@ -42,13 +61,13 @@ type snapshotClaim struct {
 
 // downloadBackup fetches the snapshot from both of its witnesses at once. A false or trickled copy shows only at its
 // end, when the honest witness might no longer hold the height.
-func (c *Client) downloadBackup(ctx context.Context, current *epoch, fresh page, path string) (*BackupInfo, error) {
-	claim, witnesses, err := c.getAgreedSnapshot(ctx, current, fresh.height)
+func (c *Client) downloadBackup(ctx context.Context, current *epoch, source backupSource, path string) (*BackupInfo, error) {
+	claim, witnesses, err := c.getAgreedSnapshot(ctx, current, source)
 	if err != nil {
 		return nil, err
 	}
 	header := backupHeader{
-		Trust: current.trust, Proof: api.Encode(fresh.proof), Signer: c.key.Public(),
+		Trust: current.trust, Proof: api.Encode(source.proof), Signer: c.key.Public(),
 		Digest: claim.digest, Size: claim.size, CreatedAt: time.Now().UTC().Truncate(time.Second),
 	}
 	info, err := header.verifyProof()
@@ -76,7 +95,7 @@ func (c *Client) downloadBackup(ctx context.Context, current *epoch, fresh page,
 	attempts := make(chan attempt[struct{}], len(witnesses))
 	for _, index := range witnesses {
 		go func() {
-			attempts <- attempt[struct{}]{index: index, err: c.copySnapshot(ctx, current, index, fresh.height, claim, files[index])}
+			attempts <- attempt[struct{}]{index: index, err: c.copySnapshot(ctx, current, index, source, claim, files[index])}
 		}()
 	}
 	var problems [certificate.ManagerCount]error
@@ -98,7 +117,7 @@ func (c *Client) downloadBackup(ctx context.Context, current *epoch, fresh page,
 }
 
 // getAgreedSnapshot returns the first claim that two managers make, and their indexes.
-func (c *Client) getAgreedSnapshot(ctx context.Context, current *epoch, height uint64) (snapshotClaim, []int, error) {
+func (c *Client) getAgreedSnapshot(ctx context.Context, current *epoch, source backupSource) (snapshotClaim, []int, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, backupTimeout, errReadyTimeout)
 	defer cancel()
 	attempts := make(chan attempt[snapshotClaim])
@@ -106,7 +125,7 @@ func (c *Client) getAgreedSnapshot(ctx context.Context, current *epoch, height u
 	for index := range problems {
 		problems[index] = errReadyTimeout
 		retryRequest(ctx, index, attempts, func() (snapshotClaim, error) {
-			response, err := c.callManager(ctx, current, index, &api.ClientRequest{Backup: &api.BackupRequest{Height: height, DigestOnly: true}})
+			response, err := c.callManager(ctx, current, index, source.buildRequest(0, true))
 			if err != nil {
 				return snapshotClaim{}, err
 			}
@@ -138,17 +157,17 @@ func (c *Client) getAgreedSnapshot(ctx context.Context, current *epoch, height u
 		case <-ctx.Done():
 			cause = context.Cause(ctx)
 		}
-		summary := fmt.Sprintf("no %d managers vouch for the same snapshot of height %d", certificate.Witnesses, height)
+		summary := fmt.Sprintf("no %d managers vouch for the same snapshot of height %d", certificate.Witnesses, source.getHeight())
 		return snapshotClaim{}, nil, joinCause(newQuorumError(summary, current.trust.Current(), problems), cause)
 	}
 }
 
 // copySnapshot writes manager index's snapshot to output, and checks it against claim.
-func (c *Client) copySnapshot(ctx context.Context, current *epoch, index int, height uint64, claim snapshotClaim, output io.Writer) error {
+func (c *Client) copySnapshot(ctx context.Context, current *epoch, index int, source backupSource, claim snapshotClaim, output io.Writer) error {
 	hasher := sha256.New()
 	for offset := uint64(0); offset < claim.size; {
 		chunkCtx, cancel := context.WithTimeoutCause(ctx, backupTimeout, errReadyTimeout)
-		response, err := c.callManager(chunkCtx, current, index, &api.ClientRequest{Backup: &api.BackupRequest{Height: height, Offset: offset}})
+		response, err := c.callManager(chunkCtx, current, index, source.buildRequest(offset, false))
 		cancel()
 		if err != nil {
 			return err

@@ -31,7 +31,7 @@ const (
 type BackupInfo struct {
 	// Trust is the chain of the cluster at the time of the backup.
 	Trust *certificate.Trust
-	// Checkpoint is the certified checkpoint of the state.
+	// Checkpoint is the certified checkpoint of the state. The state of a salvage may be some blocks past it.
 	Checkpoint certificate.Checkpoint
 	// Signer is the administrator who created the backup.
 	Signer certificate.PublicKey

@@ -4,23 +4,30 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
-// SalvageBackup is CreateBackup for a cluster that can no longer commit. It writes the newest certified state that two
-// reachable managers hold. Without a quorum nothing proves that state to be the last, so it lacks any command whose
-// certificate only the other managers saw.
+// SalvageBackup is CreateBackup for a cluster that can no longer commit. The backup has every acknowledged command that
+// a reachable honest manager holds, also if no manager has stored its certificate, and may have commands whose outcome
+// was unknown. Two managers vouch for it. It fails if they cannot obtain a block that may hold an acknowledged command.
 func (c *Client) SalvageBackup(ctx context.Context, path string) (info *BackupInfo, err error) {
 	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) error {
-		newest, err := c.findSharedHeight(ctx, current)
+		base, votes, err := c.collectVotes(ctx, current)
 		if err != nil {
 			return err
 		}
-		info, err = c.downloadBackup(ctx, current, newest, path)
+		for _, source := range listSalvageSources(base, votes) {
+			info, err = c.downloadBackup(ctx, current, source, path)
+			if err == nil || ctx.Err() != nil {
+				return err
+			}
+			err = fmt.Errorf("%s holds a block at height %d that may have acknowledged commands; let the managers connect and "+
+				"catch up, or stop that manager if it is faulty: %w",
+				describeManager(current.trust.Current(), int(source.blocks[0].Voter)), source.blocks[0].Height, err)
+		}
 		return err
 	})
 	if err != nil {
@@ -29,34 +36,48 @@ func (c *Client) SalvageBackup(ctx context.Context, path string) (info *BackupIn
 	return info, nil
 }
 
-// findSharedHeight returns the second highest of the managers' latest certificates. It waits for all four, so that a
-// quick reply with an old certificate decides nothing.
-func (c *Client) findSharedHeight(ctx context.Context, current *epoch) (page, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
-	defer cancel()
-	var latest [certificate.ManagerCount]page
-	var problems [certificate.ManagerCount]error
-	var group sync.WaitGroup
-	for index := range latest {
-		group.Go(func() { latest[index], problems[index] = c.getLatestCertificate(ctx, current, index) })
-	}
-	group.Wait()
-	slices.SortFunc(latest[:], func(left, right page) int { return cmp.Compare(right.height, left.height) })
-	if shared := latest[certificate.Witnesses-1]; shared.proof != nil {
-		return shared, nil
-	}
-	summary := fmt.Sprintf("fewer than %d managers hold a certified state", certificate.Witnesses)
-	return page{}, joinCause(newQuorumError(summary, current.trust.Current(), problems), cmp.Or(context.Cause(ctx), errReadyTimeout))
+// salvageBase is the highest certified checkpoint that any manager has shown.
+type salvageBase struct {
+	*verifiedCheckpoint
+	holder int
 }
 
-func (c *Client) getLatestCertificate(ctx context.Context, current *epoch, index int) (page, error) {
-	response, err := c.callManager(ctx, current, index, &api.ClientRequest{Backup: &api.BackupRequest{}})
-	if err != nil {
-		return page{}, err
+// collectVotes waits for all four managers, so that a quick reply decides nothing. The votes of a manager are nil if it
+// is unreachable, or of a release that does not report them.
+func (c *Client) collectVotes(ctx context.Context, current *epoch) (base salvageBase, votes managerVotes, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
+	defer cancel()
+	var responses [certificate.ManagerCount]*api.ClientResponse
+	var problems [certificate.ManagerCount]error
+	var group sync.WaitGroup
+	for index := range responses {
+		group.Go(func() {
+			responses[index], problems[index] = c.callManager(ctx, current, index, &api.ClientRequest{Backup: &api.BackupRequest{}})
+		})
 	}
-	verified, err := c.verifyProof(current, &api.CheckpointProof{Certificate: response.Backup.GetCertificate()})
-	if err != nil {
-		return page{}, err
+	group.Wait()
+	replyCount := 0
+	for index, response := range responses {
+		if problems[index] != nil {
+			continue
+		}
+		replyCount++
+		votes[index] = response.Backup.GetVotes()
+		for _, commit := range []*api.CommitCertificate{response.Backup.GetCertificate(), votes[index].GetHighestCommit()} {
+			// A manager without a certificate may still have votes, and can vouch once it has caught up.
+			verified, err := c.verifyProof(current, &api.CheckpointProof{Certificate: commit})
+			if err == nil && (base.verifiedCheckpoint == nil || isLaterCheckpoint(&verified.checkpoint, &base.checkpoint)) {
+				base = salvageBase{verified, index}
+			}
+		}
 	}
-	return page{height: verified.checkpoint.Height, proof: verified.proof}, nil
+	if replyCount < certificate.Witnesses || base.verifiedCheckpoint == nil {
+		summary := fmt.Sprintf("fewer than %d managers hold a certified state", certificate.Witnesses)
+		return base, votes, joinCause(newQuorumError(summary, current.trust.Current(), problems), cmp.Or(context.Cause(ctx), errReadyTimeout))
+	}
+	return base, votes, nil
+}
+
+func isLaterCheckpoint(first, second *certificate.Checkpoint) bool {
+	return cmp.Or(cmp.Compare(first.Epoch, second.Epoch), cmp.Compare(first.View, second.View), cmp.Compare(first.Height, second.Height)) > 0
 }

@@ -64,6 +64,7 @@ type Core struct {
 	commits       []certified
 	highestCommit certified
 	fetcher       fetcher
+	salvage       salvageRequest
 
 	// view is the current view, which entry has justified on top of base. entry is nil if a commit within the view has.
 	view  uint64

@@ -18,8 +18,8 @@ type executionPlan struct {
 }
 
 // selectBlock returns the next block to execute, or nil. Execution is lazy, so that a skipped leader cannot spend
-// anyone's time: a block is executed only if it is final, can get a vote or can end the current view, and only once
-// its whole chain is held.
+// anyone's time: a block is executed only if it is final, can get a vote, can end the current view or is salvaged, and
+// only once its whole chain is held.
 func (c *Core) selectBlock() *block {
 	for len(c.plan.blocks) > 0 && c.plan.blocks[0].isValid() {
 		c.plan.blocks = c.plan.blocks[1:]
@@ -66,6 +66,9 @@ func (c *Core) planExecution() (plan executionPlan) {
 		for candidate := range later.listLocks {
 			visitChain(candidate.reference, candidate.vouchers, candidate)
 		}
+	}
+	for _, target := range c.listSalvageTargets() {
+		visitChain(target.reference, target.vouchers, nil)
 	}
 	c.pending.dropUnpinned(c.blocks, c.view)
 	c.needProposedBlocks()

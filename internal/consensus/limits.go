@@ -45,6 +45,8 @@ const (
 	maxServeInterval = 4 * time.Second
 	// resendInterval is the time between repetitions of a manager's votes while nothing commits.
 	resendInterval = 500 * time.Millisecond
+	// salvageRequestLifetime is for how long after a call of SalvageBlocks its blocks are fetched and kept.
+	salvageRequestLifetime = 2 * time.Second
 )
 
 // Tuning of the normal path.

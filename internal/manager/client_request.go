@@ -64,7 +64,7 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 		response.Relay, err = m.dispatcher.RelayToWorker(ctx, key, request.Relay)
 	}
 	if err == nil && request.Backup != nil {
-		response.Backup, err = m.queries.ServeBackup(ctx, key, request.Backup)
+		response.Backup, err = m.queries.ServeBackup(ctx, key, request.Backup, salvager{m})
 	}
 	if err == nil && request.SecretComparison != nil {
 		response.SecretComparison, err = m.compareSecret(ctx, key, request.SecretComparison)

@@ -50,6 +50,9 @@ const (
 	// maxExecutionRetryDelay replaces maxReopenDelay after a divergence or an unsupported block. Such a failure tends
 	// to repeat, and each attempt costs a replay.
 	maxExecutionRetryDelay = time.Minute
+	// salvageTimeout bounds the wait for the blocks of a salvage, which is polled at salvagePollInterval.
+	salvageTimeout      = 15 * time.Second
+	salvagePollInterval = 20 * time.Millisecond
 	// describeInterval is the age that Describe and the metrics may have.
 	describeInterval = 50 * time.Millisecond
 )

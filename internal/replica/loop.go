@@ -119,6 +119,7 @@ func (l *eventLoop) runNode() error {
 		case <-l.ctx.Done():
 		}
 	}
+	l.replica.votesAtStop.Store(l.node.DescribeVotes())
 	l.replica.mesh.Store(nil)
 	if l.mesh != nil {
 		l.mesh.close()

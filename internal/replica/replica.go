@@ -85,6 +85,8 @@ type Replica struct {
 	mesh        atomic.Pointer[mesh]
 	status      atomic.Pointer[Status]
 	description atomic.Pointer[description]
+	// votesAtStop holds the votes of the last node that has stopped.
+	votesAtStop atomic.Pointer[api.ManagerVotes]
 	// wake has room for one signal that the event loop has something to do.
 	wake wait.Signal
 	// isReplaying is set while a node opens.

@@ -18,9 +18,10 @@ import (
 
 // backupFile holds the snapshot of one key's newest backup request in an unlinked file, which a crash cannot leave behind.
 type backupFile struct {
-	mutex  sync.Mutex
-	file   *os.File
-	height uint64
+	mutex sync.Mutex
+	file  *os.File
+	// source is the request without its offset.
+	source *api.BackupRequest
 	size   uint64
 	digest []byte
 	usedAt time.Time
@@ -46,7 +47,7 @@ func (b *backupFile) close() {
 	}
 }
 
-func (b *backupFile) write(directory string, height uint64, source *state.State) error {
+func (b *backupFile) write(directory string, request *api.BackupRequest, source *state.State) error {
 	b.close()
 	file, err := os.CreateTemp(directory, "backup-")
 	if err != nil {
@@ -58,28 +59,37 @@ func (b *backupFile) write(directory string, height uint64, source *state.State)
 	if err != nil || seekErr != nil {
 		return errors.Join(err, seekErr, file.Close())
 	}
-	b.file, b.height, b.size, b.digest = file, height, uint64(size), hasher.Sum(nil)
+	b.file, b.source, b.size, b.digest = file, request, uint64(size), hasher.Sum(nil)
 	return nil
 }
 
-// ServeBackup returns a chunk of the snapshot at request.Height, or the latest certificate if that is 0. Each key has
-// its own file, so no key can interrupt the backup of another.
+// Salvager provides the blocks that may have committed although this manager has no certificate for them.
+type Salvager interface {
+	GetVotes(ctx context.Context) (*api.ManagerVotes, error)
+	// SalvageState returns the state that api.BackupRequest.SalvagedBlocks describes.
+	SalvageState(ctx context.Context, blocks []*api.VotedBlock) (*state.State, error)
+}
+
+// ServeBackup returns a chunk of the snapshot that request names, or the latest certificate and votes if it names none.
+// Each key has its own file, so no key can interrupt the backup of another.
 func (s *Server) ServeBackup(
-	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest,
+	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest, salvager Salvager,
 ) (reply *api.BackupReply, err error) {
-	if request.Height == 0 {
-		return &api.BackupReply{Certificate: s.config.States.GetLatest().Certificate}, nil
+	if request.Height == 0 && len(request.SalvagedBlocks) == 0 {
+		votes, err := salvager.GetVotes(ctx)
+		return &api.BackupReply{Certificate: s.config.States.GetLatest().Certificate, Votes: votes}, err
 	}
+	source := &api.BackupRequest{Height: request.Height, SalvagedBlocks: request.SalvagedBlocks}
 	stored, _ := s.backups.LoadOrStore(key, &backupFile{})
 	backup := stored.(*backupFile)
 	rateError := s.backupBytes.Run(ctx, key, func() float64 {
 		backup.mutex.Lock()
 		defer backup.mutex.Unlock()
 		var discardedBytes uint64
-		if backup.file == nil || backup.height != request.Height {
+		if backup.file == nil || !backup.source.EqualVT(source) {
 			// A key that keeps changing the height pays for the snapshots that it has not read.
 			discardedBytes = backup.size - min(backup.readBytes, backup.size)
-			err = s.writeBackup(ctx, pinID{key, request.Height}, backup)
+			err = s.writeBackup(ctx, key, source, salvager, backup)
 		}
 		if err == nil {
 			reply, err = backup.readChunk(request)
@@ -89,15 +99,21 @@ func (s *Server) ServeBackup(
 	return reply, cmp.Or(rateError, err)
 }
 
-func (s *Server) writeBackup(ctx context.Context, id pinID, backup *backupFile) error {
-	source, err := s.waitForSource(ctx, id, nil)
+func (s *Server) writeBackup(
+	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest, salvager Salvager, backup *backupFile,
+) (err error) {
+	var source *state.State
+	if id := (pinID{key, request.Height}); len(request.SalvagedBlocks) > 0 {
+		source, err = salvager.SalvageState(ctx, request.SalvagedBlocks)
+	} else if source, err = s.waitForSource(ctx, id, nil); err == nil {
+		s.pinSource(id, nil, source)
+	}
 	if err != nil {
 		return err
 	}
-	s.pinSource(id, nil, source)
-	slotError := s.backupSlot.Run(ctx, id.key, func() { err = backup.write(s.config.DataDirectory, id.height, source) })
+	slotError := s.backupSlot.Run(ctx, key, func() { err = backup.write(s.config.DataDirectory, request, source) })
 	if err = cmp.Or(slotError, err); err != nil {
-		return fmt.Errorf("write the snapshot at height %d: %w", id.height, err)
+		return fmt.Errorf("write the snapshot at height %d: %w", source.Height(), err)
 	}
 	return nil
 }

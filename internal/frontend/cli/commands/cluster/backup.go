@@ -33,7 +33,7 @@ func newBackupCreateCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{Use: "create FILE", Short: "Write a verified backup while the cluster runs", Args: cobra.ExactArgs(1)}
 	waitTimeout := addWaitTimeoutFlag(command, "the download")
 	withoutQuorum := command.Flags().Bool("without-quorum", false,
-		"for a cluster that can no longer commit: take the newest state that two managers hold, which may lack the last commands")
+		"for a cluster that can no longer commit: take the newest state that the running managers hold, committed or not")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, paths []string) error {
 		ctx, cancel := context.WithTimeout(ctx, *waitTimeout)
 		defer cancel()
