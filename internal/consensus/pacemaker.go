@@ -72,6 +72,7 @@ func (c *Core) reportVote(current *round, target *block) {
 		c.pacemaker.progressAt = c.now
 	}
 	c.policy.RecordVote(c.now, isOldest)
+	target.timing.VotedAt = c.now
 	if forwarded := &c.pacemaker.forwarding; forwarded.hasWork && forwarded.headHash == target.header.ParentHash {
 		target.timing.WorkSentAt = forwarded.workSentAt
 	}
@@ -97,6 +98,16 @@ func (c *Core) reportCommit(final *block) {
 func (c *Core) hasUncommittedVote(current *round) bool {
 	last := current.own.getLastVote()
 	return last != nil && !c.root.Reaches(last.header.Position)
+}
+
+// findOldestVoteTime returns when the manager cast its oldest uncommitted vote in current since its start, or zero.
+func (c *Core) findOldestVoteTime(current *round) time.Time {
+	for _, vote := range current.own.blockVotes {
+		if voted := c.blocks[vote.header.hash]; voted != nil && voted != c.root && !voted.timing.VotedAt.IsZero() {
+			return voted.timing.VotedAt
+		}
+	}
+	return time.Time{}
 }
 
 // countFailedViews returns by how many views the last commit is older than early skips explain.
@@ -134,6 +145,7 @@ func (c *Core) runTimers() bool {
 func (c *Core) describeProgress(current *round) *leadership.Progress {
 	progress := &leadership.Progress{
 		HasUncommittedVote: c.hasUncommittedVote(current),
+		OldestVotedAt:      c.findOldestVoteTime(current),
 		IsRejoinWaiting:    !c.selectRejoinNonce().IsZero(),
 		FailedViewCount:    c.countFailedViews(),
 	}

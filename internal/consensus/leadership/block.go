@@ -7,6 +7,8 @@ type Block struct {
 	ArrivedAt time.Time
 	// WorkSentAt is when the leader was sent the oldest work that the block's parent lacked, or zero.
 	WorkSentAt time.Time
+	// VotedAt is when this manager voted for the block, or zero.
+	VotedAt time.Time
 
 	// chargedUntil is ArrivedAt, plus the time to execute what the leader has added at will up to this block.
 	chargedUntil time.Time

@@ -20,8 +20,8 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 		return
 	}
 	p.excludeManager(now, p.view.leader, reason)
-	// A leader that is down or resigns is no sign that the deadlines are too short.
-	if p.IsAvailable(now, p.view.leader) && !complainers[p.view.leader] {
+	// A leader that is down, resigns or is proven faulty is no sign that the deadlines are too short.
+	if p.IsAvailable(now, p.view.leader) && !complainers[p.view.leader] && !p.isBanned(p.view.leader) {
 		p.failedTermCount++
 	}
 }
@@ -31,6 +31,9 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 func (p *Policy) explainDeposition(now time.Time, complainers [certificate.ManagerCount]bool) string {
 	if p.view.complaint != "" {
 		return p.view.complaint
+	}
+	if p.isBanned(p.view.leader) {
+		return bannedReason
 	}
 	if complainers[p.view.leader] {
 		return "it resigned"
@@ -60,7 +63,24 @@ func (p *Policy) Accuse(now time.Time, peer int, reason string) (isNew bool) {
 	return isNew
 }
 
+// bannedReason explains the complaints about a banned manager, and its exclusion.
+const bannedReason = "it is proven faulty"
+
+// RecordEvidence records that signer, which may be this manager, has signed conflicting messages in this epoch.
+func (p *Policy) RecordEvidence(signer int) { p.peers[signer].isProvenFaulty = true }
+
+// isBanned reports whether evidence keeps manager from leading. Evidence against several managers bans none, so that
+// a cluster beyond its limit of one fault still has leaders.
+func (p *Policy) isBanned(manager int) bool {
+	for index := range p.peers {
+		if p.peers[index].isProvenFaulty != (index == manager) {
+			return false
+		}
+	}
+	return manager != NoPeer
+}
+
 // IsExcluded reports whether this manager, as the leader, avoids peer as its successor.
 func (p *Policy) IsExcluded(now time.Time, peer int) bool {
-	return now.Sub(p.peers[peer].excludedAt) < memory
+	return p.isBanned(peer) || now.Sub(p.peers[peer].excludedAt) < memory
 }

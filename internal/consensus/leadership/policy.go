@@ -54,6 +54,8 @@ type peerRecord struct {
 	exclusionReason string
 	accusedAt       time.Time
 	accusation      string
+	// isProvenFaulty means that this manager holds evidence against it in this epoch.
+	isProvenFaulty bool
 }
 
 // viewRecord holds the times that matter within the current view.

@@ -30,7 +30,9 @@ func (p *Policy) DescribePeers(now time.Time) []*api.PeerStatus {
 		if record.isAccused(now) {
 			status.Suspicion = record.accusation
 		}
-		if p.IsExcluded(now, index) {
+		if p.isBanned(index) {
+			status.LeadershipNote = "excluded until the next replacement: " + bannedReason
+		} else if p.IsExcluded(now, index) {
 			remaining := record.excludedAt.Add(memory).Sub(now).Round(time.Second)
 			status.LeadershipNote = fmt.Sprintf("excluded for %v more: %s", remaining, record.exclusionReason)
 		}

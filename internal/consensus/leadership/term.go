@@ -95,7 +95,7 @@ func (p *Policy) ChooseSuccessor(now time.Time) int {
 		return p.successor
 	}
 	for _, peer := range p.network.ranking[:p.network.candidateCount] {
-		if peer == p.self || !p.IsAvailable(now, peer) {
+		if peer == p.self || !p.IsAvailable(now, peer) || p.isBanned(peer) {
 			continue
 		}
 		if p.successor == NoPeer {

@@ -15,6 +15,8 @@ type Progress struct {
 	// IsWindowFull means that the leader may have to wait for a commit before it proposes.
 	IsWindowFull       bool
 	HasUncommittedVote bool
+	// OldestVotedAt is when this manager voted for the oldest block that has not committed, or zero.
+	OldestVotedAt time.Time
 	// IsRejoinWaiting means that a rejoining manager needs the view to end.
 	IsRejoinWaiting bool
 	// FailedViewCount is by how many views the last commit is older than a choice of a successor explains.
@@ -36,7 +38,10 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 	if p.isOnlyUnavailablePeer(now, p.view.leader) {
 		p.complain("it was unavailable")
 	}
-	for _, current := range [...]timeout{p.getBlockTimeout(progress), p.getCommitTimeout(now, progress), p.getTermTimeout(progress)} {
+	timeouts := [...]timeout{
+		p.getBlockTimeout(progress), p.getCommitTimeout(now, progress), p.getDrainTimeout(now, progress), p.getTermTimeout(progress),
+	}
+	for _, current := range timeouts {
 		if current.reason == "" {
 			continue
 		}
@@ -58,7 +63,7 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 }
 
 // HasLeaderFailed reports whether this manager has found a reason to complain about the current view.
-func (p *Policy) HasLeaderFailed() bool { return p.view.complaint != "" }
+func (p *Policy) HasLeaderFailed() bool { return p.view.complaint != "" || p.isBanned(p.view.leader) }
 
 // extendDelay returns the timeout of something that is due after delay. It doubles with each failed view, so that a
 // view commits in the end, however wrong the matrix is.
@@ -99,8 +104,30 @@ func (p *Policy) getCommitTimeout(now time.Time, progress *Progress) timeout {
 	if !progress.HasUncommittedVote {
 		return timeout{}
 	}
-	delay := min(2*p.network.longestRoundTrip+costFactor*p.view.longestCost+p.getMargin(), p.maxTimeout)
-	limit := p.extendDelay(delay, progress.FailedViewCount)
+	delay, limit := p.getCommitDelay(now, progress)
+	since := getLatest(p.view.uncommittedSince, p.view.timedFrom)
+	return timeout{since.Add(delay), since.Add(limit), "its blocks did not commit"}
+}
+
+// getDrainTimeout bounds the age of the oldest uncommitted vote, and of the oldest work that no block holds. Each commit
+// restarts the commit timeout and a full window stops the block timeout, but nothing that the leader sends affects this.
+func (p *Policy) getDrainTimeout(now time.Time, progress *Progress) timeout {
+	since := progress.OldestVotedAt
+	if progress.HasWork && !progress.WorkSentAt.IsZero() && (since.IsZero() || progress.WorkSentAt.Before(since)) {
+		since = progress.WorkSentAt
+	}
+	if since.IsZero() || p.view.leader == p.self {
+		return timeout{}
+	}
+	_, limit := p.getCommitDelay(now, progress)
+	dueAt := getLatest(since, p.view.timedFrom).Add(drainTimeout)
+	return timeout{dueAt, dueAt.Add(limit), "its blocks committed too slowly"}
+}
+
+// getCommitDelay returns after how long a commit is due, and after how long it has failed.
+func (p *Policy) getCommitDelay(now time.Time, progress *Progress) (delay, limit time.Duration) {
+	delay = min(2*p.network.longestRoundTrip+costFactor*p.view.longestCost+p.getMargin(), p.maxTimeout)
+	limit = p.extendDelay(delay, progress.FailedViewCount)
 	// While a follower is unavailable, the leader is honest and its blocks will commit, or two managers have failed and
 	// another view would only lengthen the uncommitted chain.
 	isFollowerUnavailable := false
@@ -114,8 +141,7 @@ func (p *Policy) getCommitTimeout(now time.Time, progress *Progress) timeout {
 	if p.view.leader == p.self {
 		limit *= 2
 	}
-	since := getLatest(p.view.uncommittedSince, p.view.timedFrom)
-	return timeout{since.Add(delay), since.Add(limit), "its blocks did not commit"}
+	return delay, limit
 }
 
 // getTermTimeout expires if the leader goes on proposing, or keeps a rejoin waiting, after the end of its term.

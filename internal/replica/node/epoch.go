@@ -41,6 +41,7 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 		names[index] = manager.Name
 	}
 	n.policy.SetLogger(n.config.Logger, names)
+	n.reportEvidence()
 	n.isRetired, n.journal.managerName = false, ""
 	if index >= 0 {
 		n.journal.managerName = managers.Set().Managers[index].Name

@@ -21,7 +21,20 @@ func (n *Node) addEvidence(evidence *api.Evidence) bool {
 		return false
 	}
 	n.evidence = append(n.evidence[max(len(n.evidence)+1-maxEvidence, 0):], evidence)
+	n.reportEvidence()
 	return true
+}
+
+// listCurrentEvidence returns the evidence of the current epoch.
+func (n *Node) listCurrentEvidence() []*api.Evidence {
+	return slices.DeleteFunc(slices.Clone(n.evidence), func(known *api.Evidence) bool { return known.Epoch != n.trust.Current().Epoch() })
+}
+
+// reportEvidence tells the policy which managers are proven faulty.
+func (n *Node) reportEvidence() {
+	for _, evidence := range n.listCurrentEvidence() {
+		n.policy.RecordEvidence(int(evidence.Signer))
+	}
 }
 
 func (n *Node) storeEvidence(evidence *api.Evidence) {

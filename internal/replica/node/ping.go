@@ -39,6 +39,9 @@ func (n *Node) resendToConnectedPeers() {
 			if n.sendPing(peer); n.core != nil {
 				n.core.ResendState(peer)
 			}
+			for _, evidence := range n.listCurrentEvidence() {
+				n.sendMessage(consensus.SelectPeer(peer), &peerpb.PeerMessage{Evidence: evidence})
+			}
 		}
 	}
 }

@@ -21,6 +21,18 @@ var leadershipBugs = []plantedBug{
 		test:        "internal/verify/lab/virtual TestLeaderThatAvoidsItsTermsIsNotChosenAgain",
 	},
 	{
+		name: "policy: each commit restarts the wait for later blocks", file: "internal/consensus/leadership/timeout.go",
+		original:    " p.getDrainTimeout(now, progress),",
+		replacement: "",
+		test:        "internal/consensus/leadership TestCommitsOfEarlierBlocksDoNotRestartTheWaitForABlockOrForWork",
+	},
+	{
+		name: "policy: a manager that is proven faulty leads again", file: "internal/replica/node/evidence.go",
+		original:    "n.policy.RecordEvidence(int(evidence.Signer))",
+		replacement: "_ = evidence",
+		test:        "internal/verify/simulation TestEvidenceReachesEveryManagerAndEndsTheTermsOfItsSigner",
+	},
+	{
 		name: "policy: a probe accepts any nonce", file: "internal/consensus/leadership/probe.go",
 		original:    " || nonce != p.nonce",
 		replacement: "",

@@ -20,6 +20,8 @@ type composer struct {
 	// tips are the newest blocks of its chains, which other programs may extend.
 	tips     []*archivedBlock
 	isSilent bool
+	// hasSoleProgram is set once a program with isAlone has signed its chain.
+	hasSoleProgram bool
 }
 
 // program holds the choices that stay the same in each repetition.
@@ -33,7 +35,11 @@ type program struct {
 	isClosed                         bool
 	// With isForked, the peers that a step leaves out get the same messages about a sibling of the chain.
 	isForked bool
-	steps    []programStep
+	// With isAlone, the first chain ends the output of all other programs, and that of the node.
+	isAlone bool
+	// selectSiblingParent is optional, and replaces selectParent for the sibling.
+	selectSiblingParent func() *archivedBlock
+	steps               []programStep
 	// The program signs remainingCount more chains, one in each period.
 	remainingCount int
 	period         time.Duration
@@ -45,6 +51,8 @@ type programStep struct {
 	recipients consensus.PeerSet
 	delay      time.Duration
 	copyCount  int
+	// interval, unless it is 0, is the time between the messages about one block and those about its child.
+	interval time.Duration
 }
 
 // addComposer makes owner the faulty manager. Its node is honest until a program withdraws it.
@@ -109,7 +117,7 @@ func (c *composer) drawProgram() *program {
 
 // runProgram runs one repetition of running, as soon as its view and parent exist, and schedules the next.
 func (c *composer) runProgram(running *program) {
-	if c.isSilent || running.remainingCount == 0 {
+	if c.isSilent || c.hasSoleProgram || running.remainingCount == 0 {
 		return
 	}
 	sim := c.simulator
@@ -123,14 +131,21 @@ func (c *composer) runProgram(running *program) {
 	if chain[0].View == c.findLedView() && sim.drawChance(0.7) {
 		c.withdrawNode()
 	}
+	if running.isAlone {
+		c.hasSoleProgram, c.strategy.relay, c.strategy.hidesCommits, c.strategy.claimsNotVoting = true, 0, true, false
+	}
 	var sibling []*archivedBlock
 	if running.isForked {
-		sibling = c.signChain(running)
+		shape := *running
+		if running.selectSiblingParent != nil {
+			shape.selectParent = running.selectSiblingParent
+		}
+		sibling = c.signChain(&shape)
 	}
 	for _, step := range running.steps {
 		sim.ScheduleAfter(step.delay, func() {
-			c.runStep(step, step.recipients, chain)
-			c.runStep(step, consensus.AllManagers&^step.recipients, sibling)
+			c.scheduleStep(step, step.recipients, chain)
+			c.scheduleStep(step, consensus.AllManagers&^step.recipients, sibling)
 		})
 	}
 	running.remainingCount--

@@ -17,8 +17,14 @@ const (
 
 // runComposedSchedule has no fault but the composer, so the honest managers are held to bounds that partitions and
 // crashes would not allow.
-func (sim *simulator) runComposedSchedule() {
+func (sim *simulator) runComposedSchedule(isPaced bool) {
 	silentAt := 500*time.Millisecond + sim.drawDuration(2500*time.Millisecond)
+	drawProgram, commandIntervals := (*composer).drawProgram, []time.Duration{10 * time.Millisecond, 40 * time.Millisecond}
+	startsBefore := silentAt / 2
+	if isPaced {
+		drawProgram, commandIntervals = (*composer).drawPacedProgram, []time.Duration{200 * time.Millisecond, time.Second}
+		silentAt += 2 * maxCommandLatency
+	}
 	s := sim.newSchedule(silentAt + 300*time.Millisecond)
 	sim.network.stallRate, sim.network.lossRate, sim.network.isReordering, sim.network.jitter = 0, 0, false, 0
 	sim.tuning.MaxTimeout = node.DefaultTuning.MaxTimeout
@@ -29,12 +35,12 @@ func (sim *simulator) runComposedSchedule() {
 	sim.transfers = newTransferChecker(sim)
 	faulty := sim.addComposer(drawElement(sim, 0, 1, 1, 1, 2, 3))
 	for range 1 + sim.random.IntN(4) {
-		drawn := faulty.drawProgram()
-		sim.ScheduleAfter(sim.drawDuration(silentAt/2), func() { faulty.runProgram(drawn) })
+		drawn := drawProgram(faulty)
+		sim.ScheduleAfter(sim.drawDuration(startsBefore), func() { faulty.runProgram(drawn) })
 	}
 	sim.ScheduleAfter(silentAt, faulty.fallSilent)
 	sim.startAllProcesses()
-	s.repeatAction(drawElement(sim, 10*time.Millisecond, 40*time.Millisecond), sim.submitTimedCommand)
+	s.repeatAction(drawElement(sim, commandIntervals...), sim.submitTimedCommand)
 	s.repeatAction(100*time.Millisecond, sim.checker.startRead)
 	s.repeatAction(500*time.Millisecond, sim.checkStoredBytes)
 	sim.runFor(s.endsAt)

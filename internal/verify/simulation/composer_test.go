@@ -11,7 +11,7 @@ func TestComposedSchedules(t *testing.T) {
 	options := getOptions()
 	options.IsComposed = true
 	totals := Sweep(*firstSeed, *seedCount, func(seed uint64) (Report, error) { return Run(seed, options) }, func(seed uint64, err error) {
-		t.Errorf("%v\nreplay: go test -tags smalllimits ./internal/verify/simulation -run %s -first-seed %d -seeds 1 -trace-events", err, t.Name(), seed)
+		t.Errorf("%v\nreplay: %s", err, formatReplayCommand(t, seed))
 	})
 	for _, line := range totals.FormatLines() {
 		t.Log(line)

@@ -2,9 +2,13 @@ package simulation
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"reflect"
 	"testing"
+
+	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 var (
@@ -20,10 +24,19 @@ func getOptions() Options {
 	return Options{}
 }
 
+// formatReplayCommand returns the command that traces one seed of the running test, with the limits of this build.
+func formatReplayCommand(t *testing.T, seed uint64) string {
+	tags := ""
+	if consensus.WindowBlocks != validity.WindowBlocks {
+		tags = " -tags smalllimits"
+	}
+	return fmt.Sprintf("go test%s ./internal/verify/simulation -run %s -first-seed %d -seeds 1 -trace-events", tags, t.Name(), seed)
+}
+
 func TestRandomSchedules(t *testing.T) {
 	run := func(seed uint64) (Report, error) { return Run(seed, getOptions()) }
 	totals := Sweep(*firstSeed, *seedCount, run, func(seed uint64, err error) {
-		t.Errorf("%v\nreplay: go test ./internal/verify/simulation -run TestRandomSchedules -first-seed %d -seeds 1 -trace-events", err, seed)
+		t.Errorf("%v\nreplay: %s", err, formatReplayCommand(t, seed))
 	})
 	for _, line := range totals.FormatLines() {
 		t.Log(line)

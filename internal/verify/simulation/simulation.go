@@ -35,6 +35,8 @@ type Options struct {
 	// IsComposed selects the schedule in which the faulty manager composes arbitrary messages, whatever the seed. It
 	// reaches the limits on blocks only with the build tag smalllimits.
 	IsComposed bool
+	// isPaced makes that manager release its messages slowly, between rare commands.
+	isPaced bool
 	// MeasuresWork bounds the work for each peer's messages in that schedule. Nothing else may run in the process.
 	MeasuresWork bool
 	// isNonAdaptive selects the schedule without the adversary, whatever the seed.
@@ -63,7 +65,7 @@ func Run(seed uint64, options Options) (report Report, err error) {
 	sim.checksResources = true
 	switch {
 	case options.IsComposed:
-		sim.runComposedSchedule()
+		sim.runComposedSchedule(options.isPaced)
 	case options.isNonAdaptive:
 		sim.runRandomSchedule(false)
 	default:

@@ -1,0 +1,53 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCommitsOfEarlierBlocksDoNotRestartTheWaitForABlockOrForWork(t *testing.T) {
+	for name, describe := range map[string]func(*fixture) Progress{
+		"a vote": func(f *fixture) Progress { return Progress{OldestVotedAt: f.now} },
+		"work":   (*fixture).awaitWork,
+	} {
+		f := newFixture(0)
+		f.startTerm(2)
+		start, progress := f.now, describe(f)
+		progress.Head, progress.HasUncommittedVote, progress.IsWindowFull = f.head, true, true
+		for hasFailed := false; !hasFailed && f.now.Sub(start) < time.Minute; hasFailed, _ = f.CheckLeader(f.now, &progress) {
+			f.advanceTime(100 * millisecond)
+			f.RecordCommit(f.now, &Block{}, f.now)
+		}
+		require.Equal(t, drainTimeout+200*millisecond, f.now.Sub(start), name)
+	}
+}
+
+func TestProvenFaultyManagerNeverLeads(t *testing.T) {
+	f := newFixture(0)
+	f.startTerm(2)
+	f.RecordEvidence(2)
+	require.True(t, f.HasLeaderFailed(), "in the view in which the evidence arrives")
+	for range 3 {
+		f.advanceTime(time.Hour)
+		f.startTerm(2)
+		require.True(t, f.HasLeaderFailed(), "in a later view")
+		f.leaveView(0, 1)
+	}
+	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
+
+	f.advanceTime(time.Hour)
+	f.deposeLeader(1, 0, 3)
+	f.deposeLeader(3, 0, 1)
+	f.startTerm(0)
+	require.Equal(t, 1, f.ChooseSuccessor(f.now), "although all others are excluded")
+}
+
+func TestEvidenceAgainstSeveralManagersBansNone(t *testing.T) {
+	f := newFixture(0)
+	f.RecordEvidence(1)
+	f.RecordEvidence(2)
+	f.startTerm(2)
+	require.False(t, f.HasLeaderFailed())
+}
