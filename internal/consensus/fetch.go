@@ -14,6 +14,8 @@ import (
 type fetcher struct {
 	self    int
 	fetches map[certificate.Hash]*fetch
+	// catchUpSourceCount is the number of peers that claim to have committed more, and can be asked for catch-up.
+	catchUpSourceCount int
 }
 
 // fetch is a block that is needed and not held.
@@ -136,6 +138,17 @@ func (c *Core) requestBlocks() {
 	}
 }
 
+// SetCatchUpSourceCount tells the Core how many peers claim a higher commit, and provide final blocks through ReceiveFinal.
+func (c *Core) SetCatchUpSourceCount(count int) { c.fetcher.catchUpSourceCount = count }
+
+// leavesFinalBlocksToCatchUp reports whether missing must bring no final block of unknown size, and none again.
+// Several peers would each send up to maxFetchedPayloadBytes that catch-up fetches too. One of two sources is honest, and
+// a single one delays the request only until the claims of the others can have arrived.
+func (c *Core) leavesFinalBlocksToCatchUp(missing *fetch) bool {
+	count := c.fetcher.catchUpSourceCount
+	return count >= certificate.Witnesses || count > 0 && !c.isDue(missing.neededAt.Add(catchUpGrace))
+}
+
 // expectsBlocksOf reports whether the leader of view is still trusted to deliver. Otherwise it could stall the next view
 // by naming a large block that it withholds.
 func (c *Core) expectsBlocksOf(view uint64) bool {
@@ -164,6 +177,10 @@ func (c *Core) findHeader(target reference) *certificate.Header {
 
 // requestBlock asks the vouchers that it has not asked yet, and all again after a timeout. header may be nil.
 func (c *Core) requestBlock(missing *fetch, header *certificate.Header, transferTime time.Duration) {
+	isCatchingUp := c.leavesFinalBlocksToCatchUp(missing)
+	if isCatchingUp && c.highestCommit.Reaches(missing.Position) && (header == nil || missing.requested != 0) {
+		return
+	}
 	timeout := min((minServeInterval+transferTime)<<min(missing.attemptCount, 4), maxServeInterval/2)
 	if missing.requestedAt.IsZero() {
 		missing.requestedAt = c.now
@@ -180,6 +197,9 @@ func (c *Core) requestBlock(missing *fetch, header *certificate.Header, transfer
 	}
 	missing.requested |= recipients
 	blockCount := min(c.countAncestorsToRequest(missing, header)+1, maxFetchedBlocks)
+	if isCatchingUp {
+		blockCount = min(blockCount, max(missing.Height, c.highestCommit.Height+1)-c.highestCommit.Height)
+	}
 	c.sendMessage(recipients, &peerpb.PeerMessage{BlockRequest: missing.hash[:], RequestedBlockCount: uint32(blockCount)})
 }
 

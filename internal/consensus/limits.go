@@ -62,6 +62,8 @@ const (
 	// fetchDelay and fetchDelayPerByte give blocks in transit the time to arrive before they are requested.
 	fetchDelay        = 2 * time.Millisecond
 	fetchDelayPerByte = 200 * time.Nanosecond
+	// catchUpGrace is how long one peer's claim of a higher commit delays a request for final blocks.
+	catchUpGrace = 100 * time.Millisecond
 	// maxParallelFetchBytes is the largest payload that is requested from all its holders at once.
 	maxParallelFetchBytes = (16 << 10) / byteLimitDivisor
 	// validationTimePerByte is the time to hash and verify a payload, most of which its leader has spent in advance.

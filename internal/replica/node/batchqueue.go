@@ -80,5 +80,5 @@ func (t *blockTotal) addBlocks(blockCount, payloadBytes int) {
 // getRangeLength returns the number of blocks to request from one peer, given the sizes of the recent ones.
 func (q *batchQueue) getRangeLength() uint64 {
 	meanPayloadBytes := q.recentSize.payloadBytes/max(q.recentSize.blockCount, 1) + 1
-	return uint64(min(max(maxResponseBytes/meanPayloadBytes, minRangeBlocks), maxRangeBlocks))
+	return uint64(min(max(maxResponseBytes/meanPayloadBytes, 1), maxRangeBlocks))
 }

@@ -16,6 +16,9 @@ type syncSource struct {
 	// request is nil unless a response is due. It was last sent, or its response continued, at requestedAt.
 	request     *peerpb.SyncRequest
 	requestedAt time.Time
+	// waitingSince is requestedAt without the repetitions. timeout is 0 until a response has been slow.
+	waitingSince time.Time
+	timeout      time.Duration
 	// rangeStarts are those of the peer's requests that the fetched height has not reached.
 	rangeStarts []uint64
 	// retryAt follows a response that brought nothing.
@@ -32,10 +35,26 @@ func (s *syncSource) recordHeight(now time.Time, height, committedHeight uint64)
 	}
 }
 
+// getTimeout returns after how long request is repeated. A stream loses nothing, so a late response is probably still in
+// transit on a slow link, and each repetition would delay the later ones further.
+func (s *syncSource) getTimeout() time.Duration {
+	return min(max(s.timeout, syncTimeout), maxSyncTimeout)
+}
+
+// countCatchUpSources returns the number of connected peers that claim a height above the committed one.
+func (n *Node) countCatchUpSources() (count int) {
+	for peer := range certificate.ManagerCount {
+		if source := &n.peers[peer].source; source.isConnected && source.claimedHeight > n.getCommittedHeight() {
+			count++
+		}
+	}
+	return count
+}
+
 // SetSyncConnected records that the Sync stream to peer has been opened, replaced or closed.
 func (n *Node) SetSyncConnected(peer int, isConnected bool) {
 	source := &n.peers[peer].source
-	source.isConnected, source.request, source.reader.batch = isConnected, nil, nil
+	source.isConnected, source.request, source.reader.batch, source.timeout = isConnected, nil, nil, 0
 	n.peers[peer].client.lastRequest = nil
 }
 
@@ -53,18 +72,25 @@ func (n *Node) requestSync() {
 	}
 	for peer := range certificate.ManagerCount {
 		source := &n.peers[peer].source
-		if !source.isConnected || (source.request != nil && !n.isDue(source.requestedAt.Add(syncTimeout))) {
+		if !source.isConnected || (source.request != nil && !n.isDue(source.requestedAt.Add(source.getTimeout()))) {
 			continue
 		}
-		// An overdue response may still arrive, so a request for a range that is still missing is repeated as it is.
+		// An overdue response may still arrive, so a request for a range or a chunk that is still missing is repeated
+		// as it is.
 		request := source.request
-		if request.GetRangeStart() <= n.getFetchedHeight() {
+		if request.GetRangeStart() <= n.getFetchedHeight() && !source.download.lacksChunk(request) {
 			request = n.buildSyncRequest(source)
 		}
-		if request != nil {
-			source.request, source.requestedAt = request, n.now
-			n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncRequest: request})
+		if request == nil {
+			continue
 		}
+		if source.request == nil {
+			source.waitingSince = n.now
+		} else {
+			source.timeout = 2 * source.getTimeout()
+		}
+		source.request, source.requestedAt = request, n.now
+		n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncRequest: request})
 	}
 }
 
@@ -111,11 +137,15 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peer
 	}
 	isUseful := false
 	source.claimedHeight = response.Height
+	source.timeout, source.waitingSince = 2*arrivedAt.Sub(source.waitingSince), arrivedAt
 	switch {
 	case response.SnapshotHeight != 0:
 		isUseful = n.receiveChunk(source.download, response)
 		if !isUseful {
 			source.offers = nil
+		} else if response.ChunkIndex != source.request.ChunkIndex && source.download.lacksChunk(source.request) {
+			// This responds to a repetition, so the requested chunk is still in transit.
+			return
 		}
 	case len(response.Entries) == 0:
 		source.offers = n.verifyOffers(response.Offers)

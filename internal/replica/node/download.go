@@ -122,6 +122,12 @@ func (n *Node) findDownload(info *snapshotInfo) *snapshotDownload {
 	return nil
 }
 
+// lacksChunk reports whether request asks for a chunk of d that has not arrived. Both may be nil.
+func (d *snapshotDownload) lacksChunk(request *peerpb.SyncRequest) bool {
+	return d != nil && request.GetSnapshotHeight() == d.info.checkpoint.Height &&
+		request.ChunkIndex < uint64(len(d.chunks)) && d.chunks[request.ChunkIndex] == nil
+}
+
 // estimateGain returns the weight of the blocks that the snapshot replaces, less the bytes that are still missing.
 func (d *snapshotDownload) estimateGain() float64 {
 	manifest := d.info.offer.Manifest

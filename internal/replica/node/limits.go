@@ -84,13 +84,15 @@ const (
 	speculativeStateBytes = 40 << 10
 	// heavyBatchDelay gives the other peers the time to provide the same blocks under lighter certificates.
 	heavyBatchDelay = 2 * time.Second
-	// syncTimeout is the time after which a request without a response is repeated.
-	syncTimeout = 5 * time.Second
+	// syncTimeout is the time after which a request without a response is repeated. It grows up to maxSyncTimeout while
+	// a peer's responses are slow.
+	syncTimeout    = 5 * time.Second
+	maxSyncTimeout = 40 * time.Second
 	// Requests pause while maxQueuedBlocks, or blocks with maxQueuedPayloadBytes, wait for the core.
 	maxQueuedBlocks       = 4096
 	maxQueuedPayloadBytes = 32 << 20
-	// A range has as many blocks as fill a response, within minRangeBlocks and maxRangeBlocks.
-	minRangeBlocks = 8
+	// A range has as many blocks as fill a response, up to maxRangeBlocks. A longer one would leave a gap, for which
+	// every peer is then asked.
 	maxRangeBlocks = maxResponseEntries / 2
 	// maxRangesAhead is how many ranges above the first missing block a peer is asked for, before it is asked for that
 	// block, whoever else has been. It bounds both the memory for such ranges and the delay that a slow peer causes.
@@ -106,6 +108,8 @@ const (
 	minServedBurstBytes     = 4 << 20
 	minServedBytesPerSecond = 128 << 10
 	snapshotServeInterval   = 5 * time.Second
+	// A response is repeated only after its transfer at minTransferBytesPerSecond, which is a third of a slow link.
+	minTransferBytesPerSecond = 32 << 10
 )
 
 const (

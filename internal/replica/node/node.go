@@ -228,6 +228,7 @@ func (n *Node) stepCore() bool {
 	if n.core == nil || n.failure != nil {
 		return false
 	}
+	n.core.SetCatchUpSourceCount(n.countCatchUpSources())
 	output := n.core.Step(n.now)
 	if n.stopOnError(output.Failure) {
 		return false

@@ -95,7 +95,7 @@ func (n *Node) startResponseJob(peer servedPeer, read responseReader) {
 		if acceptsCompression && len(response.Chunk) > 0 {
 			response.Chunk, response.IsChunkCompressed = s2.EncodeBetter(nil, response.Chunk), true
 		}
-		transferTime := time.Duration(response.SizeVT()) * time.Second / minServedBytesPerSecond
+		transferTime := time.Duration(response.SizeVT()) * time.Second / minTransferBytesPerSecond
 		return func() {
 			response.Height, response.Continued = n.getCommittedHeight(), len(remaining) > 0
 			client.isServing, client.remaining, client.repeatAt = false, remaining, n.now.Add(transferTime)

@@ -28,6 +28,24 @@ type network struct {
 	filter func(from, to *machine, message *peerpb.PeerMessage) bool
 	// bytesPerSecond limits each Sync stream, unless it is 0.
 	bytesPerSecond int
+	// downlinks limit all that each machine receives.
+	downlinks [maxMachines]downlink
+}
+
+// downlink is a queue for all messages to one machine. It has no limit if bytesPerSecond is 0.
+type downlink struct {
+	bytesPerSecond, carriedBytes int
+	busyUntil                    time.Duration
+}
+
+// carryMessage returns when message, which reaches the queue at arrival, has left it.
+func (d *downlink) carryMessage(arrival time.Duration, message *peerpb.PeerMessage) time.Duration {
+	if d.bytesPerSecond == 0 {
+		return arrival
+	}
+	d.carriedBytes += message.SizeVT()
+	d.busyUntil = max(d.busyUntil, arrival) + time.Duration(message.SizeVT())*time.Second/time.Duration(d.bytesPerSecond)
+	return d.busyUntil
 }
 
 // link is one direction between two machines.
@@ -159,6 +177,7 @@ func (sim *simulator) sendMessage(from *machine, slot int, message *peerpb.PeerM
 			}
 			open.lastArrivals[channel] = arrival
 		}
+		arrival = network.downlinks[to.id].carryMessage(arrival, message)
 		sim.ScheduleAfter(arrival-sim.Elapsed, func() {
 			open.receiver.runCall(func(receiver *process) {
 				if outgoing.stream == open && open.isCurrent() {

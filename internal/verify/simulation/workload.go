@@ -47,6 +47,8 @@ type ledgerWorkload struct {
 	replayWeight    uint64
 	// isRestored means that learners lack the genesis state.
 	isRestored bool
+	// lacksGenesis means that every process that starts lacks it.
+	lacksGenesis bool
 }
 
 func newLedgerWorkload(_ *certificate.Trust, random *rand.Rand) Workload {
@@ -58,7 +60,7 @@ func newLedgerWorkload(_ *certificate.Trust, random *rand.Rand) Workload {
 func (l *ledgerWorkload) StartApplication(isLearner bool) Application {
 	started := &ledger.Ledger{
 		SnapshotPadding: l.snapshotPadding, ReplayWeight: l.replayWeight,
-		LacksGenesis: isLearner && l.isRestored,
+		LacksGenesis: l.lacksGenesis || isLearner && l.isRestored,
 	}
 	return Application{
 		OpaqueApplication: consensus.EraseTypes(started),
