@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,9 +36,12 @@ func (p *Pool) HasRunnable(parent *state.State) bool {
 	return false
 }
 
-// ForwardToLeader returns the oldest commands that are executable on parent and that the leader of view has not been
-// sent yet. oldest is from when it is timed for the first of those that parent still lacks, or zero. That time restarts
+// ForwardToLeader returns a few commands that are executable on parent and that the leader of view has not been sent
+// yet. oldest is from when it is timed for the first of those that parent still lacks, or zero. That time restarts
 // for a signer if isThrottled says that an honest leader could not have included more of its commands.
+//
+// The leader is not timed for a command before that is forwarded. The signers therefore take turns, or one signer's
+// backlog would let it censor the others. The time of a call does not depend on the length of the sessions.
 func (p *Pool) ForwardToLeader(
 	parent *state.State, view uint64, now time.Time, isThrottled func(certificate.PublicKey) bool,
 ) (commands []*api.SignedCommand, oldest time.Time) {
@@ -45,38 +49,72 @@ func (p *Pool) ForwardToLeader(
 	defer p.mutex.Unlock()
 	var unsent []*entry
 	epoch := parent.Managers().Epoch
-	for key, pending := range p.sampleSessions {
-		next := p.findHead(parent, key, pending)
-		for ; next != nil && next.leaderCopy.view == view && next.leaderCopy.epoch == epoch; next = pending.entries[next.command.Body.Sequence+1] {
-			if next.leaderCopy.sentAt.Before(now) && isThrottled(next.command.Signer) {
-				next.leaderCopy.sentAt = now
-			}
-			if oldest.IsZero() || next.leaderCopy.sentAt.Before(oldest) {
-				oldest = next.leaderCopy.sentAt
-			}
-		}
-		isDue := next != nil && (next.large == nil || (!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)))
-		if isDue {
-			unsent = append(unsent, next)
-		}
-	}
-	slices.SortFunc(unsent, compareArrival)
-	for _, selected := range unsent {
-		if len(commands) == maxLeaderCopies || !p.admitCopy(selected.command, now) {
-			continue
-		}
-		sentAt := now.Add(selected.estimateTransferTime())
-		pending := p.backlogs[selected.command.Signer].sessions[selected.command.Session]
-		// A command waits for a large one before it.
-		if previous := pending.entries[selected.command.Body.Sequence-1]; previous != nil && previous.leaderCopy.sentAt.After(sentAt) {
-			sentAt = previous.leaderCopy.sentAt
-		}
-		selected.leaderCopy, commands = leaderCopy{epoch, view, sentAt}, append(commands, selected.command.Signed)
+	recordTime := func(sentAt time.Time) {
 		if oldest.IsZero() || sentAt.Before(oldest) {
 			oldest = sentAt
 		}
 	}
+	for key, pending := range p.sampleSessions {
+		next := p.findHead(parent, key, pending)
+		if next != nil && next.leaderCopy.isOfView(epoch, view) {
+			if isThrottled(key.Signer) {
+				pending.throttledAt = now
+			}
+			// The later commands of a session are timed no sooner than its first.
+			if next.leaderCopy.sentAt.Before(pending.throttledAt) {
+				next.leaderCopy.sentAt = pending.throttledAt
+			}
+			recordTime(next.leaderCopy.sentAt)
+			next = pending.findUnsent(next)
+		}
+		isDue := next != nil && (next.large == nil || (!isThrottled(key.Signer) && p.isDueAtLeader(next, view, now)))
+		if isDue {
+			unsent = append(unsent, next)
+		}
+	}
+	for len(unsent) > 0 && len(commands) < maxLeaderCopies {
+		selected := slices.MinFunc(unsent, p.compareTurns)
+		command, signer := selected.command, p.backlogs[selected.command.Signer]
+		isAdmitted := p.admitCopy(command, now)
+		unsent = slices.DeleteFunc(unsent, func(other *entry) bool {
+			return other == selected || !isAdmitted && other.command.Signer == command.Signer
+		})
+		if !isAdmitted {
+			continue
+		}
+		p.turnCount++
+		signer.lastTurn = p.turnCount
+		sentAt, pending := now.Add(selected.estimateTransferTime()), signer.sessions[command.Session]
+		// A command waits for a large one before it.
+		if previous := pending.entries[command.Body.Sequence-1]; previous != nil && previous.leaderCopy.sentAt.After(sentAt) {
+			sentAt = previous.leaderCopy.sentAt
+		}
+		selected.leaderCopy, commands = leaderCopy{epoch, view, sentAt}, append(commands, command.Signed)
+		pending.unsentSequence = command.Body.Sequence + 1
+		recordTime(sentAt)
+	}
 	return commands, oldest
+}
+
+func (c leaderCopy) isOfView(epoch, view uint64) bool { return c.epoch == epoch && c.view == view }
+
+// findUnsent returns the first command after head that the leader who holds head has not been sent. It returns nil if
+// there is none, or if the next call has to continue the search.
+func (s *session) findUnsent(head *entry) *entry {
+	s.unsentSequence = max(s.unsentSequence, head.command.Body.Sequence+1)
+	for range maxSkippedCopies {
+		next := s.entries[s.unsentSequence]
+		if next == nil || !next.leaderCopy.isOfView(head.leaderCopy.epoch, head.leaderCopy.view) {
+			return next
+		}
+		s.unsentSequence++
+	}
+	return nil
+}
+
+// compareTurns puts the signer first that has waited longest for its turn, and then the older command.
+func (p *Pool) compareTurns(left, right *entry) int {
+	return cmp.Or(cmp.Compare(p.backlogs[left.command.Signer].lastTurn, p.backlogs[right.command.Signer].lastTurn), compareArrival(left, right))
 }
 
 // removeBlockedRival removes the pending command with the sequence number of forwarded, if only forwarded can run now.

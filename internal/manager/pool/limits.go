@@ -40,6 +40,8 @@ const (
 	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands.
 	maxSampledSessions = 256
 	maxLeaderCopies    = 3
+	// maxSkippedCopies bounds the commands that it passes in one session, after a rival has replaced an earlier one.
+	maxSkippedCopies = 16
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.
 	gapTimeout = time.Minute
 

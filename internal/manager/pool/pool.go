@@ -49,6 +49,9 @@ type session struct {
 	// progressAt is when the session entered the pool or last committed a command.
 	progressAt  time.Time
 	forwardedAt time.Time
+	// unsentSequence is where ForwardToLeader continues. throttledAt is when it last restarted the leader's time.
+	unsentSequence uint64
+	throttledAt    time.Time
 }
 
 // backlog holds the pending commands of one signer.
@@ -57,6 +60,8 @@ type backlog struct {
 	commandCount int
 	byteCount    int
 	largeBytes   int
+	// lastTurn is the Pool's turnCount when a command of the signer was last sent to a leader.
+	lastTurn uint64
 	// releasedBytes is the part of largeBytes that each peer has released with MarkAwaited.
 	releasedBytes [certificate.ManagerCount]int
 }
@@ -78,6 +83,8 @@ type Pool struct {
 	clockLeadMs   int64
 	// admitCopy is the function of SetForwardingBudget.
 	admitCopy func(*state.Command, time.Time) bool
+	// turnCount is the number of commands that have been sent to leaders.
+	turnCount uint64
 
 	largeEntries map[certificate.Hash]*entry
 	announced    [certificate.ManagerCount]announcements
@@ -198,6 +205,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	inserted.subscribe(subscriber)
 	p.backlogs[command.Signer], signer.sessions[command.Session] = signer, pending
 	p.entries[command.ID], pending.entries[command.Body.Sequence] = inserted, inserted
+	pending.unsentSequence = min(pending.unsentSequence, command.Body.Sequence)
 	signer.commandCount++
 	signer.byteCount += size
 	p.byteCount += size
