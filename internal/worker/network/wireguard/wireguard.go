@@ -112,9 +112,24 @@ func (d *Device) SetPeers(router namespace.Namespace, peers map[Key]Peer, resetK
 		return err
 	}
 	defer client.Close()
+	return d.writePeers(client, peers, resetKeys)
+}
+
+// deviceClient is the part of wgctrl.Client that a Device uses.
+type deviceClient interface {
+	Device(name string) (*wgtypes.Device, error)
+	ConfigureDevice(name string, config wgtypes.Config) error
+}
+
+func (d *Device) writePeers(client deviceClient, peers map[Key]Peer, resetKeys []Key) (err error) {
 	var config wgtypes.Config
 	if d.peers == nil {
 		config, err = d.readDevice(client)
+	}
+	// A key must occur only once in a call: above 32 entries, wgctrl sends the kernel only the Endpoint and the
+	// ReplaceAllowedIPs of a key's first entry.
+	if removals := d.listRemovals(peers, resetKeys); err == nil && len(removals) > 0 {
+		err = client.ConfigureDevice(d.Name, wgtypes.Config{Peers: removals})
 	}
 	if err == nil {
 		config.Peers = d.listChanges(peers, resetKeys)
@@ -129,7 +144,7 @@ func (d *Device) SetPeers(router namespace.Namespace, peers map[Key]Peer, resetK
 }
 
 // readDevice sets d.peers, and returns the device's own settings that must be written.
-func (d *Device) readDevice(client *wgctrl.Client) (config wgtypes.Config, _ error) {
+func (d *Device) readDevice(client deviceClient) (config wgtypes.Config, _ error) {
 	current, err := client.Device(d.Name)
 	if err != nil {
 		return config, err
@@ -149,12 +164,17 @@ func (d *Device) readDevice(client *wgctrl.Client) (config wgtypes.Config, _ err
 	return config, nil
 }
 
-func (d *Device) listChanges(peers map[Key]Peer, resetKeys []Key) (changes []wgtypes.PeerConfig) {
+func (d *Device) listRemovals(peers map[Key]Peer, resetKeys []Key) (removals []wgtypes.PeerConfig) {
 	for key := range d.peers {
 		if _, isKept := peers[key]; !isKept || slices.Contains(resetKeys, key) {
-			changes = append(changes, wgtypes.PeerConfig{PublicKey: key, Remove: true})
+			removals = append(removals, wgtypes.PeerConfig{PublicKey: key, Remove: true})
 		}
 	}
+	return removals
+}
+
+// listChanges returns the entries that follow those of listRemovals.
+func (d *Device) listChanges(peers map[Key]Peer, resetKeys []Key) (changes []wgtypes.PeerConfig) {
 	for key, peer := range peers {
 		written := d.peers[key]
 		if slices.Contains(resetKeys, key) {
