@@ -67,6 +67,7 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 	}
 	request, err := a.createRequest(identity, encodedSpec)
 	request.Address = assigned.Address
+	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
 	var fetches []*secretFetch
 	if err == nil {
 		fetches = a.fetchSecrets(request.Spec.Secrets)

@@ -1,0 +1,43 @@
+package worker
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// observedDriver keeps the argument of its last Prepare.
+type observedDriver struct {
+	driver.Driver
+	prepared driver.Task
+}
+
+func (d *observedDriver) Prepare(_ context.Context, task driver.Task) error {
+	d.prepared = task
+	return nil
+}
+
+func TestDriverGetsTheVolumeMasksOfTheAssignment(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.startContainerAgent()
+		observed := &observedDriver{Driver: c.driver}
+		c.agent.mutex.Lock()
+		c.agent.config.Driver = observed
+		c.agent.mutex.Unlock()
+		key, specHash, checkpoint := workerKey.Public(), certificate.HashTaskSpec(containerSpec), c.createCheckpoint(c.height+1)
+		leaf := api.Encode(&workerpb.Assignment{WorkerKey: key[:], ChangeCounter: c.height + 1, Tasks: []*workerpb.AssignedTask{
+			{Id: 1, Service: "db", Slot: 1, SpecHash: specHash[:], RequiredVolumeMask: 0b01, AdoptedVolumeMask: 0b10},
+		}})
+		checkpoint.AssignmentsRoot = certificate.HashLeaf(leaf)
+		c.pushFromFaulty(&workerpb.AssignmentUpdate{
+			Assignment: leaf, Path: &api.MerkleProof{}, Certificate: c.certify(checkpoint), Specs: [][]byte{containerSpec},
+		})
+		require.Equal(t, []uint64{0b01, 0b10}, []uint64{observed.prepared.RequiredVolumeMask, observed.prepared.AdoptedVolumeMask})
+	})
+}
