@@ -67,7 +67,7 @@ func (p *Pool) ForwardToLeader(
 			recordTime(next.leaderCopy.sentAt)
 			next = pending.findUnsent(next)
 		}
-		isDue := next != nil && (next.large == nil || (!isThrottled(key.Signer) && p.isDueAtLeader(next, view, now)))
+		isDue := next != nil && (next.large == nil || (!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)))
 		if isDue {
 			unsent = append(unsent, next)
 		}
