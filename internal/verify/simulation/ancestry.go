@@ -11,7 +11,7 @@ func (c *checker) checkAncestry(sender *process, voted *archivedBlock) {
 	sim := c.simulator
 	// A manager that has lost its data resends the votes of its journal, so its highest commit ever counts.
 	committedHeight := sender.machine.highestCommittedHeight
-	if voted.Height > committedHeight+consensus.WindowBlocks && (!voted.IsFirst() || voted.PayloadSize != 0) {
+	if voted.Height > committedHeight+consensus.WindowBlocks && (!voted.IsFirst() || voted.PayloadSize != 0) && !sender.holdsCertificateAbove(voted) {
 		sim.reportViolation("%s voted at height %d, beyond the window above its commit at height %d", sender.machine, voted.Height, committedHeight)
 	}
 	checkPair := func(later, certified *archivedBlock) {
@@ -32,6 +32,13 @@ func (c *checker) checkAncestry(sender *process, voted *archivedBlock) {
 			checkPair(later, voted)
 		}
 	}
+}
+
+// holdsCertificateAbove reports whether p has a commit certificate at or past block. The window does not apply to such a
+// block: p executes it as a final one, and may vote for it before it reaches the certified descendant.
+func (p *process) holdsCertificateAbove(block *archivedBlock) bool {
+	certified, err := certificate.DecodeCheckpoint(p.node.DescribeVotes().HighestCommit.GetCheckpoint())
+	return err == nil && certified.Epoch == block.Epoch && certified.View >= block.View && certified.Height >= block.Height
 }
 
 // maxComparedBlocks keeps checkAncestry linear in the length of a run.

@@ -22,14 +22,14 @@ func TestEvidenceReachesEveryManagerAndEndsTheTermsOfItsSigner(t *testing.T) {
 	})
 	s.startAllProcesses()
 	s.commitCommands(1, managerA, managerB, managerC)
-	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool { return message.Evidence == nil }
+	s.network.filter = func(_, _ *machine, message *peerpb.PeerMessage) bool { return message.Evidence == nil }
 	header := s.archive.recordBlock(proposal).Header
 	header.Height += 2
 	for _, payload := range [][]byte{nil, make([]byte, emptyCommandBytes)} {
 		s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: s.getSigner(managerZ).SignProposal(header, payload, nil)})
 	}
 	s.runFor(100 * time.Millisecond)
-	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
+	s.network.filter = func(_, to *machine, message *peerpb.PeerMessage) bool {
 		return message.Evidence == nil || to.id != managerZ
 	}
 	s.setPartitioned(true, managerB, managerA, managerC)
