@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"math/bits"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -124,13 +123,8 @@ func (n *Node) isAwaitingFirstStreams() bool {
 	if deadline.IsZero() {
 		return false
 	}
-	var reachable consensus.PeerSet
-	for peer := range certificate.ManagerCount {
-		if peer == n.signer.Index || n.peers[peer].isConnected {
-			reachable |= consensus.SelectPeer(peer)
-		}
-	}
-	canCommit := reachable.Contains(peerpb.GetLeader(firstView)) && bits.OnesCount8(uint8(reachable)) >= certificate.Quorum
+	reachable := n.listConnectedPeers() | consensus.SelectPeer(n.signer.Index)
+	canCommit := reachable.Contains(peerpb.GetLeader(firstView)) && reachable.Count() >= certificate.Quorum
 	if canCommit || n.isDue(*deadline) {
 		*deadline = time.Time{}
 	}

@@ -145,6 +145,15 @@ func (n *Node) SetConnected(peer int, isConnected bool) {
 	n.policy.SetConnected(peer, isConnected)
 }
 
+func (n *Node) listConnectedPeers() (connected consensus.PeerSet) {
+	for peer := range certificate.ManagerCount {
+		if n.peers[peer].isConnected {
+			connected |= consensus.SelectPeer(peer)
+		}
+	}
+	return connected
+}
+
 // Receive handles a message that arrived from peer at arrivedAt. The Node keeps parts of it.
 func (n *Node) Receive(arrivedAt time.Time, peer int, message *peerpb.PeerMessage) {
 	if n.failure != nil {

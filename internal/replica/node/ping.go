@@ -50,7 +50,8 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 	phase := n.getPhase()
 	ping := &peerpb.Ping{
 		SentAtUs: n.getPingClock(n.now), Height: n.getCommittedHeight(), Voting: phase == PhaseVoting,
-		Starting: !n.recovery.isChecked && !n.recovery.check.replied.Contains(peer),
+		// A peer that has missed the start-up check may be the only one that can expose a stale journal.
+		Starting: !n.recovery.check.replied.Contains(peer),
 	}
 	if state := &n.peers[peer]; state.pingSentAtUs != 0 {
 		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()

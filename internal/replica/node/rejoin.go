@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"io"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -29,7 +28,7 @@ type recoveryState struct {
 // startupCheck collects the replies of the current manager set.
 type startupCheck struct {
 	replied consensus.PeerSet
-	// quorumAt is when the second reply arrived.
+	// quorumAt is since when two of those peers have been connected, or zero.
 	quorumAt time.Time
 	// committed is the highest position of a commit certificate in the replies. commit is that certificate, until the
 	// core has it: the check waits for its block, and a faulty peer may have shown it to nobody else.
@@ -73,11 +72,13 @@ func (n *Node) advanceRecovery() {
 			n.core.Receive(n.now, consensus.FromLog, &peerpb.PeerMessage{Epoch: n.trust.Current().Epoch(), Commit: check.commit})
 			check.commit = nil
 		}
-		replyCount := bits.OnesCount8(uint8(check.replied))
-		if replyCount >= certificate.Witnesses && check.quorumAt.IsZero() {
+		// Signing without the third reply is a risk that only a commit justifies, and that needs two peers at once.
+		if (check.replied & n.listConnectedPeers()).Count() < certificate.Witnesses {
+			check.quorumAt = time.Time{}
+		} else if check.quorumAt.IsZero() {
 			check.quorumAt = n.now
 		}
-		hasReplies := replyCount == certificate.ManagerCount-1 || !check.quorumAt.IsZero() && n.isDue(check.quorumAt.Add(startupGrace))
+		hasReplies := check.replied.Count() == certificate.ManagerCount-1 || !check.quorumAt.IsZero() && n.isDue(check.quorumAt.Add(startupGrace))
 		n.recovery.isChecked = hasReplies && n.isCoreCurrent() && n.core.GetCommitted().Reaches(check.committed)
 	}
 	if n.core != nil {

@@ -1,0 +1,18 @@
+# HALT-10: a manager with a rolled-back disk signed conflicting votes
+
+**Found by** a review of the protocol, and reproduced with ordinary faults by an independent tester of consensus and recovery (a model).
+
+**How it showed.** A follower returned from a disk image that was a few seconds old. Only the leader had seen its later votes, and was paused. The other two
+restarted one after the other, and the follower then signed a second closing vote for a view.
+
+**Cause.** The start-up check ended after any two replies, although those peers never ran at the same time, so nothing could commit. The third peer was never asked again.
+
+**Fix.** Without the third reply, the check needs two peers that have replied and are connected together. A manager also keeps asking the third peer, and rejoins
+if the late reply shows a signature that its journal lacks.
+
+**What remains.** If two peers run together, neither remembers the lost signatures, and the third is unreachable, the manager signs. It cannot tell this from
+an ordinary restart while one manager is down, in which commits must resume. It then counts as the one faulty manager, which safety allows for.
+
+**Tests.** `TestStartupCheckNeedsTwoPeersAtOnce` and `TestPeerThatMissedTheStartupCheckStillExposesAStaleJournal` in the simulator.
+
+**Cost.** None: a manager that reaches fewer than two peers could not commit before either.
