@@ -66,19 +66,32 @@ func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.T
 	commitDelay := p.network.roundTrips[p.self][p.view.leader] + now.Sub(respondedAt)
 	deadline := sentAt.Add(p.getBlockDelay(block.parentCost, commitDelay) + costFactor*block.cost)
 	// The timeout of a block misses this while the leader keeps the window full, or the follower busy.
-	if respondedAt.Sub(deadline)-p.measurePause(deadline, respondedAt) > p.applyBackoff(stallTimeout) {
+	lateness := respondedAt.Sub(deadline) - p.measurePause(deadline, respondedAt)
+	if lateness > p.applyBackoff(stallTimeout) {
 		p.complain("a block did not arrive in time")
 	}
 	start := getLatest(deadline, record.overdue.countedUntil)
 	if !respondedAt.After(start) {
 		return
 	}
-	record.overdue.addTime(now, respondedAt.Sub(start)-p.measurePause(start, respondedAt))
+	overdueTime := respondedAt.Sub(start) - p.measurePause(start, respondedAt)
+	record.overdue.addTime(now, overdueTime)
 	record.overdue.countedUntil = respondedAt
+	p.view.overdueTime += overdueTime
+	p.view.hasNeededBackoff = p.view.hasNeededBackoff || lateness > stallTimeout || p.view.overdueTime >= overdueLimit
+	// Raised limits are for stalls. They excuse a slow term only if that of another manager has just been slow too.
+	if p.isTermSlow(now) && (p.slowLeader == NoPeer || p.slowLeader == p.view.leader) {
+		p.complain("its blocks were overdue for half of its term")
+	}
 	if limit := p.applyBackoff(overdueLimit); record.overdue.balance >= limit {
 		record.overdue.balance = limit
 		p.complain(fmt.Sprintf("its blocks were overdue for %v in all", limit))
 	}
+}
+
+func (p *Policy) isTermSlow(now time.Time) bool {
+	age := now.Sub(p.view.startedAt)
+	return !p.view.startedAt.IsZero() && age >= minSlowTerm && 2*p.view.overdueTime >= age
 }
 
 func (p *Policy) complain(reason string) {

@@ -9,9 +9,19 @@ import (
 // LeaveView records the end of the current view. complainers says which managers have complained about it, and
 // isDeposed that their complaints sufficed to end it.
 func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]bool, isDeposed bool) {
+	isTimed := p.view.leader != p.self && !p.view.votedAt.IsZero()
+	if p.isTermSlow(now) {
+		p.slowLeader = p.view.leader
+	} else if isTimed && p.isTermEnding(now, minSlowTerm) {
+		p.slowLeader = NoPeer
+	}
 	if !isDeposed {
 		if p.failedTermCount > 0 && p.isTermEnding(now, p.maxTerm) {
 			p.failedTermCount--
+			// One such term shows that the limits suffice again, however many terms have failed before.
+			if isTimed && !p.view.hasNeededBackoff {
+				p.failedTermCount = min(p.failedTermCount, 1)
+			}
 		}
 		return
 	}
@@ -23,6 +33,7 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 	// A leader that is down, resigns or is proven faulty is no sign that the deadlines are too short.
 	if p.IsAvailable(now, p.view.leader) && !complainers[p.view.leader] && !p.isBanned(p.view.leader) {
 		p.failedTermCount++
+		p.failedTermCount = min(p.failedTermCount, maxFailedTerms)
 	}
 }
 

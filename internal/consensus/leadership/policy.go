@@ -31,6 +31,8 @@ type Policy struct {
 	successor int
 	// failedTermCount rises with each deposition of an available leader, and falls with each full term.
 	failedTermCount uint64
+	// slowLeader led the last term of another manager that this manager has timed, if that was slow, or else is NoPeer.
+	slowLeader int
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
@@ -74,6 +76,10 @@ type viewRecord struct {
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
 	// after it.
 	votedAt, uncommittedSince time.Time
+	// overdueTime is for how long the leader's work has been overdue. hasNeededBackoff is set once it has exceeded a limit
+	// as that is without failed terms.
+	overdueTime      time.Duration
+	hasNeededBackoff bool
 	// longestCost is this manager's longest execution in the view.
 	longestCost time.Duration
 	// fullWindowAt is the last time at which uncommitted blocks may have kept the leader from proposing.
@@ -85,7 +91,7 @@ type viewRecord struct {
 func New(self int, maxTimeout time.Duration) *Policy {
 	p := &Policy{
 		self: self, maxTimeout: maxTimeout, maxTerm: FullTerm, logger: slog.New(slog.DiscardHandler),
-		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer,
+		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer, slowLeader: NoPeer,
 	}
 	p.network.self = self
 	p.network.deriveMatrix()
