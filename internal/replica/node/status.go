@@ -140,6 +140,8 @@ func (n *Node) Describe() *api.ManagerStatus {
 	}
 	if n.failure != nil {
 		status.Error = n.failure.Error()
+	} else if n.getPhase() == PhaseRejoining && n.isCoreCurrent() && n.core.FindTieBreaker() == n.signer.Index {
+		status.Error = "a faulty leader's fork can be ended only by this manager's lost votes: salvage the state with `quorate backup create --without-quorum`"
 	}
 	return status
 }

@@ -241,13 +241,15 @@ func TestManagerThatLostAVoteDoesNotVoteInThatViewAgain(t *testing.T) {
 			x, conflicting := s.captureConflictingBlocks()
 			old := s.machines[managerA].disk.copyDirectory(dataDirectoryPath)
 			s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
-				return from.id == managerZ || to.id == managerZ || message.Ping != nil || message.StartupReply != nil || to.id == managerA
+				return from.id == managerZ || to.id == managerZ || message.Ping != nil || message.StartupReply != nil ||
+					to.id == managerA && from.id != managerB
 			}
-			s.setPartitioned(true, managerB, managerA, managerC)
 			s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: x})
 			s.sendFromFaulty(managerB, &peerpb.PeerMessage{Block: x})
 			s.sendFromFaulty(managerC, &peerpb.PeerMessage{Block: conflicting})
 			s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
+			// Before the votes, the partition would make the followers compare their headers.
+			s.setPartitioned(true, managerB, managerA, managerC)
 			test.loseVote(s, old)
 			s.startAllProcesses()
 			for range 20 {

@@ -1,0 +1,37 @@
+# HALT-9: one equivocation during one rejoin stopped the cluster for good
+
+**Found by** [the first audit](rejoin-tie.md), and again by two independent testers (models), after the first fix had been removed.
+
+**How it showed.** A follower lost its journal, and the leader gave the other two different blocks. Nothing committed afterwards, even when all four managers
+ran the unchanged program and had restarted.
+
+**Cause.** Three closing votes that name a fork and include the leader's decide nothing, so the view needs the third follower. That one signs nothing before a commit.
+
+**Why the tie cannot be broken.** The rejoining manager may have voted for either block, and the leader may have completed that certificate and shown it to a
+client. Both cases look the same to the others, so choosing either block could contradict a receipt.
+
+**Fix.** The tie is prevented. While a follower is unavailable, the other two relay each header to each other, and vote only for one that the other has shown.
+That only delays votes, which the model already allows at any step. A manager to which all peers seem unavailable does not compare.
+
+My first version timed that wait as a missing block. That timeout has a cap, so during an outage of an hour the views kept ending, and the skip certificates
+exceeded the simulator's bound on memory. The wait is now timed like one for a commit. New seeds then found that relaying the header of an empty block
+with a false payload hash got the honest relay accused, so such a header is relayed only once its block is held.
+
+**What remains.** The tie can form before the loss of the follower is noticed, which takes up to 1 s. A view also stays undecided if the leader's closing vote
+conflicts with the chain of both followers. That case could be decided safely, but needs a new rule for justifications, and so a feature level. In both cases
+`status` names the cause, and [a salvage](loss-17-salvage.md) has the commands of the followers' branches.
+
+**Tests.** `TestEquivocationCausesNoTieWhileAFollowerIsDownOrRejoining` and `TestStatusNamesATieThatFormedBeforeTheLossOfAJournal` in the simulator.
+`TestManagerThatLostAVoteDoesNotVoteInThatViewAgain` now starts its partition after the votes, because the followers would otherwise not cast them.
+
+**Cost.** While one manager is unavailable, or claims to be, each commit takes one more message delay between two followers. These are effect latencies in
+virtual time on the reference network, with one seed at 150 commands/s, while one manager does not vote:
+
+| unavailable manager | p50 and p99 before, in ms | after |
+| --- | --- | --- |
+| 0 | 62, 85 | 81, 95 |
+| 1 | 70, 94 | 93, 105 |
+| 2 | 68, 94 | 93, 115 |
+| 3 | 53, 75 | 69, 95 |
+
+The stored strategies of the faulty manager never claim to be unavailable, so their figures do not include this.
