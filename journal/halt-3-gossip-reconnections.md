@@ -13,6 +13,7 @@ and the replica waits on the mesh's context. A replaced stream's waits are cance
 waited for the peer's share of bytes, and charged no malformed one. It now waits first.
 
 **Tests.** `TestReconnectionsShareOneGossipQueueAndOneShare` and `TestReconnectionsGetNoMessagesDecodedForFree` in `internal/replica`, and the time to stop in
-`TestReplacementInheritsNoDebtOfTheReplacedKey` in `internal/manager`.
+`TestReplacementInheritsNoDebtOfTheReplacedKey` in `internal/manager`. The floods already reconnected, but looked only at latency and at 3 GiB of heap.
+`TestReconnectionsOfAManagerLeaveNoGoroutines` now generates messages for every field, and counts what the streams leave behind. It fails without the fix.
 
 **Cost.** The dialed and the accepted stream of a peer share one goroutine for gossip. The resource `peer_gossip_time` names the peer instead of its index.
