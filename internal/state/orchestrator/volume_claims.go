@@ -10,11 +10,20 @@ import (
 // From feature level 4, a task claims each of its volumes at the moment at which its worker may start it. The functions of
 // this file are the only writers of claims, apart from their release and the raise.
 
+// chargeVolumeCheck adds the work of checking the volumes of a slot to the block's cost. The scheduler cannot, because queries
+// run the same checks.
+func (c *taskController) chargeVolumeCheck(template *store.Template, number uint32) {
+	if !c.store.IsBelowLevel4() {
+		c.store.Block.Cost += store.SlotWriteCost * c.store.MeasureVolumeCheck(template, number)
+	}
+}
+
 // setVolumeMasks tells the worker of the new task t what the cluster knows about its volumes.
 func (c *taskController) setVolumeMasks(t *store.Task) {
 	if c.store.IsBelowLevel4() {
 		return
 	}
+	c.chargeVolumeCheck(t.Template, t.Slot)
 	for index := range t.Template.Data.Mounts {
 		mount := &t.Template.Data.Mounts[index]
 		if mount.IsBind {
@@ -48,7 +57,9 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 		}
 		next.IsJob = s.Config.Spec.GetJob()
 		next.IsAdopted = next.IsAdopted || t.AdoptedVolumeMask>>mount.Index&1 != 0
-		c.store.WriteClaim(next)
+		if c.store.WriteClaim(next); previous == nil {
+			c.store.EvictExcessOwner(next.Volume)
+		}
 	}
 	c.store.ReleaseClaims(s, t.Slot, t.Template)
 }

@@ -462,7 +462,40 @@ func TestManyWaitingSlotsWakeOverSeveralBlocks(t *testing.T) {
 	s.deployAndSettle(service)
 	s.runUntil(1000, func() bool { return !s.fleet.store.IsInRestoreGrace() })
 	waitingCount := s.fleet.store.Volumes.CountWaiting()
-	s.require(waitingCount == maxScannedMounts/2 && s.fleet.HasWork(), "%d slots still wait after one block", waitingCount)
+	s.require(waitingCount >= maxScannedMounts/2 && s.fleet.HasWork(), "%d slots still wait after one block", waitingCount)
 	s.runUntilSettled()
 	s.require(s.getService("db").GetRunningTasks() == maxScannedMounts, "the service is %v", s.getService("db"))
+}
+
+func TestScaleDownOfAnotherServiceDoesNotPinAHostPath(t *testing.T) {
+	s := newDatabaseSimulation(t, bindMount)
+	s.scaleService("db", 2)
+	s.runUntilSettled()
+	s.scaleService("db", 1)
+	s.runUntilSettled()
+	s.removeWorker("worker-1")
+	other := makeNamedSpec("other", bindMount)
+	other.Replicas = new(uint32(2))
+	s.deployService(other)
+	s.require(len(s.listAssignedTasks("other")) == 2, "other has the tasks %v, expected two", s.listTasks("other"))
+}
+
+func TestServiceBeyondTheLimitOfAVolumeWaitsForARemoval(t *testing.T) {
+	s := newContainerSimulation(t, 1)
+	s.checked = false
+	s.runBlock(func(o *Orchestrator) {
+		for index := range store.MaxVolumeOwners {
+			service := makeNamedSpec(fmt.Sprint("s", index), sharedMount)
+			service.Replicas = new(uint32(0))
+			s.submitDeploy(o, service)
+			template := o.store.LookUpService(service.Name).Config.Template
+			o.store.WriteClaim(o.store.DraftClaim(template, 1, &template.Data.Mounts[0], o.store.Workers.Get(0)))
+		}
+	})
+	s.deployAndSettle(makeNamedSpec("last", sharedMount))
+	s.requirePending("last", "volume archive has its limit of 4096 services")
+	s.removeServiceAndSettle("s7")
+	s.requireWorker("last", "worker-0")
+	count := s.fleet.store.CountClaims()
+	s.require(count == store.MaxVolumeOwners, "the volume has %d claims, expected %d", count, store.MaxVolumeOwners)
 }

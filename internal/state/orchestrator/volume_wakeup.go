@@ -7,7 +7,7 @@ import (
 // From feature level 4, every write that an affinity can depend on sets Block.HasAffinityChange: that of a claim, of a worker,
 // or of a service with volumes. A scan then checks all unplaced slots, over several blocks if they are many.
 
-// maxScannedMounts is the number of mounts of unplaced slots that one block checks.
+// maxScannedMounts is the number of unplaced slots, their mounts and the owners of those that one block checks.
 const maxScannedMounts = 4096
 
 // scanWaiters begins or continues that scan.
@@ -22,7 +22,7 @@ func (c *replicaController) scanWaiters() {
 		waiter, awaitedWorker, found := c.store.Volumes.AdvanceScan()
 		if found {
 			s := c.store.Services.Get(waiter.ServiceIndex)
-			block.ScannedMountCount += 1 + len(s.GetSlotRevision(s.GetSlot(waiter.Number)).Template.Data.Mounts)
+			block.ScannedMountCount += 1 + c.store.MeasureVolumeCheck(s.GetSlotRevision(s.GetSlot(waiter.Number)).Template, waiter.Number)
 			c.wakeRestrictedSlot(waiter, awaitedWorker)
 		}
 	}
@@ -56,7 +56,7 @@ func (c *replicaController) wakeGlobalWriters() {
 		for _, number := range numbers {
 			sl, w := s.GetSlot(number), c.store.Workers.Get(number-1)
 			r := s.GetGlobalSlotRevision(sl, w)
-			c.store.Block.ScannedMountCount += len(r.Template.Data.Mounts)
+			c.store.Block.ScannedMountCount += c.store.MeasureVolumeCheck(r.Template, number)
 			if c.scheduler.AcceptsInSlot(w, r, number) || c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(sl)) != nil {
 				s = c.store.EditService(index)
 				c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))

@@ -93,6 +93,7 @@ func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32,
 	}
 	next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
 	next.AwaitedWorker = affinity.GetAwaitedWorker()
+	c.tasks.chargeVolumeCheck(s.GetSlotRevision(&next).Template, number)
 	c.store.WriteSlot(s, number, &next)
 	if next.Exempt && s.Rollout.WaitsFor(&next) {
 		c.store.Queues.Enqueue(s)

@@ -84,6 +84,9 @@ func (sc *Scheduler) followsClaim(r *store.ParsedRevision, mount *store.VolumeMo
 	switch {
 	case !claim.Attracts(r.Template) || (claim.IsShared() && sc.store.FindClaimedWorker(claim) == nil):
 		return false
+	case mount.IsBind && sc.store.KeepsVolume(claim) && sc.store.FindService(claim.ServiceId).GetSlot(claim.Slot) == nil:
+		// A service that only has fewer slots than before passes no host path on.
+		return false
 	case sc.store.IsIdle(claim):
 		return true
 	case mount.IsBind:

@@ -53,6 +53,8 @@ func (u *volumeUse) explainDelay() string {
 	switch {
 	case u.own == nil && u.store.CountClaims() >= store.MaxClaims:
 		return fmt.Sprintf("the cluster tracks its limit of %d volumes of replicas; scale down a service with volumes", store.MaxClaims)
+	case u.own == nil && !u.store.AdmitsOwner(u.volume, u.revision.Template.GetOwner()):
+		return fmt.Sprintf("volume %s has its limit of %d services; remove one of them", name, store.MaxVolumeOwners)
 	case !u.mount.IsWritable:
 		return ""
 	case u.mount.IsShared && u.store.IsInRestoreGrace():

@@ -230,7 +230,7 @@ func (st *Store) ListCounterparts(template *Template, number uint32, mount *Volu
 		case !isFirst || (first.Owner.IsGlobal && template.Global):
 		case !first.Owner.IsGlobal:
 			counterparts = append(counterparts, first)
-		case !st.HasService(first.ServiceId) || st.FindService(first.ServiceId).Slots.Len() <= 1 || st.IsIdle(first):
+		case !st.KeepsVolume(first) || st.FindService(first.ServiceId).Slots.Len() == 1:
 			// The copies of a global service that runs on several workers concern no other service.
 			counterparts = append(counterparts, listClaims(claims, string(volume)+first.Owner.makeKey())...)
 		}
@@ -250,6 +250,13 @@ func (st *Store) HasLeftVolume(serviceID uint64, number uint32, volume VolumeID,
 }
 
 func (s *Service) hasExcessSlots() bool { return !s.IsGlobal() && s.Slots.Len() > int(s.Replicas) }
+
+// KeepsVolume reports whether the service of c is meant to have slots with the mount of c, whether or not that of c is one.
+func (st *Store) KeepsVolume(c *Claim) bool {
+	s := st.FindService(c.ServiceId)
+	return s != nil && !s.Removed && (s.Replicas > 0 || (s.IsGlobal() && s.Slots.Len() > 0)) &&
+		s.Config.Template.Data.FindMount(c.Volume, c.Slot) != nil
+}
 
 // IsIdle reports whether the slot of c starts no further task that uses the volume as c says, unless a command changes it.
 func (st *Store) IsIdle(c *Claim) bool {

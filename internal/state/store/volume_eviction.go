@@ -13,6 +13,8 @@ const (
 	MaxReleasedClaims = 1 << 18
 	// MaxClaims is the number of all claims from which a slot that needs another one waits.
 	MaxClaims = 1 << 21
+	// MaxVolumeOwners is the number of service names with claims on one volume. It bounds the work of a placement.
+	MaxVolumeOwners = 4096
 )
 
 // releasedClaims orders the released claims for eviction. They are grouped by the first part of their service's name, which
@@ -68,3 +70,48 @@ func (st *Store) ReleaseClaims(s *Service, number uint32, kept *Template) {
 
 // CountClaims returns the number of all claims.
 func (st *Store) CountClaims() int { return st.Volumes.claims.byVolume.Len() }
+
+// surveyOwners returns the number of owners of claims on volume, and a claim of the oldest removed service among them, or nil.
+func (st *Store) surveyOwners(volume VolumeID) (count int, oldestRemoved *Claim) {
+	for c := range listFirstClaims(&st.Volumes.claims.byVolume, volume) {
+		count++
+		if !st.HasService(c.ServiceId) && (oldestRemoved == nil || c.ServiceId < oldestRemoved.ServiceId) &&
+			!hasOwner(&st.Volumes.claims.fenced, volume, c.Owner) {
+			oldestRemoved = c
+		}
+	}
+	return count, oldestRemoved
+}
+
+func hasOwner(claims *claimMap, volume VolumeID, owner Owner) bool {
+	prefix := string(volume) + owner.makeKey()
+	return seekClaim(claims, prefix, prefix) != nil
+}
+
+// AdmitsOwner reports whether owner may claim volume within MaxVolumeOwners, if need be in place of a removed service.
+func (st *Store) AdmitsOwner(volume VolumeID, owner Owner) bool {
+	if hasOwner(&st.Volumes.claims.byVolume, volume, owner) {
+		return true
+	}
+	count, oldestRemoved := st.surveyOwners(volume)
+	return count < MaxVolumeOwners || oldestRemoved != nil
+}
+
+// EvictExcessOwner deletes the claims of the oldest removed service on volume, if that has more than MaxVolumeOwners owners.
+func (st *Store) EvictExcessOwner(volume VolumeID) {
+	if count, oldest := st.surveyOwners(volume); count > MaxVolumeOwners && oldest != nil {
+		for _, c := range listClaims(&st.Volumes.claims.byVolume, string(volume)+oldest.Owner.makeKey()) {
+			st.DeleteClaim(c)
+		}
+	}
+}
+
+// MeasureVolumeCheck returns the number of mounts of template plus that of their owners, which a check of the slot with number
+// may read.
+func (st *Store) MeasureVolumeCheck(template *Template, number uint32) (readCount int) {
+	for index := range template.Data.Mounts {
+		count, _ := st.surveyOwners(template.Data.Mounts[index].GetID(number))
+		readCount += 1 + count
+	}
+	return readCount
+}
