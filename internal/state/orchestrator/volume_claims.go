@@ -29,9 +29,8 @@ func (c *taskController) setVolumeMasks(t *store.Task) {
 		if mount.IsBind {
 			continue
 		}
-		w, own := c.store.GetWorkerOf(t.ID), c.store.FindClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot)
-		isRequired := own != nil && own.IsConfirmed && own.ServiceId == t.Template.ServiceID && own.IsOn(w) &&
-			!own.IsShared() && !mount.IsShared && mount.OutlastsTask()
+		w := c.store.GetWorkerOf(t.ID)
+		isRequired := !mount.IsShared && mount.OutlastsTask() && c.store.IsVolumeRequired(mount.GetID(t.Slot), w)
 		t.RequiredVolumeMask |= uint64(store.CountIf(isRequired)) << mount.Index
 		t.AdoptedVolumeMask |= uint64(store.CountIf(c.store.IsVolumeAdopted(t.Slot, mount, w))) << mount.Index
 	}
@@ -154,6 +153,14 @@ func (o *Orchestrator) moveClaims(s *store.Service, number uint32, target *store
 			}
 			if mount.IsWritable {
 				o.moveOtherClaims(r, number, mount, target)
+			}
+			// The operator accepts the volume as it is on target, or its absence. A reader cannot do that for a writer.
+			for _, claim := range slices.Collect(o.store.ListConfirmedClaims(mount.GetID(number), target)) {
+				if mount.IsWritable || !claim.IsWriter {
+					unconfirmed := claim.Clone()
+					unconfirmed.IsConfirmed = false
+					o.store.WriteClaim(unconfirmed)
+				}
 			}
 			next := o.store.DraftClaim(r.Template, number, mount, target)
 			next.IsConfirmed, next.ProvisionalTaskId, next.IsJob = false, 0, s.Config.Spec.GetJob()

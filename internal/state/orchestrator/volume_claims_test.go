@@ -499,3 +499,13 @@ func TestServiceBeyondTheLimitOfAVolumeWaitsForARemoval(t *testing.T) {
 	count := s.fleet.store.CountClaims()
 	s.require(count == store.MaxVolumeOwners, "the volume has %d claims, expected %d", count, store.MaxVolumeOwners)
 }
+
+func TestNoOtherServiceCreatesAMissingVolumeAgain(t *testing.T) {
+	s := newDatabaseSimulation(t, localMount)
+	s.deployService(makeNamedSpec("backup", readOnlyMount))
+	s.require(s.requireWorker("backup", "worker-0").RequiredVolumeMask == 1, "backup may create the volume of db")
+	s.runUntilSettled()
+	s.exitTask(s.requireWorker("db", "worker-0"), 1)
+	s.moveService("db", "worker-0")
+	s.require(s.requireWorker("db", "worker-0").RequiredVolumeMask == 0, "db may not create its volume after a move")
+}

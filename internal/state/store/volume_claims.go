@@ -116,14 +116,15 @@ type claimTable struct {
 	// Derived.
 
 	// byPattern holds the claims with a PatternHash, under that in place of the volume. bySlot has the volume last in its
-	// keys, and fenced holds the claims with a FenceClockMs.
-	byPattern, bySlot, fenced claimMap
-	released                  releasedClaims
+	// keys, and fenced holds the claims with a FenceClockMs. confirmed holds the confirmed local ones, with the worker's key
+	// after the volume.
+	byPattern, bySlot, fenced, confirmed claimMap
+	released                             releasedClaims
 }
 
 func (t *claimTable) fork() claimTable {
 	return claimTable{byVolume: t.byVolume.Fork(), byPattern: t.byPattern.Fork(), bySlot: t.bySlot.Fork(),
-		fenced: t.fenced.Fork(), released: t.released.fork()}
+		fenced: t.fenced.Fork(), confirmed: t.confirmed.Fork(), released: t.released.fork()}
 }
 
 func (t *claimTable) indexClaim(c *Claim, isPresent bool) {
@@ -133,6 +134,9 @@ func (t *claimTable) indexClaim(c *Claim, isPresent bool) {
 	setClaim(&t.bySlot, slotKey+string(c.Volume), c, isPresent)
 	if len(c.PatternHash) > 0 {
 		setClaim(&t.byPattern, string(c.PatternHash)+slotKey, c, isPresent)
+	}
+	if c.IsConfirmed && !c.IsShared() {
+		setClaim(&t.confirmed, string(c.Volume)+string(c.WorkerKey)+slotKey, c, isPresent)
 	}
 	if c.FenceClockMs != 0 {
 		setClaim(&t.fenced, key, c, isPresent)
@@ -192,6 +196,29 @@ func (st *Store) ListSlotClaims(owner Owner, number uint32) []*Claim {
 // ListFencedClaims returns the claims on volume whose task on a removed worker may still write it.
 func (st *Store) ListFencedClaims(volume VolumeID) []*Claim {
 	return listClaims(&st.Volumes.claims.fenced, string(volume))
+}
+
+// ListConfirmedClaims iterates over the claims whose tasks have run with the local volume on w.
+func (st *Store) ListConfirmedClaims(volume VolumeID, w *Worker) iter.Seq[*Claim] {
+	return func(yield func(*Claim) bool) {
+		prefix := string(volume) + string(w.Spec.GetKey())
+		for key, c := range st.Volumes.claims.confirmed.Ascend(prefix) {
+			if !strings.HasPrefix(key, prefix) || !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// IsVolumeRequired reports whether volume has held data on w for a service that still exists. No task may then create it again:
+// that service would take the empty volume for its own. Deleting a volume after its services is deliberate.
+func (st *Store) IsVolumeRequired(volume VolumeID, w *Worker) bool {
+	for c := range st.ListConfirmedClaims(volume, w) {
+		if st.HasService(c.ServiceId) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsVolumeAdopted reports whether the volume of mount in the slot with number belongs to the cluster on w, even if w has not
