@@ -16,9 +16,9 @@ import (
 
 // publication is a service's part of the directory.
 type publication struct {
-	endpoints *directory.Node
+	endpoints endpointGroups
 	// The directory has publishedEndpoints under each of names, which are those of template.
-	publishedEndpoints *directory.Node
+	publishedEndpoints endpointGroups
 	names              []directory.Selection
 	template           *Template
 }
@@ -83,7 +83,7 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 		value = api.AppendEncoded([]byte{}, &endpoint)
 	}
 	key := directory.EncodeID(subject.ID)
-	s.publication.endpoints = s.publication.endpoints.Set(key, value, nil)
+	s.publication.endpoints.setEndpoint(key, value)
 	if endpoint.Hostname == "" {
 		return
 	}
@@ -108,25 +108,25 @@ func (st *Store) PublishService(s *Service) {
 	if s.Removed {
 		current = nil
 	}
+	p.endpoints.regroupEndpoints(!st.IsBelowLevel4())
 	if current == p.template && p.endpoints == p.publishedEndpoints {
 		return
 	}
-	key := directory.EncodeID(s.ID)
 	if current != p.template {
 		names := current.listNames()
 		if !slices.Equal(names, p.names) {
-			st.Trees.writeNames(key, p.names, nil, nil)
+			st.Trees.deleteEndpoints(s.ID, p.names, &p.publishedEndpoints)
 		}
 		if !st.IsBelowLevel3() {
 			// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
-			internalKey := directory.EncodeID(directory.HostsID) + key
+			internalKey := directory.EncodeID(directory.HostsID) + directory.EncodeID(s.ID)
 			st.Trees.writeNames(internalKey, p.template.listInternalNames(), nil, nil)
 			st.Trees.writeNames(internalKey, current.listInternalNames(), []byte{}, nil)
 		}
 		p.template, p.names = current, names
 	}
+	st.Trees.writeEndpoints(s.ID, p.names, &p.publishedEndpoints, &p.endpoints)
 	p.publishedEndpoints = p.endpoints
-	st.Trees.writeNames(key, p.names, []byte{}, p.endpoints)
 }
 
 func (tr *trees) writeNames(serviceKey string, all []directory.Selection, value []byte, endpoints *directory.Node) {

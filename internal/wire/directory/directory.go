@@ -8,14 +8,16 @@
 //	IngressScope       PORT/PROTOCOL          the same                 the same
 //	RoutesScope        a range of worker indexes -> workerpb.DirectoryRoutes
 //
-// All names of a service share one trie of endpoints. trie.go is the data structure, and proof.go transfers a Selection
-// to a worker, with evidence that nothing was added, changed or omitted.
+// All names of a service share its endpoints, which a large service divides among several leaves (EncodeGroupKey).
+// trie.go is the data structure, and proof.go transfers a Selection to a worker, with evidence that nothing was added,
+// changed or omitted.
 package directory
 
 import (
 	"cmp"
 	"encoding/binary"
 	"strconv"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -80,6 +82,15 @@ func DecodeID(key string) uint64 {
 	id, _ := binary.Uvarint([]byte(key))
 	return id
 }
+
+// EncodeGroupKey returns the key of a further leaf of a service, with its endpoints of one class. It starts with HostsID,
+// so a worker of feature level 3 takes them for hosts, which the service's own leaf hides.
+func EncodeGroupKey(serviceID uint64, class byte) string {
+	return EncodeID(HostsID) + EncodeID(serviceID) + string([]byte{class})
+}
+
+// DecodeServiceID returns HostsID, or the ID of the service to which a leaf with key under a name belongs.
+func DecodeServiceID(key string) uint64 { return DecodeID(strings.TrimPrefix(key, EncodeID(HostsID))) }
 
 // FormatIngressName returns the name of port in IngressScope.
 func FormatIngressName(port *api.Port) string {

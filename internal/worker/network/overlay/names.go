@@ -2,7 +2,9 @@ package overlay
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
+	"slices"
 
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -68,8 +70,13 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 	}
 	var record resolver.Name
 	elements, records, balanced := elementMap{}, recordMap{}, map[balancerKey][]endpoint{}
+	byService := map[uint64][]endpoint{}
 	for service := range services.ListLeaves() {
-		endpoints, serviceID := listEndpoints(service), directory.DecodeID(service.Key)
+		serviceID := directory.DecodeServiceID(service.Key)
+		byService[serviceID] = append(byService[serviceID], listEndpoints(service)...)
+	}
+	for _, serviceID := range slices.Sorted(maps.Keys(byService)) {
+		endpoints := byService[serviceID]
 		for _, e := range endpoints {
 			taskName := resolver.FormatTaskName(e.taskID)
 			pointer := resolver.Name{Pointer: cmp.Or(e.Hostname, taskName)}
