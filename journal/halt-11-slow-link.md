@@ -20,3 +20,6 @@ manager fetches 18 to 22 MB for 16 MB. Without the fix, three of the four cases 
 
 **Cost.** A faulty peer's false claim can delay the fetch of a final block by 100 ms. Up to two chunks or one response are still fetched more than once, at
 the start and at the end.
+
+The composed schedules no longer catch the planted bug "a chain is fetched one block at a time" in their 1,000 seeds, probably because catch-up now fetches the
+final chains on which it showed. That bug now names the test of an uncommitted chain, which catches it.

@@ -35,3 +35,6 @@ virtual time on the reference network, with one seed at 150 commands/s, while on
 | 3 | 53, 75 | 69, 95 |
 
 The stored strategies of the faulty manager never claim to be unavailable, so their figures do not include this.
+
+**New seeds,** with this and all other changes to consensus for feature level 4: 20,000 random schedules, 20,000 more with `smalllimits`, 3,000 composed ones and
+2,000 paced ones, from seed 91,000,000 on, without a failure.

@@ -29,7 +29,7 @@ var resourceBugs = []plantedBug{
 		name: "a chain is fetched one block at a time", file: "internal/consensus/fetch.go",
 		original:    "c.countAncestorsToRequest(missing, header)+1",
 		replacement: "uint64(1)",
-		test:        composedSchedules, tags: smallLimits,
+		test:        "internal/consensus TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips",
 	},
 	{
 		name: "the proposals of a past view are dropped at once", file: "internal/consensus/pending.go",
