@@ -65,7 +65,14 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 		delete(p.names, name)
 	}
 	if !name.IsNetwork() {
-		p.balancers.replace(name, planIngress(name.Name, services))
+		elements, balanced := elementMap{}, planIngress(name.Name, services)
+		for _, endpoints := range balanced {
+			for _, e := range endpoints {
+				addSentTag(elements, e)
+			}
+		}
+		p.elements.replace(name, elements)
+		p.balancers.replace(name, balanced)
 		return
 	}
 	var record resolver.Name
@@ -81,6 +88,7 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 			taskName := resolver.FormatTaskName(e.taskID)
 			pointer := resolver.Name{Pointer: cmp.Or(e.Hostname, taskName)}
 			elements[p.getPeerElement(name.Scope, e.address)] = ""
+			addSentTag(elements, e)
 			records[resolver.GetTaskKey(name.Scope, taskName)] = encodeRecord(
 				resolver.Name{Hosts: []netip.Addr{e.address}},
 			)

@@ -115,6 +115,7 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	}
 	address := task.Address.String()
 	elements[nftables.Element{Set: "tasks", Key: fmt.Sprintf("%q . %s", getLinkName(task.Address), address)}] = ""
+	addAcceptedTag(elements, taskID, task.Address)
 	for index, network := range task.Networks {
 		membership := nftables.Element{Set: "memberships", Key: fmt.Sprintf("%s . %d", address, index)}
 		elements[membership], elements[p.getPeerElement(network, task.Address)] = strconv.Itoa(

@@ -77,6 +77,9 @@ func listNumbers(first, count int) (numbers []int) {
 // ListTargetCounts returns the possible numbers of targets of a balancer.
 func (routerRules) ListTargetCounts() []int { return listNumbers(1, directory.MaxSelectedEndpoints) }
 
+// ListTagTTLs returns the possible values of taskTag.ttl.
+func (routerRules) ListTagTTLs() []int { return listNumbers(minTagTTL, maxTagTTL-minTagTTL+1) }
+
 // ListMembershipIndexes returns the indexes of a task's networks.
 func (r routerRules) ListMembershipIndexes() []int { return listNumbers(0, r.MembershipCount) }
 
@@ -116,7 +119,8 @@ func formatRules(fileName string, input any) (string, error) {
 		"egressFlow":  egressFlow, "ingressFlow": ingressFlow, "hostPortFlow": hostPortFlow,
 		"uplinkName": uplinkName, "vxlanName": vxlanName, "level2VXLANName": level2VXLANName,
 		"taskLinkPrefix": taskLinkPrefix,
-		"vxlanPort":      VXLANPort, "resolverPort": resolver.Port, "probePort": resolver.ProbePort,
+		"minTagTTL":      minTagTTL, "maxTagTTL": maxTagTTL, "datagramIDMask": datagramIDMask,
+		"vxlanPort": VXLANPort, "resolverPort": resolver.Port, "probePort": resolver.ProbePort,
 		"subnetMask": ConvertAddress(math.MaxUint32 &^ (directory.SubnetSize - 1)),
 	} {
 		functions[name] = func() any { return value }

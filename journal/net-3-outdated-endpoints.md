@@ -1,0 +1,30 @@
+# NET-3: an outdated endpoint led to another tenant's task
+
+Found by independent testers of the service networks and of the operator's tools (models).
+
+**Symptom.** A worker whose agent was stopped, cut off, or not yet moved to a restored cluster sent connections for one service to a task of another
+service, on an internal network.
+
+**Cause.** Only the sender checked a connection, against a copy of the directory without a time limit. The receiver had given the address to another task.
+
+**Rejected designs.**
+
+- Letting the copy expire stops traffic without a quorum.
+- Checking the source against the receiver's copy refuses valid clients: that copy has only 64 tasks of a service, and ages too. An ingress connection has no
+  source task.
+- Not reusing addresses while a worker is down exhausts the subnet, and does not cover a restore.
+- Refusing workers that are marked down leaves the 10 s before the mark open.
+
+**Fix.** The sender writes a hash of the expected task's ID into the TTL and the IP identification, and the receiver refuses a packet with the tag of another
+task. A worker checks its connections to its own tasks too. Task IDs are not reused, and a restore skips ahead. No feature level is needed.
+
+**Test.** `TestOutdatedEndpointDoesNotLeadToAnotherTask` runs two routers in the kernel, with TCP, UDP, fragments and an ingress port.
+
+**Cost and limits.**
+
+- Each endpoint has two more elements in the router's table, and each local task up to six. A request packet needs one more lookup on each worker.
+- A task sees a TTL between 129 and 219.
+- The header has room for 22 bits of a tag in a SYN, 15 in a datagram with the DF flag, and 6 in one that may be fragmented. A constant identification there
+  would mix the fragments of different datagrams. So such a datagram still passes for 1 in 90 reused addresses.
+- The tag is not secret. A deployer who creates millions of tasks, or 46,000 for UDP, can get a matching one while a worker is outdated.
+- A worker of release 0.3.0 writes no tag, and its packets pass as before, unless their TTL is in the range of the tags.
