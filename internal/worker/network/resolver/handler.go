@@ -28,18 +28,34 @@ type handler struct {
 	listServers func() []string
 
 	mutex       sync.Mutex
-	queryCounts map[netip.Addr]int
+	queryCounts map[queryClass]int
+}
+
+// queryClass holds the queries that share a limit. Those that wait for an upstream server have their own, so that its
+// outage does not affect service names.
+type queryClass struct {
+	source      netip.Addr
+	isForwarded bool
 }
 
 func newHandler(directory Directory, listServers func() []string) *handler {
-	return &handler{directory: directory, listServers: listServers, queryCounts: map[netip.Addr]int{}}
+	return &handler{directory: directory, listServers: listServers, queryCounts: map[queryClass]int{}}
 }
 
-func (h *handler) countQuery(source netip.Addr, delta int) int {
+func (h *handler) countQuery(class queryClass, delta int) int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.queryCounts[source] += delta
-	return h.queryCounts[source]
+	h.queryCounts[class] += delta
+	return h.queryCounts[class]
+}
+
+// runLimited returns the result of respond, or a refusal of query if class has maxClientQueries in progress.
+func (h *handler) runLimited(class queryClass, query *dns.Msg, respond func() *dns.Msg) *dns.Msg {
+	defer h.countQuery(class, -1)
+	if h.countQuery(class, 1) > maxClientQueries {
+		return new(dns.Msg).SetRcode(query, dns.RcodeRefused)
+	}
+	return respond()
 }
 
 // ServeDNS implements dns.Handler.
@@ -49,10 +65,10 @@ func (h *handler) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 	response := new(dns.Msg).SetRcode(query, dns.RcodeRefused)
 	var client Client
 	if len(query.Question) == 1 && h.directory.readRecord(GetClientKey(source), &client) {
-		if h.countQuery(source, 1) <= maxClientQueries {
-			response = h.buildResponse(source, client, query, protocol)
-		}
-		h.countQuery(source, -1)
+		response = h.runLimited(queryClass{source, false}, query, func() *dns.Msg { return h.buildResponse(source, client, query) })
+	}
+	if response == nil {
+		response = h.runLimited(queryClass{source, true}, query, func() *dns.Msg { return h.fetchResponse(client, query, protocol) })
 	}
 	if protocol == "udp" {
 		size := dns.MinMsgSize
@@ -65,7 +81,8 @@ func (h *handler) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 	_ = writer.WriteMsg(response)
 }
 
-func (h *handler) buildResponse(source netip.Addr, client Client, query *dns.Msg, protocol string) *dns.Msg {
+// buildResponse returns nil if query must be forwarded.
+func (h *handler) buildResponse(source netip.Addr, client Client, query *dns.Msg) *dns.Msg {
 	question := query.Question[0]
 	name := strings.ToLower(strings.TrimSuffix(question.Name, "."))
 	found, isCertain := h.findAnswer(client.Networks, name)
@@ -88,10 +105,16 @@ func (h *handler) buildResponse(source netip.Addr, client Client, query *dns.Msg
 	case client.HasNextServer:
 		response.Rcode = dns.RcodeRefused
 	default:
-		if forwarded := forwardQuery(query, protocol, h.listUpstreams(client)); forwarded != nil {
-			return forwarded
-		}
-		response.Rcode = dns.RcodeServerFailure
+		return nil
+	}
+	return response
+}
+
+func (h *handler) fetchResponse(client Client, query *dns.Msg, protocol string) *dns.Msg {
+	response := forwardQuery(query, protocol, h.listUpstreams(client))
+	if response == nil {
+		response = new(dns.Msg).SetRcode(query, dns.RcodeServerFailure)
+		response.RecursionAvailable = true
 	}
 	return response
 }
@@ -158,12 +181,10 @@ type lookup struct {
 
 func (l *lookup) findAnswer(name string) *answer {
 	record := l.findName(name)
-	switch {
-	case len(record.Services) > 0:
+	if len(record.Services) > 0 {
 		return &answer{addresses: record.Services}
-	case len(record.Hosts) > 0 && len(l.pending) == 0:
-		return &answer{addresses: record.Hosts}
 	}
+	hosts := record.Hosts
 	if label, service, _ := strings.Cut(name, "."); service != "" && (label == "tasks" || label == "peers") {
 		record = l.findName(service)
 		switch {
@@ -179,6 +200,10 @@ func (l *lookup) findAnswer(name string) *answer {
 		if l.directory.readRecord(GetTaskKey(network, name), &task) {
 			return &answer{addresses: task.Hosts, pointer: task.Pointer}
 		}
+	}
+	// A deployer chooses any host name, so it must hide no other kind of name.
+	if len(hosts) > 0 && len(l.pending) == 0 {
+		return &answer{addresses: hosts}
 	}
 	return nil
 }

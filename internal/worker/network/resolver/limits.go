@@ -18,7 +18,8 @@ const (
 	upstreamDelay = time.Second
 	// pollInterval is the time between checks of the records while a query waits for them.
 	pollInterval = 10 * time.Millisecond
-	// maxClientQueries bounds the queries of one task that are in progress.
+	// maxClientQueries bounds the queries of one task that are being looked up, and separately those that are being
+	// forwarded.
 	maxClientQueries = 256
 	// maxRequests bounds the files of requested names, also while no agent removes any.
 	maxRequests = 2048
