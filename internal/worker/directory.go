@@ -3,9 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"math/rand/v2"
-	"path/filepath"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -14,8 +12,6 @@ import (
 	"github.com/quorate/quorate/internal/worker/guard"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
-
-const directoryFileName = "endpoints.json"
 
 // directoryResponse is an unverified update with its stream.
 type directoryResponse struct {
@@ -28,7 +24,7 @@ type directoryResponse struct {
 type directoryPoller struct {
 	*Agent
 	mirror       *discovery.Mirror
-	path         string
+	files        *directoryFiles
 	managerIndex int
 }
 
@@ -37,13 +33,21 @@ func (a *Agent) startDirectoryPoller(ctx context.Context) {
 	if a.config.Endpoints == nil {
 		return
 	}
-	p := &directoryPoller{a, discovery.NewMirror(a.config.Key.Public()), filepath.Join(a.config.DataDirectory, directoryFileName), rand.N(certificate.ManagerCount)}
-	if err := p.mirror.Load(p.path, a.config.Trust.ClusterID()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		a.config.Logger.Warn("cannot read the stored endpoints; fetching them again", "path", p.path, "error", err)
+	p := &directoryPoller{Agent: a, files: newDirectoryFiles(&a.config), managerIndex: rand.N(certificate.ManagerCount)}
+	var isLost bool
+	p.mirror, isLost = p.files.loadMirror(a.config.Key.Public())
+	p.takeRefreshes()
+	// An empty view would replace a data path that still works, and open its internal networks.
+	if !isLost {
+		a.config.Endpoints.ApplyView(a.config.Key.Public(), p.mirror.GetView())
 	}
-	a.config.Endpoints.ApplyView(a.config.Key.Public(), p.mirror.GetView())
 	a.directoryResponses = make(chan directoryResponse, certificate.ManagerCount)
-	a.background.Go(func() { p.run(ctx) })
+	writerContext, stopWriter := context.WithCancel(context.WithoutCancel(ctx))
+	a.background.Go(func() { p.files.writeDurableFiles(writerContext) })
+	a.background.Go(func() {
+		defer stopWriter()
+		p.run(ctx)
+	})
 }
 
 // queueDirectoryUpdate passes on one update for each request of s, and never blocks.
@@ -92,15 +96,26 @@ func (p *directoryPoller) selectNextSession() *managerStream {
 	return p.streams[p.managerIndex]
 }
 
+func (p *directoryPoller) takeRefreshes() []discovery.Refresh {
+	if consumer, isDataPath := p.config.Endpoints.(discovery.DataPath); isDataPath {
+		return consumer.TakeRefreshes()
+	}
+	return nil
+}
+
 func (p *directoryPoller) sendRequest() {
+	// In this order, selections and mark cover the task of each refresh.
+	refreshes := p.takeRefreshes()
 	selections := p.config.Endpoints.ListSelections()
 	_, mark, hasLease := p.getAuthority()
+	p.mirror.AddRefreshes(refreshes, mark)
 	if !hasLease {
 		return
 	}
 	if p.mirror.Subscribe(selections, mark) {
 		p.publishView()
 	}
+	p.mirror.FinishRefreshes()
 	if s := p.selectNextSession(); s != nil && len(selections) > 0 {
 		s.awaitsDirectory.Store(true)
 		s.stream.Send(&workerpb.WorkerRequest{Directory: p.mirror.CreateRequest()})
@@ -121,6 +136,7 @@ func (p *directoryPoller) acceptUpdate(response directoryResponse) {
 	hasChanged, err := p.mirror.AcceptUpdate(response.update, managers)
 	if hasChanged {
 		p.publishView()
+		p.mirror.FinishRefreshes()
 	}
 	if errors.Is(err, directory.ErrUnknownReference) {
 		p.sendRequest()
@@ -132,9 +148,7 @@ func (p *directoryPoller) acceptUpdate(response directoryResponse) {
 // publishView stores the view before the consumer gets it, so that a restart does not bring back older endpoints.
 func (p *directoryPoller) publishView() {
 	if !p.config.KeepsEndpointsInMemory {
-		if err := p.mirror.Save(p.path, p.config.Trust.ClusterID()); err != nil {
-			p.config.Logger.Warn("cannot store the endpoints", "error", err)
-		}
+		p.files.storeMirror(p.mirror)
 	}
 	p.config.Endpoints.ApplyView(p.config.Key.Public(), p.mirror.GetView())
 }

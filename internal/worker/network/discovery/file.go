@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/guard"
@@ -28,8 +26,8 @@ type storedCopy struct {
 	Proof     []byte              `json:"proof"`
 }
 
-// Save durably replaces the file at path with the copies, which are of the cluster with clusterID.
-func (m *Mirror) Save(path string, clusterID certificate.Hash) error {
+// Encode returns the content of a file with the copies, which are of the cluster with clusterID.
+func (m *Mirror) Encode(clusterID certificate.Hash) ([]byte, error) {
 	stored := storedMirror{FormatVersion: fileVersion, ClusterID: clusterID, Newest: m.newest}
 	for selection, held := range m.subscriptions {
 		if held.root != nil {
@@ -37,11 +35,7 @@ func (m *Mirror) Save(path string, clusterID certificate.Hash) error {
 			stored.Copies = append(stored.Copies, storedCopy{selection, held.position, held.root.GetHash(), proof})
 		}
 	}
-	encoded, err := json.Marshal(stored)
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, encoded, 0o600)
+	return json.Marshal(stored)
 }
 
 // Load adds the copies in the file at path. After a restore, the file is of another cluster than clusterID. Its copies

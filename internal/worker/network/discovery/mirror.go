@@ -24,7 +24,8 @@ type Consumer interface {
 	ListSelections() []directory.Selection
 	// GetSelectionSignal returns a channel that receives when the consumer is waiting for a new selection. It may be nil.
 	GetSelectionSignal() <-chan struct{}
-	// ApplyView is called with the stored view before any task is prepared, and then after every change.
+	// ApplyView is called with the stored view before any task is prepared, and then after every change. If the
+	// stored view is unreadable, the first call follows the first update.
 	ApplyView(workerKey certificate.PublicKey, view View)
 }
 
@@ -43,7 +44,8 @@ type Mirror struct {
 	workerKey     certificate.PublicKey
 	subscriptions map[directory.Selection]*subscription
 	// newest is the highest position that the worker has verified.
-	newest guard.Position
+	newest    guard.Position
+	refreshes []pendingRefresh
 }
 
 // NewMirror returns a mirror without subscriptions.
@@ -86,6 +88,10 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 			if query.Digest = selection.ComputeDigest(selection.FindContent(held.root)); !held.needsWholeProof {
 				query.BaseHeight = held.position.Height
 			}
+		}
+		if m.needsRefresh(selection) {
+			// A manager does not respond to a digest that is current.
+			query.Digest = nil
 		}
 		byteCount += query.SizeVT()
 		if byteCount > maxRequestBytes || len(request.Queries) == maxRequestQueries {

@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -48,7 +49,7 @@ func createMirror(epoch *linktest.Epoch) *Mirror {
 func TestNoManagerCanChangeOrRollBackACopy(t *testing.T) {
 	replaced := linktest.NewEpoch(t)
 	epoch, path := replaced.Replace(t, 0, 5), filepath.Join(t.TempDir(), "endpoints")
-	require.NoError(t, createMirror(epoch).Save(path, epoch.Trust.ClusterID()))
+	require.NoError(t, os.WriteFile(path, lo.Must(createMirror(epoch).Encode(epoch.Trust.ClusterID())), 0o600))
 	genuine, forged := createUpdate(epoch, 11, "next", 0, 0, 1, 2), createUpdate(epoch, 11, "forged", 0, 0, 1)
 	for name, update := range map[string]*workerpb.DirectoryUpdate{
 		"older":             createUpdate(epoch, 9, "older", 0, 0, 1, 2),
@@ -98,7 +99,7 @@ func TestUnknownReferenceIsFollowedByAWholeProof(t *testing.T) {
 func TestCopiesServeUntilTheFirstUpdateOfARestoredCluster(t *testing.T) {
 	lost, restored, path := linktest.NewEpoch(t), linktest.NewEpoch(t), filepath.Join(t.TempDir(), "endpoints")
 	m := NewMirror(certificate.PublicKey{})
-	require.NoError(t, errors.Join(createMirror(lost).Save(path, lost.Trust.ClusterID()), m.Load(path, restored.Trust.ClusterID())))
+	require.NoError(t, errors.Join(os.WriteFile(path, lo.Must(createMirror(lost).Encode(lost.Trust.ClusterID())), 0o600), m.Load(path, restored.Trust.ClusterID())))
 	expectName(t, m, "current")
 	lo.Must(m.AcceptUpdate(createUpdate(restored, 2, "restored", 0, 0, 1, 2), restored.Trust.Current()))
 	expectName(t, m, "restored")

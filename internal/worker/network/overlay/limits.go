@@ -15,6 +15,8 @@ const (
 	hostCheckInterval = 700 * time.Millisecond
 	// updateTimeout bounds one update of the kernel's state.
 	updateTimeout = time.Minute
+	// refreshTimeout bounds the wait of a new task for current copies of its networks. It allows for four polls.
+	refreshTimeout = 2500 * time.Millisecond
 	// problemDelay is how long a fault must resist repair before the worker reports it.
 	problemDelay = 3 * time.Second
 

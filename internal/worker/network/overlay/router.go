@@ -22,7 +22,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
@@ -56,6 +55,8 @@ type localTask struct {
 	process *taskProcess
 	// isAdopted is set if an earlier agent has started the task.
 	isAdopted bool
+	// refreshes holds what the task waits for before it is connected.
+	refreshes []discovery.Refresh
 }
 
 // Config configures a Router.
@@ -67,7 +68,7 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Router implements discovery.Consumer for the containers of one worker.
+// Router implements discovery.DataPath for the containers of one worker.
 type Router struct {
 	site *site
 	// changed wakes the goroutine that writes the kernel's state, and selectionsChanged the agent's poller.
@@ -86,6 +87,11 @@ type Router struct {
 	isWritten               bool
 	// receivedView is the argument of ApplyView, and view is that with retained networks. Both are nil at first.
 	receivedView, view discovery.View
+	// viewVersion is the version of view.
+	viewVersion uint64
+	// refreshes holds the requests that the poller has not taken. None is made before hasPoller is set.
+	refreshes []discovery.Refresh
+	hasPoller bool
 }
 
 // inputs is a change of what the kernel's state derives from.
@@ -215,12 +221,7 @@ func (r *Router) setTask(taskID uint64, task *localTask) uint64 {
 func (r *Router) AddTask(taskID uint64, attachment *Attachment) (version uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, network := range attachment.Networks {
-		if _, isFetched := r.receivedView[directory.Selection{Scope: network}]; !isFetched {
-			r.selectionsChanged.Notify()
-		}
-	}
-	return r.setTask(taskID, &localTask{Attachment: attachment})
+	return r.setTask(taskID, &localTask{Attachment: attachment, refreshes: r.requestRefreshes(attachment.Networks)})
 }
 
 // ConnectTask gives the network namespace of the process with pid the interface of an added task.
@@ -231,6 +232,7 @@ func (r *Router) ConnectTask(ctx context.Context, taskID, version uint64, pid in
 	if task == nil {
 		return fmt.Errorf("the router has no task %d", taskID)
 	}
+	version = r.waitForRefreshes(ctx, task, version)
 	process, processErr := r.site.findProcess(pid)
 	err := cmp.Or(processErr, checkHostPorts(task.HostPorts), r.waitForVersion(ctx, version))
 	if err == nil {

@@ -24,6 +24,7 @@ func (r *Router) ApplyView(workerKey certificate.PublicKey, view discovery.View)
 	r.receivedView, r.view = view, r.retainGrownNetworks(view)
 	r.pending.view, r.pending.workerKey = r.view, workerKey
 	r.version++
+	r.viewVersion = r.version
 	r.changed.Notify()
 }
 
