@@ -95,8 +95,11 @@ func TestIngressPortBelongsToOneService(t *testing.T) {
 		_, err := o.DeployService(s.nextCommandID(), &api.DeployService{Spec: makeNetworkedSpec("other", "v1", 1, 8080)}, s.resolveSecret)
 		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `8080/tcp belongs to service "web"`)
 		s.submitDeploy(o, makeNetworkedSpec("web", "v1", 1, 8081))
+	})
+	s.runUntilSettled()
+	s.runBlock(func(o *Orchestrator) {
 		s.submitDeploy(o, makeNetworkedSpec("other", "v1", 1, 8080))
-		_, err = o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "web"}, s.resolveSecret)
+		_, err := o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "web"}, s.resolveSecret)
 		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `8080/tcp belongs to service "other"`)
 	})
 }

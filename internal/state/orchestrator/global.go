@@ -102,10 +102,16 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 		if s.PhaseCounts[store.PhaseUnplaced] == 0 {
 			continue
 		}
-		if sl := s.GetSlot(number); sl != nil && sl.Phase == store.PhaseUnplaced && c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(sl, w), number) {
+		if sl := s.GetSlot(number); sl != nil && sl.Phase == store.PhaseUnplaced && c.canPlaceGlobalSlot(s, sl, w) {
 			s = c.store.EditService(index)
 			c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
 			c.store.Queues.Enqueue(s)
 		}
 	}
+}
+
+// canPlaceGlobalSlot reports whether w takes the next task of its slot sl, beside the predecessor or in place of it.
+func (c *replicaController) canPlaceGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(sl, w), w.Index+1) ||
+		!c.store.IsBelowLevel4() && c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(sl)) != nil
 }

@@ -44,14 +44,15 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 // gainsNothingByStop reports whether the stop of t, whose worker does not take its successor, would leave that successor
 // without a worker all the same. t then keeps running for as long as the update has to wait.
 func (c *rolloutController) gainsNothingByStop(s *store.Service, t *store.Task) bool {
-	if c.store.IsBelowLevel3() || s.IsGlobal() {
-		return false
+	if c.store.IsBelowLevel4() {
+		return c.gainsNothingByStopAtLevel3(s, t)
 	}
-	w, r := c.store.GetWorkerOf(t.ID), s.Config.ParsedRevision
-	// Several tasks of the service may have to stop before one successor fits.
-	mayMakeRoom := w.IsSchedulable() && w.CouldRun(r) &&
-		w.CountTasks(func(other *store.Task) bool { return other.Template.ServiceID == s.ID && other.Slot != t.Slot }) > 0
-	return !mayMakeRoom || c.scheduler.FindVolumeAffinity(r, t.Slot).IsRestricted
+	return !c.acceptsInPlaceOf(t, s.Config.ParsedRevision)
+}
+
+// acceptsInPlaceOf reports whether the worker of t would take a task of r in the slot of t, once t has exited.
+func (c *rolloutController) acceptsInPlaceOf(t *store.Task, r *store.ParsedRevision) bool {
+	return c.scheduler.AcceptsInSlot(c.store.GetWorkerOf(t.ID).CopyWithoutTask(t.ID), r, t.Slot)
 }
 
 // hasUnplacedReplicas reports whether a task that is held on another worker than its predecessor's may take the room of a
@@ -79,7 +80,7 @@ func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID u
 		return nil
 	}
 	w := c.store.GetWorkerOf(predecessorID)
-	if !c.scheduler.AcceptsInSlot(w.CopyWithoutTask(predecessorID), r, c.store.FindTask(predecessorID).Slot) ||
+	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) ||
 		len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
 		return nil
 	}

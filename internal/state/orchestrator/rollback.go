@@ -5,7 +5,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/store"
 )
 
 // RollbackService makes an earlier spec the current one, as a new revision, and returns the spec version.
@@ -18,14 +17,15 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 	if o.store.IsLevel1() {
 		number = cmp.Or(number, s.Config.Number-1)
 	} else {
-		secrets = preferWorkingSecrets(s.Config, secrets)
+		// A rollback also undoes a secret update that failed.
+		secrets = preferSecretsOf(cmp.Or(s.Config.Fallback.GetSpec(), s.Config.Spec), secrets)
 	}
 	target, err := s.FindRollbackTarget(number)
 	if err != nil {
 		return 0, err
 	}
 	next := target.GetSpec().CloneVT()
-	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckDirectoryNames(s, next)); err != nil {
+	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
 	}
 	s = o.store.EditService(s.GetIndex())
@@ -49,11 +49,11 @@ func (o *Orchestrator) DiscardFallback(name string) {
 	o.store.Queues.Enqueue(s)
 }
 
-// preferWorkingSecrets returns a resolver that selects the secret versions of the newest revision that succeeded, so
-// that a rollback also undoes a secret update that failed. Other secrets resolve to their newest versions.
-func preferWorkingSecrets(c *store.ServiceConfig, newest SecretResolver) SecretResolver {
+// preferSecretsOf returns a resolver that selects the secret versions in preferred. Other secrets resolve to their newest
+// versions.
+func preferSecretsOf(preferred *api.ServiceSpec, newest SecretResolver) SecretResolver {
 	return func(name string) (version uint64, digest []byte, found bool) {
-		for _, reference := range cmp.Or(c.Fallback.GetSpec(), c.Spec).GetTask().GetSecrets() {
+		for _, reference := range preferred.GetTask().GetSecrets() {
 			if reference.GetName() == name {
 				return reference.GetVersion(), reference.GetDigest(), true
 			}

@@ -38,9 +38,14 @@ func (c *rolloutController) advanceRollout(s *store.Service) {
 		c.failStalledRollout(s)
 		// A failure can change the number of slots, and a rollback must repair slots before they are filled.
 		c.work.endTurn()
-	case r.Stage == store.StageMonitoring:
+	case r.Stage == store.StageMonitoring && !c.awaitsNewSlots(s):
 		c.completeRollout(s)
 	}
+}
+
+// awaitsNewSlots reports whether fillSlots has yet to try a replica that belongs to the rollout.
+func (c *rolloutController) awaitsNewSlots(s *store.Service) bool {
+	return s.IsNextSlotInRollout() && !s.Blocked && !c.store.IsBelowLevel4()
 }
 
 // awaitsReadiness reports whether a rollout that has taken all the slots that it may needs a task to become ready.
@@ -118,12 +123,26 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 		c.effects.emitEvent("rollout.paused", s.GetName(), r.Message)
 		return
 	}
+	if err := c.checkFallback(s, fallback); err != nil {
+		r.Message += fmt.Sprintf("; it cannot return to revision %d: %v", fallback.GetRevision(), err)
+		c.effects.emitEvent("rollout.paused", s.GetName(), r.Message)
+		return
+	}
 	message := fmt.Sprintf("revision %d failed, so the service returns to revision %d: %s", s.Config.Number, fallback.GetRevision(), reason)
 	c.revisions.rollBack(s, fallback.GetSpec(), store.DeferCause(r.Cause))
 	if r.Message = message; !c.store.IsLevel1() {
 		c.revisions.incrementVersion(s)
 	}
 	c.effects.emitEvent("rollout.rollback", s.GetName(), message)
+}
+
+// checkFallback applies the checks of a manual rollback to an automatic one. They can fail only for an update that began
+// below feature level 4, which did not reserve the ports of fallback.
+func (c *rolloutController) checkFallback(s *store.Service, fallback *api.Revision) error {
+	if c.store.IsBelowLevel4() {
+		return nil
+	}
+	return c.store.CheckPortsAndNames(s, fallback.GetSpec())
 }
 
 func (c *rolloutController) completeRollout(s *store.Service) {

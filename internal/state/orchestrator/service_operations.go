@@ -32,8 +32,11 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		}
 	}
 	next.Replicas = nil
+	if existing != nil && !o.store.IsBelowLevel4() {
+		secrets = keepStatedSecrets(existing.Config.Spec, operation.GetSpec(), secrets)
+	}
 	if err := cmp.Or(checkWriteMode(operation, existing), o.selectRuntime(existing, next), resolveSecrets(next, secrets),
-		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckDirectoryNames(existing, next)); err != nil {
+		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
 
@@ -45,7 +48,12 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	}
 	s := o.store.EditService(existing.GetIndex())
 	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1()
+	previousRollout := s.Rollout.Number
 	revised, resized := o.updateSpec(s, next, cause), o.revisions.setReplicas(s, replicas, cause)
+	if s.Rollout.Number != previousRollout && !o.store.IsBelowLevel4() {
+		// The replicas that this deploy adds belong to its rollout.
+		s.Rollout.Replicas = replicas
+	}
 	if resized && beginsUpdate {
 		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
 	} else if resized {
@@ -81,7 +89,22 @@ func checkWriteMode(operation *api.DeployService, existing *store.Service) error
 	return nil
 }
 
-// resolveSecrets sets the secret references of next to the newest versions.
+// keepStatedSecrets returns a resolver that selects the version in current of each secret for which requested states a
+// version other than the newest. A spec that was read from the service thus does not undo the rollback of a secret.
+func keepStatedSecrets(current, requested *api.ServiceSpec, newest SecretResolver) SecretResolver {
+	inUse := preferSecretsOf(current, newest)
+	return func(name string) (version uint64, digest []byte, found bool) {
+		version, digest, found = newest(name)
+		for _, reference := range requested.GetTask().GetSecrets() {
+			if stated := reference.GetVersion(); reference.GetName() == name && stated != 0 && stated != version {
+				return inUse(name)
+			}
+		}
+		return version, digest, found
+	}
+}
+
+// resolveSecrets sets the secret references of next to the versions that secrets selects.
 func resolveSecrets(next *api.ServiceSpec, secrets SecretResolver) error {
 	for _, secret := range next.GetTask().GetSecrets() {
 		var found bool

@@ -26,9 +26,6 @@ const (
 // it is of the same service and in slotNumber: the worker waits for its exit. slotNumber is 0 to make no such exception.
 func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) Shortage {
 	requested, limit := r.Template, r.Spec.GetPlacement().GetMaxReplicasPerWorker()
-	isReplaced := func(t *store.Task) bool {
-		return t.IsStopping() && t.Slot == slotNumber && t.Template.ServiceID == requested.ServiceID
-	}
 	w = w.CopyWithoutReservation(requested.ServiceID, slotNumber)
 	switch {
 	case w.HasReservedPort(requested.Ports):
@@ -37,7 +34,7 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 		return ShortageCPU
 	case w.Free.MemoryMiB < requested.Demand.MemoryMiB:
 		return ShortageMemory
-	case slices.ContainsFunc(requested.Ports, func(port string) bool { return w.UsesPort(port, isReplaced) }):
+	case sc.store.HasPortConflict(w, requested, slotNumber):
 		return ShortagePort
 	case limit != 0 && sc.countReplicasOn(w, requested.ServiceID, slotNumber) >= limit:
 		return ShortageReplicaLimit

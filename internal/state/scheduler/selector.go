@@ -92,9 +92,8 @@ func (sc *Scheduler) resetSelector(s *store.Service, r *store.ParsedRevision) *S
 func (sc *Scheduler) NewTargetSelector(s *store.Service, r *store.ParsedRevision) *Selector {
 	p := sc.resetSelector(s, r)
 	p.root.members, p.eligible = sc.store.WorkerSets.All, sc.store.WorkerSets.FilterByConstraints(&p.arena, sc.store.WorkerSets.Schedulable, r)
-	for _, port := range r.Template.Ports {
-		p.eligible = sc.store.WorkerSets.FilterByTerm(&p.arena, p.eligible, port, true)
-	}
+	p.eligible = sc.store.WorkerSets.FilterByHostPorts(&p.arena, p.eligible, r.Template)
+	sc.store.Block.SearchCost += sc.store.MeasureHostPortCost(r.Template)
 	p.root.exhausted = len(p.eligible) == 0
 	return p
 }

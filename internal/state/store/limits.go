@@ -66,6 +66,9 @@ const (
 // has the other costs and the budgets. All managers must agree on them, and on where they are charged.
 const SlotWriteCost = 8
 
+// hostPortCost is what each host port adds to the cost of a task's start, and of a search for its worker.
+const hostPortCost = 4
+
 // Thresholds of evictions.
 const (
 	// EvictionDelayMs is how long a worker is down before its eviction. Workers that fail together are marked down

@@ -38,8 +38,9 @@ type ServiceConfig struct {
 	// Retained holds the earlier revisions that slots may have, oldest first. It is empty unless a rollout is unfinished.
 	// Each entry also stands for the revisions between it and the previous entry, which replaced no task.
 	Retained []*ParsedRevision
-	// footprint is derived by SetConfig.
-	footprint specFootprint
+	// footprint and publishedPorts are derived by SetConfig, from ListActiveSpecs.
+	footprint      specFootprint
+	publishedPorts []publishedPort
 }
 
 func (c *ServiceConfig) measureSize() (size int) {
@@ -153,6 +154,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	st.SetBlocked(s, false)
 	if next != nil {
 		next.footprint = measureSpecFootprint(next)
+		next.publishedPorts = listPublishedPorts(slices.Collect(next.ListActiveSpecs())...)
 	}
 	st.retainConfig(s, next, 1)
 	st.retainConfig(s, s.Config, -1)

@@ -118,9 +118,7 @@ func (st *Store) WriteTask(previous, next *Task) {
 	}
 	// A host port stays reserved until the exit is confirmed.
 	if previous == nil || next == nil {
-		for _, port := range subject.Template.Ports {
-			st.WorkerSets.indexTerm(port, w.Index, next != nil || w.UsesPort(port, nil))
-		}
+		st.indexHostPorts(w, subject, next != nil)
 	}
 	// A new or released task can keep the stopping tasks of its slot from counting toward a replica limit.
 	isNewOrReleased := next != nil && (previous == nil || (previous.Held && !next.Held))

@@ -99,13 +99,7 @@ func (w *Worker) CopyWithoutTask(id uint64) *Worker {
 	remaining := *w
 	remaining.Tasks = slices.Clone(w.Tasks)
 	remaining.deleteTask(id)
-	remaining.ReserveResources(w.Tasks[w.findTaskPosition(id)].Template.Demand, -1)
+	remaining.omittedTask = w.Tasks[w.findTaskPosition(id)]
+	remaining.ReserveResources(remaining.omittedTask.Template.Demand, -1)
 	return &remaining
-}
-
-// UsesPort reports whether a task on the worker, other than those that ignore selects, reserves port.
-func (w *Worker) UsesPort(port string, ignore func(*Task) bool) bool {
-	return slices.ContainsFunc(w.Tasks, func(t *Task) bool {
-		return slices.Contains(t.Template.Ports, port) && (ignore == nil || !ignore(t))
-	})
 }

@@ -82,8 +82,13 @@ type prefixUsage struct {
 	referenceCount int
 }
 
-// UpdateFootprint brings the sums up to date with s. Operations and sealService call it.
+// UpdateFootprint brings the sums and the port reservations up to date with s. Operations and sealService call it.
 func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
+	if s.Removed {
+		st.portReservations.update(s, nil)
+	} else {
+		st.portReservations.update(s, s.Config.publishedPorts)
+	}
 	var next footprint
 	if !isDeleted {
 		next = footprint{specFootprint: s.Config.footprint, exists: true, stoppingTasks: uint32(s.Tasks.Stopping - s.Tasks.LostStopping)}

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/quorate/quorate/internal/state/bitmap"
+
 // WakeList holds the wait groups whose demand the free resources of some freed workers may cover. No budget bounds the
 // comparison of each such worker with each group, so the groups are first narrowed down for all workers together.
 type WakeList struct {
@@ -8,6 +10,17 @@ type WakeList struct {
 	groups []waitEntry
 	// admissions is indexed by class, and holds what is known about the current worker.
 	admissions []admission
+	// workers holds the freed workers that are schedulable.
+	workers bitmap.Set
+	// portFilters is indexed by class.
+	portFilters []portFilter
+	arena       bitmap.Arena
+}
+
+// portFilter holds the freed workers on which the host ports of a class are free, once isKnown is set.
+type portFilter struct {
+	isKnown bool
+	workers bitmap.Set
 }
 
 // waitEntry is what a search needs of a wait group. Store.Satisfiable holds it by value, which saves a cache miss.
@@ -31,6 +44,7 @@ func (st *Store) NewWakeList(indexes []uint32) WakeList {
 	var most Resources
 	for _, index := range indexes {
 		if w := st.Workers.Get(index); w != nil && w.IsSchedulable() {
+			list.workers = list.workers.AddInPlace(index)
 			most = Resources{
 				max(most.CPUMillis, w.Free.CPUMillis), max(most.MemoryMiB, w.Free.MemoryMiB), max(most.SpecKiB, w.Free.SpecKiB),
 			}
@@ -52,7 +66,7 @@ func (st *Store) NewWakeList(indexes []uint32) WakeList {
 		group.class = class
 		list.groups = append(list.groups, group)
 	}
-	list.admissions = make([]admission, len(classes))
+	list.admissions, list.portFilters = make([]admission, len(classes)), make([]portFilter, len(classes))
 	return list
 }
 
@@ -63,7 +77,7 @@ func (l *WakeList) WakeGroups(w *Worker, hasRoom func(*ParsedRevision) bool) {
 	// A group that is awake needs no comparison with further workers.
 	asleep := l.groups[:0]
 	for _, group := range l.groups {
-		if !w.Free.Covers(group.demand) || !l.isAdmitted(w, group) || !hasRoom(group.revision) {
+		if !w.Free.Covers(group.demand) || !l.isAdmitted(w, group) || !l.hasFreePorts(w, group) || !hasRoom(group.revision) {
 			asleep = append(asleep, group)
 			continue
 		}
@@ -78,6 +92,18 @@ func (l *WakeList) isAdmitted(w *Worker, group waitEntry) bool {
 		*known = admission{isKnown: true, isAdmitted: group.revision.Placement.Admits(w.Terms)}
 	}
 	return known.isAdmitted
+}
+
+// hasFreePorts reads the index of each host port of a class once, whatever the number of workers.
+func (l *WakeList) hasFreePorts(w *Worker, group waitEntry) bool {
+	if len(group.revision.Template.Ports) == 0 {
+		return true
+	}
+	filter := &l.portFilters[group.class]
+	if !filter.isKnown {
+		*filter = portFilter{isKnown: true, workers: l.store.WorkerSets.FilterByHostPorts(&l.arena, l.workers, group.revision.Template)}
+	}
+	return filter.workers.Has(w.Index)
 }
 
 func (st *Store) wakeService(index uint32) {

@@ -27,6 +27,8 @@ type Worker struct {
 	AssignedCount  uint32
 	// Reservations is immutable and in no particular order. Reserved includes it.
 	Reservations []SlotReservation
+	// omittedTask is set only in the result of CopyWithoutTask. The indexes of the store still include that task.
+	omittedTask *Task
 
 	// changedIn identifies the block that last changed the assignment.
 	changedIn uint64
@@ -130,7 +132,7 @@ func (st *Store) SetWorkerStatus(w *Worker, next WorkerStatus) {
 	if w.WorkerStatus = next; w.AwaitsEviction() {
 		st.EvictionQueue.Set(w.GetEvictionKey(), w.Index)
 	}
-	st.WorkerSets.indexStatus(w)
+	st.WorkerSets.indexStatus(w, &previous)
 	if next.Spec == nil {
 		st.Workers.Set(w.Index, nil)
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/quorate/quorate/api"
@@ -48,12 +47,8 @@ func (st *Store) isTunnelUsable(w *Worker, tunnel *api.WorkerTunnel) bool {
 	if spec.ValidateTunnel(tunnel) != nil {
 		return false
 	}
-	for _, other := range st.Workers.Ascend(0) {
-		if other.Index != w.Index && bytes.Equal(other.Tunnel.GetPublicKey(), tunnel.PublicKey) {
-			return false
-		}
-	}
-	return true
+	index, found := st.WorkerSets.byTunnelKey.Get(string(tunnel.PublicKey))
+	return !found || index == w.Index
 }
 
 // IsBlockedByProblem reports whether the problem of w, if it has one, keeps new tasks of template away.

@@ -45,6 +45,8 @@ type workerSets struct {
 	// byCapacity is keyed by CPU millis in the high 32 bits, and MiB of memory in the low ones.
 	byCapacity                     table.Map[uint64, bitmap.Set]
 	totalCPUMillis, totalMemoryMiB int64
+	// byTunnelKey maps the public key of each tunnel to the index of its worker.
+	byTunnelKey table.Map[string, uint32]
 
 	workerLoads
 
@@ -55,10 +57,18 @@ type workerSets struct {
 func (ws *workerSets) fork() workerSets {
 	fork := *ws
 	fork.ByTerm, fork.byCapacity, fork.workerLoads = ws.ByTerm.Fork(), ws.byCapacity.Fork(), ws.workerLoads.fork()
+	fork.byTunnelKey = ws.byTunnelKey.Fork()
 	return fork
 }
 
-func (ws *workerSets) indexStatus(w *Worker) {
+// indexStatus follows each change of the status of w, which was previous.
+func (ws *workerSets) indexStatus(w *Worker, previous *WorkerStatus) {
+	if previous.Tunnel != w.Tunnel && previous.Tunnel != nil {
+		ws.byTunnelKey.Delete(string(previous.Tunnel.PublicKey))
+	}
+	if previous.Tunnel != w.Tunnel && w.Tunnel != nil {
+		ws.byTunnelKey.Set(string(w.Tunnel.PublicKey), w.Index)
+	}
 	ws.All = ws.updateSet(ws.All, w.Index, w.Spec != nil)
 	if ws.Schedulable.Has(w.Index) != w.IsSchedulable() {
 		ws.toggleSchedulable(w.Index)
