@@ -322,6 +322,8 @@ const (
 	CauseKind_CAUSE_KIND_TASK_EXIT    CauseKind = 3
 	CauseKind_CAUSE_KIND_WORKER_DOWN  CauseKind = 4
 	CauseKind_CAUSE_KIND_WORKER_UP    CauseKind = 5
+	// The worker is up, and has not reported on the task in time. From feature level 4.
+	CauseKind_CAUSE_KIND_TIMEOUT CauseKind = 6
 )
 
 // Enum value maps for CauseKind.
@@ -333,6 +335,7 @@ var (
 		3: "CAUSE_KIND_TASK_EXIT",
 		4: "CAUSE_KIND_WORKER_DOWN",
 		5: "CAUSE_KIND_WORKER_UP",
+		6: "CAUSE_KIND_TIMEOUT",
 	}
 	CauseKind_value = map[string]int32{
 		"CAUSE_KIND_UNSPECIFIED":  0,
@@ -341,6 +344,7 @@ var (
 		"CAUSE_KIND_TASK_EXIT":    3,
 		"CAUSE_KIND_WORKER_DOWN":  4,
 		"CAUSE_KIND_WORKER_UP":    5,
+		"CAUSE_KIND_TIMEOUT":      6,
 	}
 )
 
@@ -3326,14 +3330,15 @@ const file_api_query_proto_rawDesc = "" +
 	"\x13TASK_STATE_COMPLETE\x10\x06\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\a\x12\x17\n" +
 	"\x13TASK_STATE_SHUTDOWN\x10\b\x12\x13\n" +
-	"\x0fTASK_STATE_LOST\x10\t*\xac\x01\n" +
+	"\x0fTASK_STATE_LOST\x10\t*\xc4\x01\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CAUSE_KIND_COMMAND\x10\x01\x12\x1b\n" +
 	"\x17CAUSE_KIND_CONTINUATION\x10\x02\x12\x18\n" +
 	"\x14CAUSE_KIND_TASK_EXIT\x10\x03\x12\x1a\n" +
 	"\x16CAUSE_KIND_WORKER_DOWN\x10\x04\x12\x18\n" +
-	"\x14CAUSE_KIND_WORKER_UP\x10\x05*\xd7\x02\n" +
+	"\x14CAUSE_KIND_WORKER_UP\x10\x05\x12\x16\n" +
+	"\x12CAUSE_KIND_TIMEOUT\x10\x06*\xd7\x02\n" +
 	"\tEndReason\x12\x1a\n" +
 	"\x16END_REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11END_REASON_EXITED\x10\x01\x12\x1a\n" +

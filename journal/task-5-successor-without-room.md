@@ -10,7 +10,11 @@ services, ports and problems.
 has prepared the successor. The exception for replicas that make room together is gone: if several must stop for one successor, another of them has
 none. No container stops before a pull any more. A waiting global slot wakes when its successor fits in place.
 
-**Test.** `TestUpdateStopsNoContainerWhoseSuccessorFitsNowhere` and `TestWaitingUpdateContinuesOnceTheSuccessorFitsInPlace`.
+The new random histories of updates found a twin: a rollout stopped a container whose worker had lost a label, and which was waiting for
+room. It now keeps moving as in a drain.
+
+**Test.** `TestRandomUpdatesKeepContainersPortsSecretsAndCompletions`,
+`TestUpdateStopsNoContainerWhoseSuccessorFitsNowhere` and `TestWaitingUpdateContinuesOnceTheSuccessorFitsInPlace`.
 
 **Cost.** An update under which the workers hold fewer replicas than are running no longer trades replicas for progress. It fails at its progress
 deadline and names the shortage. A scale-down lets it continue.

@@ -136,7 +136,7 @@ func (a specAdmission) restrictAutomaticRollback(current *api.ServiceSpec) {
 	if target == nil {
 		return
 	}
-	excess := cmp.Or(a.describeRestoredObject(current, target.Spec), a.describeDroppedConstraint(target.Spec))
+	excess := cmp.Or(a.describeRestoredObject(current, target.Spec), a.describeDroppedConstraint(target.Spec), a.describeDroppedTeamConstraint(current, target.Spec))
 	if excess == "" {
 		return
 	}

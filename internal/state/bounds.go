@@ -98,8 +98,10 @@ func (s *State) applyBoundedOperation(request *request, operation *api.Operation
 	} else if addsReplicas || scale == nil && startsTasks(operation) {
 		services = []string{target}
 	}
+	// A move or a rebalance keeps the spec of each slot, which may be an earlier one too.
+	movesTasks := (operation.GetMoveTask() != nil || operation.GetRebalanceService() != nil) && !s.IsBelowLevel4()
 	for _, name := range services {
-		if expression, found := s.Fleet().FindMissingConstraint(name, placement.Constraints, addsReplicas); found {
+		if expression, found := s.Fleet().FindMissingConstraint(name, placement.Constraints, addsReplicas || movesTasks); found {
 			return rejection.New(denied, "operator %q may start tasks only where %q holds, and service %q would run a spec without that constraint: "+
 				"first deploy the service with it, and let the update finish", operator.Name, expression, name)
 		}

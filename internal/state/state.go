@@ -107,6 +107,7 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 	if len(genesis.RestoredSnapshotDigest) > 0 {
 		s.orchestrator.PrepareRestore()
 		s.protectRestoredVolumes(genesis)
+		s.orchestrator.SeparateTaskIDs(clusterID)
 	}
 	// The chain of state hashes starts at the cluster ID, which covers the digest of a restored snapshot.
 	s.finishBlock(clusterID, true, false, &Effects{})

@@ -28,6 +28,22 @@ func (c *rolloutController) repairSlots(s *store.Service) {
 	}
 }
 
+// reinstateCompliantPredecessors ends the replacements that fit nowhere and have become unnecessary: a task that exceeded the
+// maximum replicas of its worker complies once enough others have left.
+func (c *rolloutController) reinstateCompliantPredecessors(s *store.Service) {
+	if c.store.IsBelowLevel4() || s.Rollout.Batch.Unassigned == 0 || s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker() == 0 {
+		return
+	}
+	end := store.MakePhaseKey(store.PhaseVacant + 1)
+	for key, found := s.UnsteadySlots.Seek(store.MakePhaseKey(store.PhaseUnplaced)); found && key < end; key, found = s.UnsteadySlots.Seek(key + 1) {
+		c.store.Block.SearchCost += slotReadCost
+		number := store.GetSlotNumber(key)
+		if sl := s.GetSlot(number); s.Rollout.WaitsFor(sl) && c.tasks.canReinstate(sl) && !c.tasks.isOutdated(s, sl.PredecessorID) {
+			c.store.WriteSlot(s, number, c.tasks.reinstate(sl))
+		}
+	}
+}
+
 // needsRepair reports whether a rollout updates an unready slot without waiting for a batch. A slot of the stable
 // revision may recover by itself, so it waits unless no task of the service runs.
 func needsRepair(s *store.Service, sl *store.Slot, class store.Readiness) bool {
@@ -128,7 +144,7 @@ func (c *rolloutController) stopsReadyTask(s *store.Service, sl *store.Slot) boo
 func (c *rolloutController) canStopReadyTask(s *store.Service, excusedCount int) bool {
 	r, missing := &s.Rollout, int(s.GetMissingCount())
 	limit := int(min(spec.GetBatchSize(s.GetRolloutPolicy()), store.MaxTotalReplicas)+r.Failures) + excusedCount
-	unready := s.UnreadySlots.Len() + missing - int(s.PhaseCounts[store.PhaseFinished])
+	unready := s.UnreadySlots.Len() + missing - int(s.PhaseCounts[store.PhaseFinished]+s.EvictedSlotCount)
 	if unready >= limit && missing > 0 && c.scheduler.FindWorker(s, s.GetNewSlotRevision(), 0) == nil {
 		unready -= missing
 	}
@@ -160,6 +176,11 @@ func (c *rolloutController) updateSlot(s *store.Service, number uint32) {
 	r, next := &s.Rollout, *s.GetSlot(number)
 	switch outdated := c.needsNewTask(s, &next); {
 	case r.WaitsFor(&next):
+	case next.IsEvicted() && outdated:
+		c.tasks.removeSlot(s, number, r.Cause, reasonUpdated)
+	case next.IsEvicted():
+		next.Revision = s.Config.Number
+		c.store.WriteSlot(s, number, &next)
 	case !outdated && next.Phase <= store.PhaseDelayed:
 		next.Revision, next.Restart = s.Config.Number, new(*next.Restart)
 		next.Restart.ExitRollout = 0
@@ -236,6 +257,23 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 	c.countBatchSlot(r)
 }
 
+// stopFailingPredecessor stops t, which has failed its health check, if the batch has kept it only to serve until its
+// successor has a worker. The rollout may stop a ready task next, and takes unready ones first.
+func (c *rolloutController) stopFailingPredecessor(t *store.Task) {
+	s := c.store.EditServiceOf(t)
+	sl := s.GetSlot(t.Slot)
+	if c.store.IsBelowLevel4() || sl == nil || sl.PredecessorID != t.ID || !sl.Phase.IsUnassigned() || !s.Rollout.WaitsFor(sl) {
+		return
+	}
+	next := *sl
+	next.Phase, next.Cause = store.PhaseAwaitingExit, store.DeferCause(s.Rollout.Cause)
+	c.tasks.stopTask(t.ID, next.Cause, reasonUpdated)
+	c.store.WriteSlot(s, t.Slot, &next)
+	if c.store.IsEvictedOrBypassed(c.store.GetWorkerOf(t.ID)) {
+		c.tasks.releaseAwaitingSlot(t)
+	}
+}
+
 // canReplaceOnWorker reports whether w, which has the stopping task of a slot, may get its next one.
 func (c *rolloutController) canReplaceOnWorker(s *store.Service, number uint32, w *store.Worker) bool {
 	affinity := c.scheduler.FindAffinity(s.Config.ParsedRevision, number)
@@ -269,7 +307,7 @@ func (c *rolloutController) retireTask(s *store.Service, current store.Slot) sto
 		return *current.Vacate(cause)
 	}
 	usesData := c.store.UsesData(c.store.FindTask(current.TaskID))
-	if !c.store.GetWorkerOf(current.TaskID).IsOperable() && !usesData && (s.IsGlobal() || !c.startsFirst(s)) {
+	if c.store.IsBypassed(c.store.GetWorkerOf(current.TaskID)) && !usesData && (s.IsGlobal() || !c.startsFirst(s)) {
 		c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 		current.Exempt = true
 		return *current.Vacate(cause)

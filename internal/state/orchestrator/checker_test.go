@@ -38,8 +38,8 @@ type process struct {
 	isDisplaced bool
 	isReplaced  bool
 	// isFailing is set from a failed health check until the exit.
-	isFailing   bool
-	changedAtMs int64
+	isFailing                 bool
+	assignedAtMs, changedAtMs int64
 }
 
 func (p *process) precedes(other *process) bool {
@@ -187,7 +187,7 @@ func (c *invariantChecker) checkBlock(effects Effects) {
 func (c *invariantChecker) checkStart(info *api.TaskInfo) {
 	started := &process{
 		id: info.GetId(), service: info.GetService(), worker: info.GetWorker(), image: info.GetImage(), slot: info.GetSlot(),
-		assigned: true, isDisplaced: c.draining[info.GetWorker()], changedAtMs: c.simulation.timeMs,
+		assigned: true, isDisplaced: c.draining[info.GetWorker()], assignedAtMs: c.simulation.timeMs, changedAtMs: c.simulation.timeMs,
 	}
 	c.processes = append(c.processes, started)
 	c.check(started.service != "job" || !c.completedJobSlots[started.slot], singleCompletion, "job task %v runs after its completion", started)
@@ -205,7 +205,10 @@ func (c *invariantChecker) checkStop(stopped *process, cause *api.Cause) {
 	isCommanded := len(cause.GetCommandId()) > 0 && c.webCommands[certificate.Hash(cause.GetCommandId())]
 	switch stopped.service {
 	case "web":
-		c.check(stopped.isDisplaced || isCommanded || stopped.isReplaced, causedStops, "task %v was stopped because of %v", stopped, cause)
+		// A timeout is an event of the task's own worker, and needs a task that has not become ready within the deadline.
+		isOverdue := cause.GetKind() == api.CauseKind_CAUSE_KIND_TIMEOUT && cause.GetWorker() == stopped.worker && !stopped.ready &&
+			c.simulation.timeMs-stopped.assignedAtMs > int64(c.spec.GetUpdate().GetProgressDeadlineMs())
+		c.check(stopped.isDisplaced || isCommanded || stopped.isReplaced || isOverdue, causedStops, "task %v was stopped because of %v", stopped, cause)
 	case "agent":
 		c.check(stopped.isDisplaced, causedStops, "global task %v was stopped because of %v", stopped, cause)
 		hasOthers := slices.ContainsFunc(c.processes, func(p *process) bool { return p.worker == stopped.worker && p.service != "agent" })
@@ -223,11 +226,7 @@ func (c *invariantChecker) checkAvailability(web *api.ServiceInfo, tasks []*api.
 	c.check(!c.spec.GetUpdate().GetStartFirst() && web.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_NONE &&
 		web.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_COMPLETED, availabilityBudget, "a needed ready task stopped outside a stop-first rollout")
 	for _, p := range earlier {
-		isSuccessor := func(info *api.TaskInfo) bool {
-			isLive := info.GetAssigned() || info.GetState() == api.TaskState_TASK_STATE_PENDING
-			return isLive && info.GetSlot() == p.slot && info.GetId() != p.id && info.GetService() == p.service
-		}
-		if p.isFailing && slices.ContainsFunc(tasks, isSuccessor) {
+		if p.isFailing && slices.ContainsFunc(c.processes, p.precedes) {
 			// Its worker is stopping it, and the rollout has taken its slot. The budget below counts it as unready.
 			continue
 		}

@@ -15,13 +15,26 @@ func (c *workerController) refillEvictionCredit(elapsedMs int64) {
 	c.store.EvictionCredit = min(c.store.EvictionCredit+elapsedMs*perSecond, perSecond*creditPerEviction)
 }
 
+// SetReportLag follows BeginBlock. lagMs is the cluster time since a quorum of the managers has last reported.
+//
+// Two managers can advance the clock without a quorum, in blocks that commit only after the outage. By then their
+// workers may have returned, so that time counts towards no eviction.
+func (o *Orchestrator) SetReportLag(lagMs int64) {
+	if o.store.IsBelowLevel4() {
+		return
+	}
+	if o.reportLagMs = lagMs; lagMs >= minManagerOutageMs && o.store.EvictionQueue.Len() > 0 {
+		o.workers.beginRecovery()
+	}
+}
+
 // findEvictableWorker returns the worker that has been down longest, or nil if none may be evicted now.
 func (c *workerController) findEvictableWorker() *store.Worker {
 	_, index, found := c.store.EvictionQueue.Seek(uint64(c.store.GetFirstUnaffectedClockMs()) << store.WorkerIndexBits)
 	if !found || c.store.EvictionCredit < creditPerEviction || c.store.AreEvictionsPaused() {
 		return nil
 	}
-	if w := c.store.Workers.Get(index); w.EvictionClockMs <= c.store.ClockMs {
+	if w := c.store.Workers.Get(index); w.EvictionClockMs <= c.store.ClockMs-*c.reportLagMs {
 		return w
 	}
 	return nil

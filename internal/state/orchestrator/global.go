@@ -25,16 +25,32 @@ func (c *replicaController) scanWorkers(s *store.Service) {
 	}
 }
 
-// needsSlotChange reports whether a global service lacks a slot on w, or has one that must go.
+// needsSlotChange reports whether a global service lacks a slot on w, or has one that must go or change.
 // A paused worker, and a down one until its eviction, keeps its slot but gets no new one. A finished slot outlasts a
-// drain or an eviction, so that its task does not run again when the worker returns.
+// drain or an eviction, and a completed one also the loss of a label, so that its task does not run again when the
+// worker returns.
 func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) bool {
 	admitted, sl := s.Config.Placement.Admits(w.Terms), s.GetSlot(w.Index+1)
 	if sl == nil {
 		return admitted && w.IsSchedulable()
 	}
 	isFinished := sl.Phase == store.PhaseFinished && sl.PredecessorID == 0 && !c.store.IsLevel1()
-	return !admitted || !isFinished && c.scheduler.ReleasesGlobalSlots(w)
+	switch {
+	case isFinished:
+		return !admitted && (sl.Restart.Failed || c.store.IsBelowLevel4())
+	case c.keepsEvictedSlot(s, sl, w):
+		return !sl.IsEvicted()
+	}
+	return !admitted || c.scheduler.ReleasesGlobalSlots(w) || sl.IsEvicted()
+}
+
+// keepsEvictedSlot reports whether the task of sl stays assigned although w is evicted. It may have completed, and the
+// exit of a task that was told to stop would not show that.
+func (c *replicaController) keepsEvictedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+	if !w.Evicted || w.IsDraining() || c.store.IsBelowLevel4() || sl.TaskID == 0 || sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {
+		return false
+	}
+	return s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY && !c.tasks.isOutdated(s, sl.TaskID)
 }
 
 // finishDrains stops the global tasks of each draining worker whose last other task has just exited.
@@ -46,10 +62,16 @@ func (c *replicaController) finishDrains() {
 	}
 }
 
+// toggleGlobalSlot makes the change that needsSlotChange has found.
 func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
-	if s.GetSlot(w.Index+1) == nil {
+	switch sl := s.GetSlot(w.Index + 1); {
+	case sl == nil:
 		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision().Number})
-	} else {
+	case c.keepsEvictedSlot(s, sl, w) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
+		next := *sl
+		next.Exempt, next.Rollout = w.Evicted, 0
+		c.store.WriteSlot(s, w.Index+1, next.Settle())
+	default:
 		c.tasks.removeSlot(s, w.Index+1, cause, reasonOfWorker)
 	}
 }
@@ -85,7 +107,7 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 	case c.scheduler.AcceptsInSlot(w, r, number):
 		next.Revision = r.Number
 		c.tasks.startTask(s, number, next, w.Index)
-	case c.scheduler.ReleasesGlobalSlots(w) && !c.store.IsLevel1():
+	case c.scheduler.ReleasesGlobalSlots(w) && !c.store.IsLevel1(), !s.Config.Placement.Admits(w.Terms) && !c.store.IsBelowLevel4():
 		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
 	default:
 		next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)

@@ -27,8 +27,12 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 	if t.IsServing() && c.scheduler.FindAffinity(r, t.Slot).AwaitsOthers() {
 		return true
 	}
-	if !t.IsServing() || !r.Template.IsContainer || !c.tasks.holdsSuccessor(s, id, r) {
+	if !t.IsServing() || !r.Template.IsContainer {
 		return false
+	}
+	if !c.tasks.holdsSuccessor(s, id, r) {
+		// A task whose worker has lost a label moves as in a drain, also if a rollout takes its slot.
+		return !c.store.IsBelowLevel4() && !c.startsFirst(s) && c.tasks.isExcluded(c.store.GetWorkerOf(id), t)
 	}
 	hasNewImage := r.Template.Spec.GetImage() != t.Template.Spec.GetImage() || r.Template.Spec.GetUnresolvedImage()
 	switch {
@@ -173,7 +177,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		next := *current
 		next.PredecessorID, next.AwaitedTaskID = 0, predecessor.ID
 		c.store.WriteSlot(s, t.Slot, next.Settle())
-		if c.store.GetWorkerOf(predecessor.ID).IsEvictedOrInoperable() {
+		if c.store.IsEvictedOrBypassed(c.store.GetWorkerOf(predecessor.ID)) {
 			c.tasks.releaseAwaitingSlot(predecessor)
 			c.endHold(s, t)
 		}

@@ -63,7 +63,7 @@ func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
 		}
 		if sl.Phase == store.PhaseFinished {
 			next.Restart = new(*sl.Restart)
-			next.Restart.Failed = s.LastFailure != ""
+			next.Restart.Failed = s.LastFailure != "" && (o.store.IsBelowLevel4() || !wouldRestartFailure(s.Config.Spec.GetRestart(), sl.Restart))
 			for _, exit := range s.Exits {
 				if exit.GetSlot() == index+1 {
 					next.Restart.Failed = exit.GetExitCode() != 0
@@ -72,6 +72,13 @@ func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
 		}
 		o.store.WriteSlot(s, index+1, &next)
 	}
+}
+
+// wouldRestartFailure reports whether policy restarts a failed task of a slot with the given state. If such a slot is
+// finished, its task has completed.
+func wouldRestartFailure(policy *api.RestartPolicy, state *store.RestartState) bool {
+	hasAttempts := policy.GetMaxAttempts() == 0 || state.WindowAttempts < policy.GetMaxAttempts()
+	return policy.GetCondition() == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && hasAttempts
 }
 
 // countLevel1BusyBlock is updateBusyPeriod at feature level 1, which counts blocks instead of time.

@@ -24,6 +24,9 @@ const (
 // restoreSequenceStep exceeds the number of tasks that a cluster creates in five years at 400 a second.
 const restoreSequenceStep = 1 << 36
 
+// restoreSequenceRange bounds the further step that differs between clusters. The IDs after a first restore stay below 2^53.
+const restoreSequenceRange = 1 << 35
+
 // The cost of work, in units of about 0.2 microseconds. All replicas must agree on these numbers, on where they are
 // charged, and on blockBudget.
 const (

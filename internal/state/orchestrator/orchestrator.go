@@ -17,6 +17,7 @@
 package orchestrator
 
 import (
+	"encoding/binary"
 	"io"
 
 	"github.com/quorate/quorate/api"
@@ -34,6 +35,8 @@ type Orchestrator struct {
 	scheduler scheduler.Scheduler
 	// signer is that of the command that is executing.
 	signer string
+	// reportLagMs is the argument of the last SetReportLag.
+	reportLagMs int64
 
 	// Each of these uses only those that precede it.
 	effects   effectRecorder
@@ -59,7 +62,7 @@ func (o *Orchestrator) Store() *store.Store { return o.store }
 // Store.Fork apply.
 func (o *Orchestrator) Fork() *Orchestrator {
 	forked := o.store.Fork()
-	fork := &Orchestrator{store: forked, scheduler: o.scheduler.Fork(forked), signer: o.signer, effects: o.effects, work: o.work}
+	fork := &Orchestrator{store: forked, scheduler: o.scheduler.Fork(forked), signer: o.signer, reportLagMs: o.reportLagMs, effects: o.effects, work: o.work}
 	fork.connectControllers()
 	return fork
 }
@@ -72,7 +75,9 @@ func (o *Orchestrator) connectControllers() {
 	o.tasks = taskController{store: st, effects: effects, work: work, revisions: revisions}
 	o.rollouts = rolloutController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks}
 	o.replicas = replicaController{store: st, scheduler: sc, work: work, tasks: tasks, rollouts: &o.rollouts}
-	o.workers = workerController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks, replicas: &o.replicas}
+	o.workers = workerController{
+		store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks, replicas: &o.replicas, reportLagMs: &o.reportLagMs,
+	}
 }
 
 // BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
@@ -139,4 +144,12 @@ func (o *Orchestrator) acceptCommand(commandID certificate.Hash) *api.Cause {
 	// One command may hold many operations, and each arrives here.
 	o.work.commandCount = min(o.work.commandCount+1, validity.MaxPayloadCommands)
 	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:], Signer: o.signer}
+}
+
+// SeparateTaskIDs follows PrepareRestore. It skips a number of task IDs that depends on clusterID, because two clusters
+// can be restored from one backup, and a worker that moves between them tells tasks apart only by their IDs.
+func (o *Orchestrator) SeparateTaskIDs(clusterID certificate.Hash) {
+	if !o.store.IsBelowLevel4() {
+		o.store.TaskSequence += binary.BigEndian.Uint64(clusterID[:]) % restoreSequenceRange
+	}
 }

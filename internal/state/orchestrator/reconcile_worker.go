@@ -11,13 +11,32 @@ import (
 // workerController reacts to changes of workers: it moves their tasks, evicts them, and queues the services that fit
 // on them again.
 type workerController struct {
-	store     *store.Store
-	scheduler *scheduler.Scheduler
-	effects   *effectRecorder
-	work      *workQueue
-	revisions *revisionController
-	tasks     *taskController
-	replicas  *replicaController
+	store       *store.Store
+	scheduler   *scheduler.Scheduler
+	effects     *effectRecorder
+	work        *workQueue
+	revisions   *revisionController
+	tasks       *taskController
+	replicas    *replicaController
+	reportLagMs *int64
+}
+
+// recordCommandCause sets the causes in next, the status of w after a command. Several commands may share one
+// reconciliation, whose stops must name the command that has made them necessary.
+func (c *workerController) recordCommandCause(w *store.Worker, next *store.WorkerStatus, cause *api.Cause) {
+	// An eviction that waits for its reconciliation keeps its cause: a later command does not undo it.
+	keepsCause := w.Evicted && w.ReconcileCause != nil
+	if !c.store.IsBelowLevel4() {
+		keepsCause = keepsCause || w.Relabeled && store.IsDirect(w.ReconcileCause) && slices.ContainsFunc(w.Tasks, func(t *store.Task) bool {
+			return !t.IsStopping() && !c.store.FindService(t.Template.ServiceID).Config.Placement.Admits(w.Terms)
+		})
+		if next.IsDraining() && !w.IsDraining() {
+			next.DrainCause = store.DeferCause(cause)
+		}
+	}
+	if !keepsCause {
+		next.ReconcileCause = cause
+	}
 }
 
 // reconcileChangedWorkers reconciles the workers that this block's commands changed, and then those of earlier blocks.
@@ -43,10 +62,10 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 		t = c.updateLostFlag(w, t)
 		switch s := c.store.FindService(t.Template.ServiceID); {
 		case t.IsStopping():
-			if w.IsEvictedOrInoperable() {
+			if c.store.IsEvictedOrBypassed(w) {
 				c.tasks.releaseAwaitingSlot(t)
 			}
-		case !w.IsOperable() && !t.Started:
+		case c.store.IsBypassed(w) && !t.Started:
 			// cause may be a command, such as an activation, that only shares this reconciliation.
 			c.tasks.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.Template.Global:
@@ -80,7 +99,7 @@ func (c *workerController) updateLostFlag(w *store.Worker, t *store.Task) *store
 		return t
 	}
 	t = c.store.FindTask(t.ID)
-	if lost := w.Down || !w.IsOperable() && t.IsStopping(); t.Lost != lost {
+	if lost := w.Down || c.store.IsBypassed(w) && t.IsStopping(); t.Lost != lost {
 		t = c.tasks.setLostFlag(t, lost)
 		c.revisions.wakeRollout(c.store.EditServiceOf(t))
 	}

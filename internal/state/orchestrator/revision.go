@@ -35,7 +35,8 @@ func listRetainedRevisions(s *store.Service) []*store.ParsedRevision {
 // addRevision makes nextSpec the current spec. If that replaces tasks, the caller starts a rollout.
 func (c *revisionController) addRevision(s *store.Service, nextSpec *api.ServiceSpec, isRollback bool, cause *api.Cause) {
 	previous := s.Config
-	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || s.PhaseCounts[store.PhaseUnplaced] > 0) {
+	changesRuntime := nextSpec.GetTask().IsContainer() != previous.Template.IsContainer && !c.store.IsBelowLevel4()
+	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || changesRuntime || s.PhaseCounts[store.PhaseUnplaced] > 0) {
 		s.Scan = store.Scan{Cause: cause}
 	}
 	added := &api.Revision{Revision: previous.Number + 1, Spec: nextSpec, CreatedAtMs: c.store.TimeMs}
@@ -92,6 +93,9 @@ func selectEvictedRevision(st *store.Store, revisions []*api.Revision) int {
 // evaluateRevision returns the outcome of the current revision so far.
 func (c *revisionController) evaluateRevision(s *store.Service) api.RevisionOutcome {
 	switch {
+	case s.Proven && s.Rollout.IsActive() && !c.store.IsBelowLevel4():
+		// The rollout only replaces tasks that have returned since the revision succeeded.
+		return api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
 	case s.Rollout.IsPaused() || s.Rollout.IsActive() && (s.LastFailure != "" || repeatsFailedRevision(s.Config)):
 		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
 	case s.Rollout.IsActive():
@@ -120,6 +124,10 @@ func (c *revisionController) hasWorkingTask(s *store.Service) bool {
 			if t != nil && t.IsReady() && t.Template.RunsLike(s.Config.Template) && (!isSuspect || c.provesRevision(s, t)) {
 				return true
 			}
+			// The exit that follows a failed health check would prove the revision too.
+			if t != nil && t.Failing && c.provesRevision(s, t) && !c.store.IsBelowLevel4() {
+				return true
+			}
 		}
 		if remaining--; remaining == 0 {
 			break
@@ -132,6 +140,13 @@ func (c *revisionController) hasWorkingTask(s *store.Service) bool {
 func (c *revisionController) provesRevision(s *store.Service, t *store.Task) bool {
 	return t.Template.RunsLike(s.Config.Template) && t.HasBeenReady() &&
 		c.store.ClockMs-t.RunningClockMs >= max(backoffResetMs, spec.GetMonitorMs(s.Config.Spec.GetUpdate()))
+}
+
+// recordProof marks the current revision as succeeded if t, which is about to stop, shows that it works.
+func (c *revisionController) recordProof(t *store.Task) {
+	if s := c.store.EditServiceOf(t); !s.Proven && !s.Rollout.IsActive() && !s.Rollout.IsPaused() && !c.store.IsBelowLevel4() {
+		s.Proven = c.provesRevision(s, t)
+	}
 }
 
 // incrementVersion follows every change of the spec or the replica count.
@@ -155,14 +170,24 @@ func (c *revisionController) startRollout(s *store.Service, previous *api.Servic
 	// A task that crashes soon after its start is ready for a moment, which must not let the update take further batches.
 	monitorMs, task, isNew := spec.GetMonitorMs(s.GetRolloutPolicy()), s.Config.Spec.GetTask(), store.ReplacesTasks(previous, s.Config.Spec)
 	switch {
-	case r.IsRollingBack():
-	case followsFailure:
+	case r.IsRollingBack() && c.store.IsBelowLevel4():
+	case followsFailure && !r.IsRollingBack():
 		if r.FirstBatchMonitorMs = monitorMs; !isNew {
 			r.BatchRemaining, r.ReplacedTasks = 0, true
 		}
 	case isNew && task.RunsCode():
 		r.FirstBatchMonitorMs = min(monitorMs, maxFirstBatchMonitorMs)
 	}
+}
+
+// resumeRollout starts a suspended rollout again, with the monitoring of its first batch.
+func (c *revisionController) resumeRollout(s *store.Service, cause *api.Cause) {
+	state := api.RolloutState_ROLLOUT_STATE_UPDATING
+	if s.Rollout.State == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK {
+		state = api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+	}
+	s.Rollout.PlacementChanged = true
+	c.startRollout(s, s.Config.Retained[len(s.Config.Retained)-1].Spec, state, store.DeferCause(cmp.Or(s.Rollout.Cause, cause)))
 }
 
 // revisitSlot has a rollout visit a slot that has just got a task of an earlier revision.
@@ -176,6 +201,8 @@ func (c *revisionController) revisitSlot(s *store.Service, number uint32, cause 
 	switch r := &s.Rollout; {
 	case r.IsPaused():
 		return
+	case s.IsRolloutSuspended():
+		c.resumeRollout(s, cause)
 	case !r.IsActive():
 		c.startRollout(s, s.Config.Spec, api.RolloutState_ROLLOUT_STATE_UPDATING, store.DeferCause(cmp.Or(r.Cause, cause)))
 	case r.Stage != store.StageRepairing:

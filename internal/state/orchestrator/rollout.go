@@ -23,6 +23,9 @@ type rolloutController struct {
 
 func (c *rolloutController) advanceRollout(s *store.Service) {
 	r := &s.Rollout
+	if c.work.hasBudget() && s.IsRolloutSuspended() && c.canResumeRollout(s) {
+		c.revisions.resumeRollout(s, nil)
+	}
 	if !r.IsActive() || !c.work.hasBudget() {
 		return
 	}
@@ -30,6 +33,7 @@ func (c *rolloutController) advanceRollout(s *store.Service) {
 		c.advanceLevel1Rollout(s)
 		return
 	}
+	c.reinstateCompliantPredecessors(s)
 	c.repairSlots(s)
 	c.fillBatches(s)
 	switch {
@@ -41,6 +45,20 @@ func (c *rolloutController) advanceRollout(s *store.Service) {
 	case r.Stage == store.StageMonitoring && !c.awaitsNewSlots(s):
 		c.completeRollout(s)
 	}
+}
+
+// canResumeRollout reports whether a replica needs a task, and a worker takes one of the current revision.
+func (c *rolloutController) canResumeRollout(s *store.Service) bool {
+	return s.PhaseCounts[store.PhaseVacant]+s.GetMissingCount() > 0 && c.findWorkerForUpdate(s, 0) != nil
+}
+
+// mustSuspendRollout reports whether a rollout ends without having run its revision, although it has tasks to replace.
+// Those are on evicted workers, and no other worker has room.
+func (c *rolloutController) mustSuspendRollout(s *store.Service) bool {
+	if c.store.IsBelowLevel4() || s.IsGlobal() || s.Proven || s.Rollout.Failures > 0 {
+		return false
+	}
+	return !s.Rollout.HasReadyTask && s.GetUpdatedCount() == 0 && len(s.Config.Retained) > 0 && s.HasOutdatedTasks()
 }
 
 // awaitsNewSlots reports whether fillSlots has yet to try a replica that belongs to the rollout.
@@ -147,7 +165,7 @@ func (c *rolloutController) checkFallback(s *store.Service, fallback *api.Revisi
 
 func (c *rolloutController) completeRollout(s *store.Service) {
 	c.store.MarkPolicyChanged(s)
-	r, next := s.Rollout, *s.Config
+	r, next, isSuspended := s.Rollout, *s.Config, c.mustSuspendRollout(s)
 	s.Rollout = store.Rollout{Number: r.Number, State: api.RolloutState_ROLLOUT_STATE_COMPLETED, Message: r.Message, Batch: r.Batch}
 	if r.IsRollingBack() {
 		s.Rollout.State = api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
@@ -156,14 +174,16 @@ func (c *rolloutController) completeRollout(s *store.Service) {
 	}
 	hasFailed := 2*r.Failures > s.GetDesiredCount() && !c.store.IsLevel1()
 	if !c.store.IsLevel1() {
-		s.Rollout.Cause, s.FallbackReplicas = r.Cause, nil
+		if s.Rollout.Cause = r.Cause; !isSuspended {
+			s.FallbackReplicas = nil
+		}
 		s.Proven = s.Proven || (r.HasReadyTask || s.GetUpdatedCount() > 0) && !hasFailed
 		if s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
 			s.Scan = store.Scan{Cause: r.Cause}
 			c.store.Queues.Enqueue(s)
 		}
 	}
-	if next.Fallback != nil || next.Retained != nil {
+	if (next.Fallback != nil || next.Retained != nil) && !isSuspended {
 		if !hasFailed {
 			next.Fallback = nil
 		}

@@ -231,7 +231,12 @@ func (o *Orchestrator) RollSecret(commandID certificate.Hash, name string, versi
 		if !next.EqualVT(current) {
 			cost += measureRevisionCost(next)
 			s := o.store.EditService(consumer.GetIndex())
-			o.updateSpec(s, next, cause)
+			if store.ReplacesTasks(current, next) || o.store.IsBelowLevel4() {
+				o.updateSpec(s, next, cause)
+			} else {
+				// New registry credentials replace no task, so they neither retry a rollout nor clear its outcome.
+				o.revisions.addRevision(s, next, false, cause)
+			}
 			o.revisions.incrementVersion(s)
 			o.work.scheduleService(s, cause)
 		}

@@ -72,7 +72,7 @@ func (c *taskController) releaseAwaitingSlot(t *store.Task) {
 	if sl == nil || sl.Phase != store.PhaseAwaitingExit || sl.PredecessorID != t.ID {
 		return
 	}
-	next := store.Slot{Revision: sl.Revision, Rollout: sl.Rollout, Exempt: sl.Exempt || w.IsEvictedOrInoperable()}.Vacate(sl.Cause)
+	next := store.Slot{Revision: sl.Revision, Rollout: sl.Rollout, Exempt: sl.Exempt || c.store.IsEvictedOrBypassed(w)}.Vacate(sl.Cause)
 	next.Moving, next.Restart = sl.Moving, sl.Restart
 	if id := c.findStoppingTask(w, s, t.Slot); id != 0 {
 		next.Phase, next.PredecessorID = store.PhaseAwaitingExit, id
@@ -85,7 +85,7 @@ func (c *taskController) releaseAwaitingSlot(t *store.Task) {
 // findStoppingTask returns the newest task on w that a slot still has to wait for, or 0. The slot's last task may never
 // have started, because an earlier one is still stopping.
 func (c *taskController) findStoppingTask(w *store.Worker, s *store.Service, number uint32) (id uint64) {
-	if w.IsEvictedOrInoperable() || c.store.IsLevel1() {
+	if c.store.IsEvictedOrBypassed(w) || c.store.IsLevel1() {
 		return 0
 	}
 	for _, earlier := range w.Tasks {
@@ -135,11 +135,12 @@ func (c *taskController) stopTask(id uint64, cause *api.Cause, reason api.EndRea
 	if t == nil || t.IsStopping() {
 		return
 	}
+	c.revisions.recordProof(t)
 	w := c.store.EditWorker(store.GetWorkerIndex(id))
 	c.store.MarkAssignmentChanged(w)
 	next := *t
 	next.RemovedAt, next.Cause, next.UpdatedAtMs = w.ChangeCounter, cause, c.store.TimeMs
-	next.Lost = t.Lost || !w.IsOperable()
+	next.Lost = t.Lost || c.store.IsBypassed(w)
 	c.store.WriteTask(t, &next)
 	c.effects.recordEnd(t, cause, reason)
 }

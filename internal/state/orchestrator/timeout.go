@@ -87,7 +87,10 @@ func (c *workerController) replaceOverdueTask(t *store.Task) {
 		return
 	}
 	name := c.store.GetWorkerOf(t.ID).Spec.GetName()
-	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: name}
+	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TIMEOUT, Worker: name}
+	if c.store.IsBelowLevel4() {
+		cause.Kind = api.CauseKind_CAUSE_KIND_WORKER_UP
+	}
 	s = c.store.EditServiceOf(t)
 	c.tasks.stopTask(t.ID, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 	next := sl.Vacate(cause)

@@ -62,10 +62,7 @@ func (o *Orchestrator) UpdateWorker(commandID certificate.Hash, operation *api.U
 	if next == w.WorkerStatus {
 		return nil
 	}
-	// An eviction that waits for its reconciliation keeps its cause: a later command does not undo it.
-	if cause := o.acceptCommand(commandID); !w.Evicted || w.ReconcileCause == nil {
-		next.ReconcileCause = cause
-	}
+	o.workers.recordCommandCause(w, &next, o.acceptCommand(commandID))
 	o.store.SetWorkerStatus(o.store.EditWorker(w.Index), next)
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, w.Index)
 	return nil

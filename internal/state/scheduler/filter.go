@@ -42,7 +42,7 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 		return ShortageTaskLimit
 	case len(w.Tasks) >= store.HostNumberCount && store.NeedsAddress(requested.Spec) && !sc.store.IsBelowLevel3():
 		return ShortageAddress
-	case w.IsBlockedByProblem(requested):
+	case w.IsBlockedByProblem(requested) || sc.store.AwaitsRuntimeApproval(w):
 		return ShortageProblem
 	}
 	return ShortageNone

@@ -69,10 +69,14 @@ func (sum *serviceTally) replace(previous, next serviceTally) {
 // GetDesiredCount returns the number of tasks that the service should run.
 func (s *Service) GetDesiredCount() uint32 {
 	if s.IsGlobal() {
-		return uint32(s.Slots.Len())
+		return uint32(s.Slots.Len()) - s.EvictedSlotCount
 	}
 	return s.Replicas
 }
+
+// IsEvicted reports whether sl, of a global service, keeps its task on an evicted worker in order to learn whether it has
+// completed. Such a slot is exempt, and counts as no replica.
+func (sl *Slot) IsEvicted() bool { return sl.Exempt && sl.TaskID != 0 }
 
 // GetMissingCount returns the number of replicas that have no slot yet.
 func (s *Service) GetMissingCount() uint32 {

@@ -35,7 +35,8 @@ type ServiceConfig struct {
 	Revisions []*api.Revision
 	// Fallback is the newest revision that succeeded. It is set until a rollout completes with at most half its tasks failed.
 	Fallback *api.Revision
-	// Retained holds the earlier revisions that slots may have, oldest first. It is empty unless a rollout is unfinished.
+	// Retained holds the earlier revisions that slots may have, oldest first. It is empty unless a rollout is unfinished
+	// or suspended.
 	// Each entry also stands for the revisions between it and the previous entry, which replaced no task.
 	Retained []*ParsedRevision
 	// footprint and publishedPorts are derived by SetConfig, from ListActiveSpecs.
@@ -131,6 +132,17 @@ func (s *Service) GetNewSlotRevision() *ParsedRevision {
 		return s.Config.ParsedRevision
 	}
 	return stable
+}
+
+// IsRolloutSuspended reports whether the newest rollout has ended before any task of its revision could start. The service
+// then keeps its fallback and its retained revisions, and the rollout resumes once such a task can start.
+func (s *Service) IsRolloutSuspended() bool {
+	return len(s.Config.Retained) > 0 && !s.Rollout.IsActive() && !s.Rollout.IsPaused() && !s.Removed
+}
+
+// HasOutdatedTasks reports whether an assigned task has another task spec than the current one.
+func (s *Service) HasOutdatedTasks() bool {
+	return slices.ContainsFunc(s.Uses, func(use templateUse) bool { return !use.Template.RunsLike(s.Config.Template) })
 }
 
 // IsNextSlotInRollout reports whether the next new slot was desired when the active rollout began.

@@ -32,7 +32,7 @@ func (st *Store) IterateSecretConsumers(name string) func(yield func(*Service) b
 			if !strings.HasPrefix(key, prefix) {
 				return
 			}
-			if s := st.FindService(binary.BigEndian.Uint64([]byte(key[len(key)-8:]))); !s.Removed && !yield(s) {
+			if s := st.findSecretUser(key); !s.Removed && !yield(s) {
 				return
 			}
 		}
@@ -40,11 +40,34 @@ func (st *Store) IterateSecretConsumers(name string) func(yield func(*Service) b
 }
 
 // IsSecretVersionUsed reports whether a current spec, the target of an automatic rollback or an assigned task
-// refers to this version of the secret.
+// needs this version of the secret.
 func (st *Store) IsSecretVersionUsed(name string, version uint64) bool {
 	prefix := makeSecretKey(name, version)
-	key, _, _ := st.SecretUses.Seek(prefix)
-	return strings.HasPrefix(key, prefix)
+	for key, referenceCount := range st.SecretUses.Ascend(prefix) {
+		if !strings.HasPrefix(key, prefix) {
+			break
+		}
+		if st.IsBelowLevel4() || referenceCount > st.findSecretUser(key).countFinishedPulls(name, version) {
+			return true
+		}
+	}
+	return false
+}
+
+// findSecretUser returns the service in a key of SecretUses.
+func (st *Store) findSecretUser(key string) *Service {
+	return st.FindService(binary.BigEndian.Uint64([]byte(key[len(key)-8:])))
+}
+
+// countFinishedPulls returns the number of templates that have a version of a secret as their registry credentials, and
+// whose tasks all run. Only a pull reads credentials.
+func (s *Service) countFinishedPulls(name string, version uint64) (count int) {
+	for _, use := range s.Uses {
+		for _, secret := range use.Template.Spec.GetSecrets() {
+			count += CountIf(use.running == use.assigned && secret.GetRegistryCredentials() && secret.GetName() == name && secret.GetVersion() == version)
+		}
+	}
+	return count
 }
 
 // FindSecretConsumer returns a service that uses any version of the secret and has not been removed.

@@ -141,6 +141,7 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 func (s *Service) indexSlot(number uint32, sl *Slot, delta int) {
 	s.PhaseCounts[sl.Phase] += uint32(delta)
 	s.MovingCount += uint32(delta * CountIf(sl.Moving))
+	s.EvictedSlotCount += uint32(delta * CountIf(sl.IsEvicted()))
 	s.FailedCount += uint32(delta * CountIf(sl.Phase == PhaseFinished && sl.Restart.Failed))
 	if s.Rollout.WaitsFor(sl) {
 		s.Rollout.Batch.add(sl, delta)

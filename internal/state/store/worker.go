@@ -78,9 +78,6 @@ func (w *WorkerStatus) IsSchedulable() bool {
 // KeepsTasks reports whether tasks that are on the worker may stay there.
 func (w *WorkerStatus) KeepsTasks() bool { return !w.Down && !w.IsDraining() }
 
-// IsEvictedOrInoperable reports whether no slot waits any longer for the worker to start or stop a task.
-func (w *WorkerStatus) IsEvictedOrInoperable() bool { return w.Evicted || !w.IsOperable() }
-
 // AwaitsEviction reports whether the worker is down, and its tasks may not be replaced yet.
 func (w *WorkerStatus) AwaitsEviction() bool { return w.Down && !w.Evicted }
 

@@ -12,7 +12,11 @@ import (
 // spec invalid, and a tunnel that is invalid or has the key of another worker.
 func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerCondition) WorkerStatus {
 	w := worker.WorkerStatus
-	if problem := spec.NormalizeProblem(condition.GetProblem()); !problem.EqualVT(w.Problem) {
+	problem, needsApproval := spec.NormalizeProblem(condition.GetProblem()), st.needsRuntimeApproval(worker, condition)
+	if needsApproval {
+		problem = unapprovedRuntimeProblem
+	}
+	if !problem.EqualVT(w.Problem) {
 		w.Problem = problem
 	}
 	if tunnel := condition.GetTunnel(); tunnel != nil && !tunnel.EqualVT(w.Tunnel) && st.isTunnelUsable(worker, tunnel) {
@@ -22,7 +26,7 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	current := w.Spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
 	address, runtime := cmp.Or(condition.GetAddress(), current.GetAddress()), current.GetRuntime()
-	if condition.Runtime != nil {
+	if condition.Runtime != nil && !needsApproval {
 		runtime = condition.GetRuntime()
 	}
 	if cpuMillis == current.GetCpuMillis() && memoryMiB == current.GetMemoryMib() && address == current.GetAddress() && runtime == current.GetRuntime() {
@@ -36,11 +40,42 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	return w
 }
 
+// runtimeLabel is the label with whose value "container" an administrator lets a worker become the first container worker.
+const runtimeLabel = "quorate.runtime"
+
+var unapprovedRuntimeProblem = &api.WorkerProblem{
+	Message: "it would be the first worker to run containers, and so make every deploy select them; " +
+		"'node update --label-add " + runtimeLabel + "=container' approves that",
+}
+
+// needsRuntimeApproval reports whether condition would make w the first container worker of a fleet of stand-in workers,
+// without an administrator's approval. Each later deploy would turn its service into containers, for good.
+func (st *Store) needsRuntimeApproval(w *Worker, condition *statepb.WorkerCondition) bool {
+	isFirst := condition.GetRuntime() == api.Runtime_RUNTIME_CONTAINER && st.Workers.Len() > 1 && st.WorkerSets.CountContainerWorkers() == 0
+	return isFirst && api.GetLabel(w.Spec.GetLabels(), runtimeLabel) != "container" && !st.IsBelowLevel4()
+}
+
+// AwaitsRuntimeApproval reports whether the agent of w has another runtime than the cluster has accepted, and so gets no task.
+func (st *Store) AwaitsRuntimeApproval(w *Worker) bool {
+	return w.Problem.GetMessage() == unapprovedRuntimeProblem.Message && !st.IsBelowLevel4()
+}
+
 // NeedsCondition reports whether condition would change the worker with index.
 func (st *Store) NeedsCondition(index uint32, condition *statepb.WorkerCondition) bool {
 	w := st.Workers.Get(index)
 	return w != nil && st.ApplyCondition(w, condition) != w.WorkerStatus
 }
+
+// IsBypassed reports whether the condition of w moves its unstarted tasks, and ends every wait for its stops.
+//
+// From feature level 4, a missing lease only excludes w from placement, which is reversible. Two unrenewed reports
+// establish it, so it can commit after w has regained the lease and started tasks. If it lasts, w is evicted.
+func (st *Store) IsBypassed(w *Worker) bool {
+	return w.LacksEngine || (w.LacksLease && st.IsBelowLevel4())
+}
+
+// IsEvictedOrBypassed reports whether no slot waits any longer for w to start or stop a task.
+func (st *Store) IsEvictedOrBypassed(w *Worker) bool { return w.Evicted || st.IsBypassed(w) }
 
 // isTunnelUsable keeps a compromised worker from redirecting the traffic of another one by stating that one's key.
 func (st *Store) isTunnelUsable(w *Worker, tunnel *api.WorkerTunnel) bool {

@@ -1,0 +1,74 @@
+package state
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+const teamConstraint = "node.region!=nowhere"
+
+// newConfinedCluster has begun an administrator's update that gives team-app the new constraint of the operator team.
+func newConfinedCluster(t *testing.T) *cluster {
+	c := newTeamCluster(t, FeatureLevel)
+	c.applyOperations(buildTeamDeploy("app:1"),
+		buildUpdateOperator(&api.UpdateOperator{Name: "team", Bounds: &api.OperatorBounds{Constraints: []string{teamConstraint}}}))
+	c.settleTasks()
+	c.applyOperations(buildTeamDeploy("app:2", func(spec *api.ServiceSpec) {
+		spec.Placement = &api.Placement{Constraints: []string{teamConstraint}}
+		spec.Replicas = new(uint32(2))
+	}))
+	return c
+}
+
+func TestAutomaticRollbackKeepsTheConstraintsOfTheServicesDeployers(t *testing.T) {
+	c := newConfinedCluster(t)
+	c.failUpdate()
+	require.Equal(t, []string{teamConstraint}, c.getService("team-app").Spec.GetPlacement().GetConstraints())
+}
+
+func TestRebalanceNeedsTheKeysConstraintsInEveryRevision(t *testing.T) {
+	c := newConfinedCluster(t)
+	rebalance := &api.Operation{Kind: &api.Operation_RebalanceService{RebalanceService: &api.RebalanceService{Name: "team-app"}}}
+	c.expectResult("team", codeDenied, "let the update finish", rebalance)
+	for range 10 {
+		c.settleTasks()
+		c.advanceTime(1000, 0, 1, 2)
+	}
+	c.expectResult("team", codeApplied, "", rebalance)
+}
+
+func TestTwoManagersAloneAdvanceNoEviction(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w0"), buildAddWorker("w1"))
+	for range 2 {
+		c.executeReports(&statepb.Report{UnresponsiveWorkers: []uint32{0}}, 0, 1, 2)
+	}
+	require.True(t, c.state.Fleet().IsWorkerDown(0))
+	for range store.EvictionDelayMs/1000 + 1 {
+		c.advanceTime(1000, 0, 1)
+	}
+	require.False(t, c.state.getStore().Workers.Get(0).Evicted, "evicted by the reports of two managers")
+	c.executeReports(&statepb.Report{}, 2)
+	require.True(t, c.state.getStore().Workers.Get(0).Evicted, "evicted after the report of a third manager")
+}
+
+func TestTwoRestoresOfOneBackupUseOtherTaskIDs(t *testing.T) {
+	snapshot := encodeSnapshot(t, newPopulatedCluster(t).state)
+	digest := sha256.Sum256(snapshot)
+	var sequences []uint64
+	for _, managerPrefix := range []string{"r", "s"} {
+		genesis := buildGenesis(managerPrefix, "successor")
+		genesis.RestoredSnapshotDigest = digest[:]
+		restored, err := Restore(buildTrust(t, genesis), bytes.NewReader(snapshot))
+		require.NoError(t, err)
+		sequences = append(sequences, restored.getStore().TaskSequence)
+	}
+	require.Greater(t, max(sequences[0], sequences[1])-min(sequences[0], sequences[1]), uint64(store.MaxTotalReplicas))
+}

@@ -1,0 +1,14 @@
+# TOOL-9: two restores of one backup used the same task IDs
+
+Found by an independent tester of operations (a model). A worker that moved from one restored cluster to the other reported the exit of an old task
+under the ID of a new one, which then counted as complete.
+
+**Cause.** A restore skipped a constant number of IDs.
+
+**Fix.** From feature level 4, it skips a further number below 2^35 that the new cluster's ID determines. Two clusters that start a million tasks each
+overlap with a probability of 1 in 17,000. A backup of an earlier level is restored at that level, whose replay cannot change, so it keeps the
+constant.
+
+**Test.** `TestTwoRestoresOfOneBackupUseOtherTaskIDs`.
+
+**Cost.** None.
