@@ -7,8 +7,7 @@ Found by an independent tester of access (a model). During a slow update, a conf
 key that began the update.
 
 **Fix.** From feature level 4, both operations need the constraints in every revision that the service may run. An update pauses instead of rolling
-back if that would drop a constraint of any deployer of the service. This is decided when the update begins, so a constraint that a key gets during
-the update does not count.
+back if that would drop a constraint of any deployer of the service. This is checked when the update begins, and when a deployer is added or changed.
 
 **Test.** `TestRebalanceNeedsTheKeysConstraintsInEveryRevision` and `TestAutomaticRollbackKeepsTheConstraintsOfTheServicesDeployers`.
 

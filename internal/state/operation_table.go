@@ -183,16 +183,18 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 	return []operationDefinition[*api.Operation]{
 		defineOperation((*api.Operation).GetAddOperator, operationDefinition[*api.Operator]{
 			action: "operator.add", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			getTarget:     (*api.Operator).GetName,
-			apply:         func(s *State, _ *request, operator *api.Operator) error { return s.getAccess().addOperator(operator) },
+			getTarget: (*api.Operator).GetName,
+			apply: func(s *State, r *request, operator *api.Operator) error {
+				return s.changeOperator(r, operator.Name, func() error { return s.getAccess().addOperator(operator) })
+			},
 			summarize:     func(operator *api.Operator) string { return "role " + api.FormatRole(operator) },
 			captureFields: (*State).captureOperatorFields,
 		}),
 		defineOperation((*api.Operation).GetUpdateOperator, operationDefinition[*api.UpdateOperator]{
 			action: "operator.update", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
 			getTarget: (*api.UpdateOperator).GetName,
-			apply: func(s *State, _ *request, update *api.UpdateOperator) error {
-				return s.getAccess().updateOperator(update)
+			apply: func(s *State, r *request, update *api.UpdateOperator) error {
+				return s.changeOperator(r, update.Name, func() error { return s.getAccess().updateOperator(update) })
 			},
 			captureFields: (*State).captureOperatorFields,
 		}),

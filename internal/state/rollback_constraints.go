@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -31,4 +32,29 @@ func (a specAdmission) describeDroppedTeamConstraint(current, target *api.Servic
 		}
 	}
 	return ""
+}
+
+// changeOperator runs apply, which adds or updates the operator with name. If that is a deployer, it then checks the
+// automatic rollbacks of the deployer's services again, because their updates have begun under other bounds.
+func (s *State) changeOperator(request *request, name string, apply func() error) error {
+	if err := apply(); err != nil || s.IsBelowLevel4() {
+		return err
+	}
+	operator, _ := s.operators.byName.Get(name)
+	if operator.GetRole() != roleDeployer {
+		return nil
+	}
+	var updating []*api.ServiceSpec
+	for serviceName, index := range s.getStore().ServicesByName.Ascend(operator.ServicePrefix) {
+		if !strings.HasPrefix(serviceName, operator.ServicePrefix) {
+			break
+		}
+		if config := s.getStore().Services.Get(index).Config; config.Fallback != nil {
+			updating = append(updating, config.Spec)
+		}
+	}
+	for _, current := range updating {
+		specAdmission{state: s, request: request}.restrictAutomaticRollback(current)
+	}
+	return nil
 }

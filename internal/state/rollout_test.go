@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,27 +15,36 @@ import (
 
 const teamConstraint = "node.region!=nowhere"
 
-// newConfinedCluster has begun an administrator's update that gives team-app the new constraint of the operator team.
-func newConfinedCluster(t *testing.T) *cluster {
+// newConfinedCluster has given a constraint to the operator team, and to its service team-app in an unfinished update.
+func newConfinedCluster(t *testing.T, isUpdateFirst bool) *cluster {
 	c := newTeamCluster(t, FeatureLevel)
-	c.applyOperations(buildTeamDeploy("app:1"),
-		buildUpdateOperator(&api.UpdateOperator{Name: "team", Bounds: &api.OperatorBounds{Constraints: []string{teamConstraint}}}))
+	c.applyOperations(buildTeamDeploy("app:1"))
 	c.settleTasks()
-	c.applyOperations(buildTeamDeploy("app:2", func(spec *api.ServiceSpec) {
-		spec.Placement = &api.Placement{Constraints: []string{teamConstraint}}
-		spec.Replicas = new(uint32(2))
-	}))
+	operations := []*api.Operation{
+		buildUpdateOperator(&api.UpdateOperator{Name: "team", Bounds: &api.OperatorBounds{Constraints: []string{teamConstraint}}}),
+		buildTeamDeploy("app:2", func(spec *api.ServiceSpec) {
+			spec.Placement, spec.Replicas = &api.Placement{Constraints: []string{teamConstraint}}, new(uint32(2))
+		}),
+	}
+	if isUpdateFirst {
+		slices.Reverse(operations)
+	}
+	c.applyOperations(operations...)
 	return c
 }
 
 func TestAutomaticRollbackKeepsTheConstraintsOfTheServicesDeployers(t *testing.T) {
-	c := newConfinedCluster(t)
-	c.failUpdate()
-	require.Equal(t, []string{teamConstraint}, c.getService("team-app").Spec.GetPlacement().GetConstraints())
+	for _, isUpdateFirst := range []bool{false, true} {
+		c := newConfinedCluster(t, isUpdateFirst)
+		c.failUpdate()
+		service := c.getService("team-app")
+		require.Equal(t, api.RolloutState_ROLLOUT_STATE_PAUSED, service.RolloutState)
+		require.Equal(t, []string{teamConstraint}, service.Spec.GetPlacement().GetConstraints())
+	}
 }
 
 func TestRebalanceNeedsTheKeysConstraintsInEveryRevision(t *testing.T) {
-	c := newConfinedCluster(t)
+	c := newConfinedCluster(t, false)
 	rebalance := &api.Operation{Kind: &api.Operation_RebalanceService{RebalanceService: &api.RebalanceService{Name: "team-app"}}}
 	c.expectResult("team", codeDenied, "let the update finish", rebalance)
 	for range 10 {

@@ -126,7 +126,7 @@ func (c *checker) hasCause(agreed *block, change history.Change) bool {
 			(sent.event.Service == change.Service || sent.event.Type == trace.TypeDrain && isDisplaced)
 	case api.CauseKind_CAUSE_KIND_TASK_EXIT:
 		return wasAffected(change.Worker, crashingActions...) || isDisplaced && wasAffected(change.CauseWorker, crashingActions...)
-	case api.CauseKind_CAUSE_KIND_WORKER_DOWN, api.CauseKind_CAUSE_KIND_WORKER_UP:
+	case api.CauseKind_CAUSE_KIND_WORKER_DOWN, api.CauseKind_CAUSE_KIND_WORKER_UP, api.CauseKind_CAUSE_KIND_TIMEOUT:
 		return wasAffected(change.CauseWorker, outageActions...)
 	}
 	return false
