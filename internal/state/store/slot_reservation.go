@@ -45,7 +45,16 @@ func (st *Store) indexReservation(r SlotReservation, isPresent bool) {
 		w.Reservations = slices.DeleteFunc(slices.Clone(w.Reservations), func(other SlotReservation) bool { return other == r })
 		st.MarkFreed(w)
 	}
-	w.ReserveResources(r.getDemand(), 2*CountIf(isPresent)-1)
+	delta := 2*CountIf(isPresent) - 1
+	w.reservedPorts = w.reservedPorts.Fork()
+	for _, port := range r.Ports {
+		if count, _ := w.reservedPorts.Get(port); count+delta == 0 {
+			w.reservedPorts.Delete(port)
+		} else {
+			w.reservedPorts.Set(port, count+delta)
+		}
+	}
+	w.ReserveResources(r.getDemand(), delta)
 	st.WorkerSets.PublishLoad(w)
 }
 
@@ -85,12 +94,14 @@ func (w *Worker) CopyWithoutReservation(serviceID uint64, number uint32) *Worker
 	remaining := *w
 	remaining.Reservations = slices.Delete(slices.Clone(w.Reservations), index, index+1)
 	remaining.ReserveResources(w.Reservations[index].getDemand(), -1)
+	remaining.omittedPorts = slices.Sorted(slices.Values(w.Reservations[index].Ports))
 	return &remaining
 }
 
 // HasReservedPort reports whether a slot without a task keeps one of ports on w.
 func (w *Worker) HasReservedPort(ports []string) bool {
-	return slices.ContainsFunc(w.Reservations, func(r SlotReservation) bool {
-		return slices.ContainsFunc(ports, func(port string) bool { return slices.Contains(r.Ports, port) })
+	return w.reservedPorts.Len() > 0 && slices.ContainsFunc(ports, func(port string) bool {
+		count, _ := w.reservedPorts.Get(port)
+		return count > CountIf(containsPort(w.omittedPorts, port))
 	})
 }

@@ -27,6 +27,10 @@ type Worker struct {
 	AssignedCount  uint32
 	// Reservations is immutable and in no particular order. Reserved includes it.
 	Reservations []SlotReservation
+	// reservedPorts counts the Reservations of each host port. In the result of CopyWithoutReservation, it still includes the
+	// sorted omittedPorts.
+	reservedPorts table.Map[string, int]
+	omittedPorts  []spec.Term
 	// omittedTask is set only in the result of CopyWithoutTask. The indexes of the store still include that task.
 	omittedTask *Task
 
