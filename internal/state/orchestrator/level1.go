@@ -63,7 +63,7 @@ func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
 		}
 		if sl.Phase == store.PhaseFinished {
 			next.Restart = new(*sl.Restart)
-			next.Restart.Failed = s.LastFailure != "" && (o.store.IsBelowLevel4() || !wouldRestartFailure(s.Config.Spec.GetRestart(), sl.Restart))
+			next.Restart.Failed = s.LastFailure != ""
 			for _, exit := range s.Exits {
 				if exit.GetSlot() == index+1 {
 					next.Restart.Failed = exit.GetExitCode() != 0
@@ -71,6 +71,26 @@ func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
 			}
 		}
 		o.store.WriteSlot(s, index+1, &next)
+	}
+}
+
+// restoreLevel1Completions follows migrateLevel1 in a raise to feature level 4. It withdraws the failures that
+// migrateLevel1Service has assumed, and that the restart policy rules out.
+func (o *Orchestrator) restoreLevel1Completions() {
+	for _, serviceIndex := range o.store.ServicesByName.All() {
+		if o.store.Services.Get(serviceIndex).FailedCount == 0 {
+			continue
+		}
+		s := o.store.EditService(serviceIndex)
+		for index, sl := s.Slots.Seek(0); sl != nil; index, sl = s.Slots.Seek(index + 1) {
+			hasKnownExit := slices.ContainsFunc(s.Exits, func(exit *api.TaskInfo) bool { return exit.GetSlot() == index+1 })
+			if sl.Phase == store.PhaseFinished && !hasKnownExit && wouldRestartFailure(s.Config.Spec.GetRestart(), sl.Restart) {
+				next := *sl
+				next.Restart = new(*sl.Restart)
+				next.Restart.Failed = false
+				o.store.WriteSlot(s, index+1, &next)
+			}
+		}
 	}
 }
 

@@ -17,6 +17,9 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 		o.RaiseFeatureLevel(3)
 		o.store.FeatureLevel = level
 		o.migrateLevel3Volumes()
+		if reachesLevel2 {
+			o.restoreLevel1Completions()
+		}
 		return
 	}
 	if reachesLevel3 {
