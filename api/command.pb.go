@@ -219,8 +219,10 @@ type Command struct {
 	AcknowledgedSequence uint64       `protobuf:"varint,6,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	DeadlineAtMs         int64        `protobuf:"varint,7,opt,name=deadline_at_ms,json=deadlineAtMs,proto3" json:"deadline_at_ms,omitempty"`
 	Operations           []*Operation `protobuf:"bytes,8,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From feature level 4.
+	Preconditions *Preconditions `protobuf:"bytes,9,opt,name=preconditions,proto3" json:"preconditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -309,6 +311,208 @@ func (x *Command) GetOperations() []*Operation {
 	return nil
 }
 
+func (x *Command) GetPreconditions() *Preconditions {
+	if x != nil {
+		return x.Preconditions
+	}
+	return nil
+}
+
+// Preconditions describes the objects from which a client has derived the operations of a command. The command is
+// rejected as a conflict if any of them differs before the first operation.
+type Preconditions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An id of 0 requires that the service does not exist.
+	Services []*ServiceRevision `protobuf:"bytes,1,rep,name=services,proto3" json:"services,omitempty"`
+	// The digests are those of HashSecret, HashOperator and HashWorker.
+	Secrets   []*ObjectDigest `protobuf:"bytes,2,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	Operators []*ObjectDigest `protobuf:"bytes,3,rep,name=operators,proto3" json:"operators,omitempty"`
+	Workers   []*ObjectDigest `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
+	// These stacks have no service and no secret, within the signer's prefix, besides those listed above.
+	Stacks        []string `protobuf:"bytes,5,rep,name=stacks,proto3" json:"stacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preconditions) Reset() {
+	*x = Preconditions{}
+	mi := &file_api_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preconditions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preconditions) ProtoMessage() {}
+
+func (x *Preconditions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preconditions.ProtoReflect.Descriptor instead.
+func (*Preconditions) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Preconditions) GetServices() []*ServiceRevision {
+	if x != nil {
+		return x.Services
+	}
+	return nil
+}
+
+func (x *Preconditions) GetSecrets() []*ObjectDigest {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+func (x *Preconditions) GetOperators() []*ObjectDigest {
+	if x != nil {
+		return x.Operators
+	}
+	return nil
+}
+
+func (x *Preconditions) GetWorkers() []*ObjectDigest {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *Preconditions) GetStacks() []string {
+	if x != nil {
+		return x.Stacks
+	}
+	return nil
+}
+
+// ServiceRevision identifies one spec of a service, as ServiceInfo.id and revision do.
+type ServiceRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceRevision) Reset() {
+	*x = ServiceRevision{}
+	mi := &file_api_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceRevision) ProtoMessage() {}
+
+func (x *ServiceRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceRevision.ProtoReflect.Descriptor instead.
+func (*ServiceRevision) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ServiceRevision) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ServiceRevision) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ServiceRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// ObjectDigest identifies one value of an object. An empty digest means that the object does not exist.
+type ObjectDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectDigest) Reset() {
+	*x = ObjectDigest{}
+	mi := &file_api_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectDigest) ProtoMessage() {}
+
+func (x *ObjectDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectDigest.ProtoReflect.Descriptor instead.
+func (*ObjectDigest) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ObjectDigest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ObjectDigest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // Operation is one change of the cluster state.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -348,6 +552,7 @@ type Operation struct {
 	//	*Operation_SetRoundTrips
 	//	*Operation_DryRun
 	//	*Operation_UpdateNetwork
+	//	*Operation_ReleaseSecret
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -355,7 +560,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_command_proto_msgTypes[2]
+	mi := &file_api_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +572,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[2]
+	mi := &file_api_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +585,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{2}
+	return file_api_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -696,6 +901,15 @@ func (x *Operation) GetUpdateNetwork() *UpdateNetwork {
 	return nil
 }
 
+func (x *Operation) GetReleaseSecret() *ReleaseSecret {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ReleaseSecret); ok {
+			return x.ReleaseSecret
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -836,6 +1050,10 @@ type Operation_UpdateNetwork struct {
 	UpdateNetwork *UpdateNetwork `protobuf:"bytes,70,opt,name=update_network,json=updateNetwork,proto3,oneof"`
 }
 
+type Operation_ReleaseSecret struct {
+	ReleaseSecret *ReleaseSecret `protobuf:"bytes,80,opt,name=release_secret,json=releaseSecret,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -904,6 +1122,8 @@ func (*Operation_DryRun) isOperation_Kind() {}
 
 func (*Operation_UpdateNetwork) isOperation_Kind() {}
 
+func (*Operation_ReleaseSecret) isOperation_Kind() {}
+
 // DeployService creates a service or replaces its spec.
 type DeployService struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -921,7 +1141,7 @@ type DeployService struct {
 
 func (x *DeployService) Reset() {
 	*x = DeployService{}
-	mi := &file_api_command_proto_msgTypes[3]
+	mi := &file_api_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1153,7 @@ func (x *DeployService) String() string {
 func (*DeployService) ProtoMessage() {}
 
 func (x *DeployService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[3]
+	mi := &file_api_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1166,7 @@ func (x *DeployService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployService.ProtoReflect.Descriptor instead.
 func (*DeployService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{3}
+	return file_api_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeployService) GetSpec() *ServiceSpec {
@@ -995,7 +1215,7 @@ type ScaleService struct {
 
 func (x *ScaleService) Reset() {
 	*x = ScaleService{}
-	mi := &file_api_command_proto_msgTypes[4]
+	mi := &file_api_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1227,7 @@ func (x *ScaleService) String() string {
 func (*ScaleService) ProtoMessage() {}
 
 func (x *ScaleService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[4]
+	mi := &file_api_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1240,7 @@ func (x *ScaleService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleService.ProtoReflect.Descriptor instead.
 func (*ScaleService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{4}
+	return file_api_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScaleService) GetName() string {
@@ -1047,7 +1267,7 @@ type RemoveService struct {
 
 func (x *RemoveService) Reset() {
 	*x = RemoveService{}
-	mi := &file_api_command_proto_msgTypes[5]
+	mi := &file_api_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1279,7 @@ func (x *RemoveService) String() string {
 func (*RemoveService) ProtoMessage() {}
 
 func (x *RemoveService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[5]
+	mi := &file_api_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1292,7 @@ func (x *RemoveService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveService.ProtoReflect.Descriptor instead.
 func (*RemoveService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{5}
+	return file_api_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveService) GetName() string {
@@ -1094,7 +1314,7 @@ type RollbackService struct {
 
 func (x *RollbackService) Reset() {
 	*x = RollbackService{}
-	mi := &file_api_command_proto_msgTypes[6]
+	mi := &file_api_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1326,7 @@ func (x *RollbackService) String() string {
 func (*RollbackService) ProtoMessage() {}
 
 func (x *RollbackService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[6]
+	mi := &file_api_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1339,7 @@ func (x *RollbackService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackService.ProtoReflect.Descriptor instead.
 func (*RollbackService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{6}
+	return file_api_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RollbackService) GetName() string {
@@ -1146,7 +1366,7 @@ type RebalanceService struct {
 
 func (x *RebalanceService) Reset() {
 	*x = RebalanceService{}
-	mi := &file_api_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1378,7 @@ func (x *RebalanceService) String() string {
 func (*RebalanceService) ProtoMessage() {}
 
 func (x *RebalanceService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1391,7 @@ func (x *RebalanceService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceService.ProtoReflect.Descriptor instead.
 func (*RebalanceService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{7}
+	return file_api_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RebalanceService) GetName() string {
@@ -1194,7 +1414,7 @@ type MoveTask struct {
 
 func (x *MoveTask) Reset() {
 	*x = MoveTask{}
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1426,7 @@ func (x *MoveTask) String() string {
 func (*MoveTask) ProtoMessage() {}
 
 func (x *MoveTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1439,7 @@ func (x *MoveTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTask.ProtoReflect.Descriptor instead.
 func (*MoveTask) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{8}
+	return file_api_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveTask) GetService() string {
@@ -1253,7 +1473,7 @@ type AddWorker struct {
 
 func (x *AddWorker) Reset() {
 	*x = AddWorker{}
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1485,7 @@ func (x *AddWorker) String() string {
 func (*AddWorker) ProtoMessage() {}
 
 func (x *AddWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1498,7 @@ func (x *AddWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorker.ProtoReflect.Descriptor instead.
 func (*AddWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{9}
+	return file_api_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddWorker) GetSpec() *WorkerSpec {
@@ -1298,7 +1518,7 @@ type JoinWorker struct {
 
 func (x *JoinWorker) Reset() {
 	*x = JoinWorker{}
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1530,7 @@ func (x *JoinWorker) String() string {
 func (*JoinWorker) ProtoMessage() {}
 
 func (x *JoinWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1543,7 @@ func (x *JoinWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorker.ProtoReflect.Descriptor instead.
 func (*JoinWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{10}
+	return file_api_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinWorker) GetSpec() *WorkerSpec {
@@ -1346,7 +1566,7 @@ type UpdateWorker struct {
 
 func (x *UpdateWorker) Reset() {
 	*x = UpdateWorker{}
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1578,7 @@ func (x *UpdateWorker) String() string {
 func (*UpdateWorker) ProtoMessage() {}
 
 func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1591,7 @@ func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorker.ProtoReflect.Descriptor instead.
 func (*UpdateWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{11}
+	return file_api_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateWorker) GetName() string {
@@ -1414,7 +1634,7 @@ type RemoveWorker struct {
 
 func (x *RemoveWorker) Reset() {
 	*x = RemoveWorker{}
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1646,7 @@ func (x *RemoveWorker) String() string {
 func (*RemoveWorker) ProtoMessage() {}
 
 func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1659,7 @@ func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorker.ProtoReflect.Descriptor instead.
 func (*RemoveWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{12}
+	return file_api_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveWorker) GetName() string {
@@ -1466,7 +1686,7 @@ type RemoveOperator struct {
 
 func (x *RemoveOperator) Reset() {
 	*x = RemoveOperator{}
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1698,7 @@ func (x *RemoveOperator) String() string {
 func (*RemoveOperator) ProtoMessage() {}
 
 func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1711,7 @@ func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveOperator.ProtoReflect.Descriptor instead.
 func (*RemoveOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{13}
+	return file_api_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveOperator) GetName() string {
@@ -1516,7 +1736,7 @@ type UpdateOperator struct {
 
 func (x *UpdateOperator) Reset() {
 	*x = UpdateOperator{}
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1748,7 @@ func (x *UpdateOperator) String() string {
 func (*UpdateOperator) ProtoMessage() {}
 
 func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1761,7 @@ func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
 func (*UpdateOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{14}
+	return file_api_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateOperator) GetName() string {
@@ -1582,7 +1802,7 @@ type SuspendOperator struct {
 
 func (x *SuspendOperator) Reset() {
 	*x = SuspendOperator{}
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1814,7 @@ func (x *SuspendOperator) String() string {
 func (*SuspendOperator) ProtoMessage() {}
 
 func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1827,7 @@ func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
 func (*SuspendOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{15}
+	return file_api_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SuspendOperator) GetName() string {
@@ -1627,7 +1847,7 @@ type SetApprovalThreshold struct {
 
 func (x *SetApprovalThreshold) Reset() {
 	*x = SetApprovalThreshold{}
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1859,7 @@ func (x *SetApprovalThreshold) String() string {
 func (*SetApprovalThreshold) ProtoMessage() {}
 
 func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1872,7 @@ func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
 func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{16}
+	return file_api_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetApprovalThreshold) GetThreshold() uint32 {
@@ -1685,7 +1905,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1917,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1930,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{17}
+	return file_api_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AccessChange) GetKind() isAccessChange_Kind {
@@ -1884,7 +2104,7 @@ type CreateProposal struct {
 
 func (x *CreateProposal) Reset() {
 	*x = CreateProposal{}
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2116,7 @@ func (x *CreateProposal) String() string {
 func (*CreateProposal) ProtoMessage() {}
 
 func (x *CreateProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2129,7 @@ func (x *CreateProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
 func (*CreateProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{18}
+	return file_api_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateProposal) GetChanges() []*AccessChange {
@@ -1929,7 +2149,7 @@ type ApproveProposal struct {
 
 func (x *ApproveProposal) Reset() {
 	*x = ApproveProposal{}
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2161,7 @@ func (x *ApproveProposal) String() string {
 func (*ApproveProposal) ProtoMessage() {}
 
 func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2174,7 @@ func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
 func (*ApproveProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{19}
+	return file_api_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApproveProposal) GetId() []byte {
@@ -1974,7 +2194,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2206,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2219,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{20}
+	return file_api_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WithdrawProposal) GetId() []byte {
@@ -2024,7 +2244,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2256,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2269,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{21}
+	return file_api_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Proposal) GetId() []byte {
@@ -2090,7 +2310,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2322,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2335,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{22}
+	return file_api_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -2139,7 +2359,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2371,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2384,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{23}
+	return file_api_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutSecret) GetName() string {
@@ -2212,7 +2432,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2444,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,10 +2457,55 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{24}
+	return file_api_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveSecret) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ReleaseSecret takes a secret out of its stack, and keeps its value. From feature level 4.
+type ReleaseSecret struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseSecret) Reset() {
+	*x = ReleaseSecret{}
+	mi := &file_api_command_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseSecret) ProtoMessage() {}
+
+func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseSecret.ProtoReflect.Descriptor instead.
+func (*ReleaseSecret) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReleaseSecret) GetName() string {
 	if x != nil {
 		return x.Name
 	}
@@ -2261,7 +2526,7 @@ type ReshareSecret struct {
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2538,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2551,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{25}
+	return file_api_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -2328,7 +2593,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2605,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2618,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{26}
+	return file_api_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -2381,7 +2646,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2658,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2671,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{27}
+	return file_api_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -2426,7 +2691,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2703,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2716,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{28}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -2470,7 +2735,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2747,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2760,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{29}
+	return file_api_command_proto_rawDescGZIP(), []int{33}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -2510,7 +2775,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2787,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2800,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{30}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -2563,7 +2828,7 @@ type SetRoundTrips struct {
 
 func (x *SetRoundTrips) Reset() {
 	*x = SetRoundTrips{}
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2840,7 @@ func (x *SetRoundTrips) String() string {
 func (*SetRoundTrips) ProtoMessage() {}
 
 func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2853,7 @@ func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundTrips.ProtoReflect.Descriptor instead.
 func (*SetRoundTrips) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetRoundTrips) GetRoundTripsUs() []uint32 {
@@ -2608,7 +2873,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2885,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2898,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -2655,7 +2920,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2932,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2945,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -2715,7 +2980,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2992,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +3005,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -2760,7 +3025,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +3037,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +3050,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{35}
+	return file_api_command_proto_rawDescGZIP(), []int{39}
 }
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
@@ -2800,7 +3065,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +3077,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3090,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{36}
+	return file_api_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LogGrant) GetService() string {
@@ -2864,13 +3129,19 @@ type Result struct {
 	LogGrant        *LogGrant `protobuf:"bytes,7,opt,name=log_grant,json=logGrant,proto3" json:"log_grant,omitempty"`
 	// The command's approval reached the threshold, and the changes of the proposal applied.
 	ProposalApplied bool `protobuf:"varint,8,opt,name=proposal_applied,json=proposalApplied,proto3" json:"proposal_applied,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The command has stored a proposal, whose changes it has not applied.
+	ProposalCreated bool `protobuf:"varint,9,opt,name=proposal_created,json=proposalCreated,proto3" json:"proposal_created,omitempty"`
+	// The command was rejected because of Command.preconditions.
+	PreconditionFailed bool `protobuf:"varint,10,opt,name=precondition_failed,json=preconditionFailed,proto3" json:"precondition_failed,omitempty"`
+	// The services that the command has deployed or rolled back, or whose secrets it has written, afterwards. By name.
+	ServiceRevisions []*ServiceRevision `protobuf:"bytes,11,rep,name=service_revisions,json=serviceRevisions,proto3" json:"service_revisions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +3153,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +3166,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{37}
+	return file_api_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -2954,6 +3225,27 @@ func (x *Result) GetProposalApplied() bool {
 	return false
 }
 
+func (x *Result) GetProposalCreated() bool {
+	if x != nil {
+		return x.ProposalCreated
+	}
+	return false
+}
+
+func (x *Result) GetPreconditionFailed() bool {
+	if x != nil {
+		return x.PreconditionFailed
+	}
+	return false
+}
+
+func (x *Result) GetServiceRevisions() []*ServiceRevision {
+	if x != nil {
+		return x.ServiceRevisions
+	}
+	return nil
+}
+
 var File_api_command_proto protoreflect.FileDescriptor
 
 const file_api_command_proto_rawDesc = "" +
@@ -2962,7 +3254,7 @@ const file_api_command_proto_rawDesc = "" +
 	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"G\n" +
 	"\rSignedCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xc7\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x03\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x1d\n" +
@@ -2976,7 +3268,21 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0edeadline_at_ms\x18\a \x01(\x03R\fdeadlineAtMs\x125\n" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
-	"operations\"\xc0\x12\n" +
+	"operations\x12?\n" +
+	"\rpreconditions\x18\t \x01(\v2\x19.quorate.v1.PreconditionsR\rpreconditions\"\x80\x02\n" +
+	"\rPreconditions\x127\n" +
+	"\bservices\x18\x01 \x03(\v2\x1b.quorate.v1.ServiceRevisionR\bservices\x122\n" +
+	"\asecrets\x18\x02 \x03(\v2\x18.quorate.v1.ObjectDigestR\asecrets\x126\n" +
+	"\toperators\x18\x03 \x03(\v2\x18.quorate.v1.ObjectDigestR\toperators\x122\n" +
+	"\aworkers\x18\x04 \x03(\v2\x18.quorate.v1.ObjectDigestR\aworkers\x12\x16\n" +
+	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"Q\n" +
+	"\x0fServiceRevision\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\":\n" +
+	"\fObjectDigest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x84\x13\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -3015,7 +3321,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\tmove_task\x182 \x01(\v2\x14.quorate.v1.MoveTaskH\x00R\bmoveTask\x12C\n" +
 	"\x0fset_round_trips\x18Z \x01(\v2\x19.quorate.v1.SetRoundTripsH\x00R\rsetRoundTrips\x12-\n" +
 	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRun\x12B\n" +
-	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetworkB\x06\n" +
+	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetwork\x12B\n" +
+	"\x0erelease_secret\x18P \x01(\v2\x19.quorate.v1.ReleaseSecretH\x00R\rreleaseSecretB\x06\n" +
 	"\x04kind\"\xef\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
@@ -3097,6 +3404,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x06shares\x18\x04 \x01(\v2\x18.quorate.v1.SecretSharesR\x06shares\x12)\n" +
 	"\x06labels\x18\x05 \x03(\v2\x11.quorate.v1.LabelR\x06labels\"\"\n" +
 	"\fRemoveSecret\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"#\n" +
+	"\rReleaseSecret\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x87\x01\n" +
 	"\rReshareSecret\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3131,7 +3440,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"reader_key\x18\x02 \x01(\fR\treaderKey\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xa4\x02\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xca\x03\n" +
 	"\x06Result\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12*\n" +
@@ -3141,7 +3450,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12)\n" +
 	"\x10service_versions\x18\x06 \x03(\x04R\x0fserviceVersions\x121\n" +
 	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\x12)\n" +
-	"\x10proposal_applied\x18\b \x01(\bR\x0fproposalApplied*P\n" +
+	"\x10proposal_applied\x18\b \x01(\bR\x0fproposalApplied\x12)\n" +
+	"\x10proposal_created\x18\t \x01(\bR\x0fproposalCreated\x12/\n" +
+	"\x13precondition_failed\x18\n" +
+	" \x01(\bR\x12preconditionFailed\x12H\n" +
+	"\x11service_revisions\x18\v \x03(\v2\x1b.quorate.v1.ServiceRevisionR\x10serviceRevisions*P\n" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
@@ -3175,130 +3488,141 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
 	(*SignedCommand)(nil),        // 2: quorate.v1.SignedCommand
 	(*Command)(nil),              // 3: quorate.v1.Command
-	(*Operation)(nil),            // 4: quorate.v1.Operation
-	(*DeployService)(nil),        // 5: quorate.v1.DeployService
-	(*ScaleService)(nil),         // 6: quorate.v1.ScaleService
-	(*RemoveService)(nil),        // 7: quorate.v1.RemoveService
-	(*RollbackService)(nil),      // 8: quorate.v1.RollbackService
-	(*RebalanceService)(nil),     // 9: quorate.v1.RebalanceService
-	(*MoveTask)(nil),             // 10: quorate.v1.MoveTask
-	(*AddWorker)(nil),            // 11: quorate.v1.AddWorker
-	(*JoinWorker)(nil),           // 12: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),         // 13: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),         // 14: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),       // 15: quorate.v1.RemoveOperator
-	(*UpdateOperator)(nil),       // 16: quorate.v1.UpdateOperator
-	(*SuspendOperator)(nil),      // 17: quorate.v1.SuspendOperator
-	(*SetApprovalThreshold)(nil), // 18: quorate.v1.SetApprovalThreshold
-	(*AccessChange)(nil),         // 19: quorate.v1.AccessChange
-	(*CreateProposal)(nil),       // 20: quorate.v1.CreateProposal
-	(*ApproveProposal)(nil),      // 21: quorate.v1.ApproveProposal
-	(*WithdrawProposal)(nil),     // 22: quorate.v1.WithdrawProposal
-	(*Proposal)(nil),             // 23: quorate.v1.Proposal
-	(*RevokeJoinToken)(nil),      // 24: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),            // 25: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),         // 26: quorate.v1.RemoveSecret
-	(*ReshareSecret)(nil),        // 27: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),     // 28: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),      // 29: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil),  // 30: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),    // 31: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),       // 32: quorate.v1.GrantLogAccess
-	(*SetRoundTrips)(nil),        // 33: quorate.v1.SetRoundTrips
-	(*SetFeatureLevel)(nil),      // 34: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),          // 35: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),        // 36: quorate.v1.CancelCommand
-	(*DryRun)(nil),               // 37: quorate.v1.DryRun
-	(*LogGrant)(nil),             // 38: quorate.v1.LogGrant
-	(*Result)(nil),               // 39: quorate.v1.Result
-	(*Operator)(nil),             // 40: quorate.v1.Operator
-	(*JoinToken)(nil),            // 41: quorate.v1.JoinToken
-	(*UpdateNetwork)(nil),        // 42: quorate.v1.UpdateNetwork
-	(*ServiceSpec)(nil),          // 43: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 44: quorate.v1.WorkerSpec
-	(Availability)(0),            // 45: quorate.v1.Availability
-	(*Label)(nil),                // 46: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 47: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 48: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 49: quorate.v1.SecretShares
-	(*Manager)(nil),              // 50: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 51: quorate.v1.KeyOffer
+	(*Preconditions)(nil),        // 4: quorate.v1.Preconditions
+	(*ServiceRevision)(nil),      // 5: quorate.v1.ServiceRevision
+	(*ObjectDigest)(nil),         // 6: quorate.v1.ObjectDigest
+	(*Operation)(nil),            // 7: quorate.v1.Operation
+	(*DeployService)(nil),        // 8: quorate.v1.DeployService
+	(*ScaleService)(nil),         // 9: quorate.v1.ScaleService
+	(*RemoveService)(nil),        // 10: quorate.v1.RemoveService
+	(*RollbackService)(nil),      // 11: quorate.v1.RollbackService
+	(*RebalanceService)(nil),     // 12: quorate.v1.RebalanceService
+	(*MoveTask)(nil),             // 13: quorate.v1.MoveTask
+	(*AddWorker)(nil),            // 14: quorate.v1.AddWorker
+	(*JoinWorker)(nil),           // 15: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),         // 16: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),         // 17: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),       // 18: quorate.v1.RemoveOperator
+	(*UpdateOperator)(nil),       // 19: quorate.v1.UpdateOperator
+	(*SuspendOperator)(nil),      // 20: quorate.v1.SuspendOperator
+	(*SetApprovalThreshold)(nil), // 21: quorate.v1.SetApprovalThreshold
+	(*AccessChange)(nil),         // 22: quorate.v1.AccessChange
+	(*CreateProposal)(nil),       // 23: quorate.v1.CreateProposal
+	(*ApproveProposal)(nil),      // 24: quorate.v1.ApproveProposal
+	(*WithdrawProposal)(nil),     // 25: quorate.v1.WithdrawProposal
+	(*Proposal)(nil),             // 26: quorate.v1.Proposal
+	(*RevokeJoinToken)(nil),      // 27: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),            // 28: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),         // 29: quorate.v1.RemoveSecret
+	(*ReleaseSecret)(nil),        // 30: quorate.v1.ReleaseSecret
+	(*ReshareSecret)(nil),        // 31: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),     // 32: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),      // 33: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),  // 34: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),    // 35: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),       // 36: quorate.v1.GrantLogAccess
+	(*SetRoundTrips)(nil),        // 37: quorate.v1.SetRoundTrips
+	(*SetFeatureLevel)(nil),      // 38: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 39: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 40: quorate.v1.CancelCommand
+	(*DryRun)(nil),               // 41: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 42: quorate.v1.LogGrant
+	(*Result)(nil),               // 43: quorate.v1.Result
+	(*Operator)(nil),             // 44: quorate.v1.Operator
+	(*JoinToken)(nil),            // 45: quorate.v1.JoinToken
+	(*UpdateNetwork)(nil),        // 46: quorate.v1.UpdateNetwork
+	(*ServiceSpec)(nil),          // 47: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 48: quorate.v1.WorkerSpec
+	(Availability)(0),            // 49: quorate.v1.Availability
+	(*Label)(nil),                // 50: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 51: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 52: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 53: quorate.v1.SecretShares
+	(*Manager)(nil),              // 54: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 55: quorate.v1.KeyOffer
 }
 var file_api_command_proto_depIdxs = []int32{
-	4,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
-	5,  // 1: quorate.v1.Operation.deploy_service:type_name -> quorate.v1.DeployService
-	6,  // 2: quorate.v1.Operation.scale_service:type_name -> quorate.v1.ScaleService
-	7,  // 3: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
-	8,  // 4: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
-	9,  // 5: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
-	11, // 6: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
-	13, // 7: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
-	14, // 8: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
-	12, // 9: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	40, // 10: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
-	15, // 11: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	41, // 12: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
-	24, // 13: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
-	25, // 14: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
-	26, // 15: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
-	27, // 16: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
-	28, // 17: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	29, // 18: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
-	30, // 19: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
-	31, // 20: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	32, // 21: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	34, // 22: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	35, // 23: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	36, // 24: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	16, // 25: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
-	17, // 26: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	18, // 27: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	20, // 28: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
-	21, // 29: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
-	22, // 30: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	10, // 31: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
-	33, // 32: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
-	37, // 33: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	42, // 34: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	43, // 35: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 36: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	44, // 37: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	44, // 38: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	45, // 39: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	46, // 40: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	47, // 41: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	40, // 42: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	15, // 43: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	28, // 44: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	31, // 45: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	34, // 46: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	35, // 47: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	16, // 48: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	17, // 49: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	18, // 50: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	42, // 51: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	19, // 52: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	19, // 53: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 54: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	48, // 55: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	49, // 56: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	46, // 57: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	49, // 58: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	50, // 59: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	51, // 60: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 61: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	38, // 62: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
+	4,  // 1: quorate.v1.Command.preconditions:type_name -> quorate.v1.Preconditions
+	5,  // 2: quorate.v1.Preconditions.services:type_name -> quorate.v1.ServiceRevision
+	6,  // 3: quorate.v1.Preconditions.secrets:type_name -> quorate.v1.ObjectDigest
+	6,  // 4: quorate.v1.Preconditions.operators:type_name -> quorate.v1.ObjectDigest
+	6,  // 5: quorate.v1.Preconditions.workers:type_name -> quorate.v1.ObjectDigest
+	8,  // 6: quorate.v1.Operation.deploy_service:type_name -> quorate.v1.DeployService
+	9,  // 7: quorate.v1.Operation.scale_service:type_name -> quorate.v1.ScaleService
+	10, // 8: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
+	11, // 9: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
+	12, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
+	14, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
+	16, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
+	17, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
+	15, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
+	44, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	18, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
+	45, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	27, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
+	28, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
+	29, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
+	31, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
+	32, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	33, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
+	34, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
+	35, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	36, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
+	38, // 27: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	39, // 28: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	40, // 29: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	19, // 30: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	20, // 31: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	21, // 32: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	23, // 33: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	24, // 34: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	25, // 35: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	13, // 36: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
+	37, // 37: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
+	41, // 38: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	46, // 39: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	30, // 40: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
+	47, // 41: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 42: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	48, // 43: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	48, // 44: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	49, // 45: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	50, // 46: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	51, // 47: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	44, // 48: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	18, // 49: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	32, // 50: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	35, // 51: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	38, // 52: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	39, // 53: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	19, // 54: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	20, // 55: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	21, // 56: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	46, // 57: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	22, // 58: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	22, // 59: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 60: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	52, // 61: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	53, // 62: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	50, // 63: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	53, // 64: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	54, // 65: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	55, // 66: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 67: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	42, // 68: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	5,  // 69: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3309,7 +3633,7 @@ func file_api_command_proto_init() {
 	file_api_certificate_proto_init()
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
-	file_api_command_proto_msgTypes[2].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[5].OneofWrappers = []any{
 		(*Operation_DeployService)(nil),
 		(*Operation_ScaleService)(nil),
 		(*Operation_RemoveService)(nil),
@@ -3344,10 +3668,11 @@ func file_api_command_proto_init() {
 		(*Operation_SetRoundTrips)(nil),
 		(*Operation_DryRun)(nil),
 		(*Operation_UpdateNetwork)(nil),
+		(*Operation_ReleaseSecret)(nil),
 	}
-	file_api_command_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_command_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[17].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[20].OneofWrappers = []any{
 		(*AccessChange_AddOperator)(nil),
 		(*AccessChange_RemoveOperator)(nil),
 		(*AccessChange_BeginReplacement)(nil),
@@ -3365,7 +3690,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

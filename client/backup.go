@@ -62,6 +62,9 @@ type snapshotClaim struct {
 // downloadBackup fetches the snapshot from both of its witnesses at once. A false or trickled copy shows only at its
 // end, when the honest witness might no longer hold the height.
 func (c *Client) downloadBackup(ctx context.Context, current *epoch, source backupSource, path string) (*BackupInfo, error) {
+	if err := checkBackupPath(path); err != nil {
+		return nil, err
+	}
 	claim, witnesses, err := c.getAgreedSnapshot(ctx, current, source)
 	if err != nil {
 		return nil, err
@@ -102,6 +105,10 @@ func (c *Client) downloadBackup(ctx context.Context, current *epoch, source back
 	for range witnesses {
 		received := <-attempts
 		if received.err == nil {
+			// The download may have taken minutes.
+			if err := checkBackupPath(path); err != nil {
+				return nil, err
+			}
 			if err := files[received.index].CloseAtomicallyReplace(); err != nil {
 				return nil, err
 			}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,15 +57,16 @@ func newUnknownOutcome(id certificate.Hash, cause error) Outcome {
 func newExecutedOutcome(id certificate.Hash, result *api.Result, receipt *api.Receipt) Outcome {
 	outcome := Outcome{Status: StatusApplied, CommandID: id, Result: result, Receipt: receipt, ResolvedAt: time.Now()}
 	if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
-		outcome.Status, outcome.Err = StatusRejected, &RejectedError{Code: result.Code, Message: result.Message}
+		outcome.Status, outcome.Err = StatusRejected, &RejectedError{Code: result.Code, Message: result.Message, PreconditionFailed: result.PreconditionFailed}
 	}
 	return outcome
 }
 
 // Pending is a submitted command.
 type Pending struct {
-	client      *Client
-	operations  []*api.Operation
+	client *Client
+	// content has only the operations and the preconditions.
+	content     *api.Command
 	submittedAt time.Time
 	// done is closed after outcome has its final value.
 	done    chan struct{}
@@ -83,9 +85,19 @@ type Pending struct {
 
 // Submit queues a command whose operations apply atomically, and returns at once. Commands apply in the order of the
 // calls. The caller must not modify operations until the command is done.
-func (c *Client) Submit(operations ...*api.Operation) *Pending {
-	pending := &Pending{client: c, operations: operations, submittedAt: time.Now(), done: make(chan struct{})}
-	err := checkOperations(operations)
+func (c *Client) Submit(operations ...*api.Operation) *Pending { return c.SubmitIf(nil, operations...) }
+
+// SubmitIf is Submit for operations that the caller has derived from a read. The command is rejected, with
+// RejectedError.PreconditionFailed, if an object of preconditions has changed since. Unless preconditions is nil, it needs
+// feature level 4.
+func (c *Client) SubmitIf(preconditions *api.Preconditions, operations ...*api.Operation) *Pending {
+	content := &api.Command{Operations: operations, Preconditions: preconditions}
+	return c.queueCommand(content, checkContent(content))
+}
+
+// queueCommand refuses the command if err is set.
+func (c *Client) queueCommand(content *api.Command, err error) *Pending {
+	pending := &Pending{client: c, content: content, submittedAt: time.Now(), done: make(chan struct{})}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -102,12 +114,11 @@ func (c *Client) Submit(operations ...*api.Operation) *Pending {
 	return pending
 }
 
-// checkOperations refuses what the managers would not decode. Such a command would never consume its sequence number,
+// checkContent refuses what the managers would not decode. Such a command would never consume its sequence number,
 // and so would block the session.
-func checkOperations(operations []*api.Operation) error {
-	command := &api.Command{Operations: operations}
+func checkContent(command *api.Command) error {
 	switch size := command.SizeVT(); {
-	case len(operations) == 0:
+	case len(command.Operations) == 0:
 		return errors.New("the command has no operations")
 	case size > maxOperationBytes:
 		return fmt.Errorf("%w: the operations have %d bytes, limit %d", ErrTooLarge, size, maxOperationBytes)
@@ -121,10 +132,15 @@ func checkOperations(operations []*api.Operation) error {
 
 // Execute submits a command and waits for its outcome, as Pending.Wait does. It submits nothing if ctx has ended.
 func (c *Client) Execute(ctx context.Context, operations ...*api.Operation) Outcome {
+	return c.ExecuteIf(ctx, nil, operations...)
+}
+
+// ExecuteIf is Execute with the preconditions of SubmitIf.
+func (c *Client) ExecuteIf(ctx context.Context, preconditions *api.Preconditions, operations ...*api.Operation) Outcome {
 	if ctx.Err() != nil {
 		return newRefusedOutcome(context.Cause(ctx))
 	}
-	return c.Submit(operations...).Wait(ctx)
+	return c.SubmitIf(preconditions, operations...).Wait(ctx)
 }
 
 // Done returns a channel that is closed when Wait has a final outcome to return.
@@ -165,14 +181,16 @@ func (p *Pending) isResolved() bool { return p.outcome.Status != "" }
 
 // resolve requires Client.mutex.
 func (p *Pending) resolve(outcome Outcome) {
-	p.outcome, p.operations, p.signed = outcome, nil, nil
+	p.outcome, p.content, p.signed = outcome, nil, nil
 	close(p.done)
 }
 
 // DryRun returns the error with which Execute would have ended, and changes nothing. It needs feature level 3.
 func (c *Client) DryRun(ctx context.Context, operations ...*api.Operation) error {
 	dryRun := &api.Operation{Kind: &api.Operation_DryRun{DryRun: &api.DryRun{}}}
-	switch outcome := c.Execute(ctx, append(slices.Clip(operations), dryRun)...); {
+	// The limits apply to the operations alone. They leave room for dryRun.
+	refusal := cmp.Or(context.Cause(ctx), checkContent(&api.Command{Operations: operations}))
+	switch outcome := c.queueCommand(&api.Command{Operations: append(slices.Clip(operations), dryRun)}, refusal).Wait(ctx); {
 	case outcome.Result.GetCode() == api.ResultCode_RESULT_CODE_DRY_RUN:
 		return nil
 	case outcome.Status == StatusUnknown:

@@ -39,6 +39,14 @@ type RejectedError struct {
 	Code api.ResultCode
 	// Message may repeat text that an operator chose.
 	Message string
+	// PreconditionFailed is set if an object of the command's preconditions has changed. Read it again, and decide anew.
+	PreconditionFailed bool
+}
+
+// IsPreconditionFailure reports whether err is a rejection with PreconditionFailed.
+func IsPreconditionFailure(err error) bool {
+	rejection, isRejected := errors.AsType[*RejectedError](err)
+	return isRejected && rejection.PreconditionFailed
 }
 
 // Error implements error.

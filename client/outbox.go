@@ -195,7 +195,8 @@ func (c *Client) sequenceCommand(pending *Pending, clockMs int64, now time.Time)
 		Sequence:             o.acknowledgedSequence + uint64(len(o.window)),
 		AcknowledgedSequence: o.acknowledgedSequence,
 		DeadlineAtMs:         min(clockMs+c.commandLifetime.Milliseconds(), o.sessionExpiresAtMs),
-		Operations:           pending.operations,
+		Operations:           pending.content.Operations,
+		Preconditions:        pending.content.Preconditions,
 	})
 	pending.id, pending.size, pending.epoch = certificate.HashCommand(encoded), len(encoded), c.epoch.trust.Current().Epoch()
 	o.inFlight[pending.id] = pending

@@ -23,6 +23,10 @@ func (e *ProposedError) Error() string {
 // Propose stores operations, each an api.AccessChange, for other administrators to approve. The proposal's ID is
 // Outcome.CommandID.
 func (c *Client) Propose(ctx context.Context, operations ...*api.Operation) Outcome {
+	return c.proposeIf(ctx, nil, operations)
+}
+
+func (c *Client) proposeIf(ctx context.Context, preconditions *api.Preconditions, operations []*api.Operation) Outcome {
 	create := &api.CreateProposal{}
 	for index, operation := range operations {
 		change := operation.ToAccessChange()
@@ -31,17 +35,23 @@ func (c *Client) Propose(ctx context.Context, operations ...*api.Operation) Outc
 		}
 		create.Changes = append(create.Changes, change)
 	}
-	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_CreateProposal{CreateProposal: create}})
+	return c.ExecuteIf(ctx, preconditions, &api.Operation{Kind: &api.Operation_CreateProposal{CreateProposal: create}})
 }
 
 // ExecuteOrPropose is Execute, followed by Propose if the cluster requires approvals. Once the proposal is stored, the
 // outcome has StatusProposed and a *ProposedError.
 func (c *Client) ExecuteOrPropose(ctx context.Context, operations ...*api.Operation) Outcome {
-	outcome := c.Execute(ctx, operations...)
+	return c.ExecuteOrProposeIf(ctx, nil, operations...)
+}
+
+// ExecuteOrProposeIf is ExecuteOrPropose with the preconditions of SubmitIf. They hold when the proposal is stored, and a
+// later proposal that changes the same operator or grant discards it.
+func (c *Client) ExecuteOrProposeIf(ctx context.Context, preconditions *api.Preconditions, operations ...*api.Operation) Outcome {
+	outcome := c.ExecuteIf(ctx, preconditions, operations...)
 	if GetResultCode(outcome.Err) != api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED {
 		return outcome
 	}
-	if outcome = c.Propose(ctx, operations...); outcome.Err == nil {
+	if outcome = c.proposeIf(ctx, preconditions, operations); outcome.Err == nil {
 		outcome.Status, outcome.Err = StatusProposed, &ProposedError{ID: outcome.CommandID}
 	}
 	return outcome

@@ -16,6 +16,13 @@ import (
 // PutSecret encrypts value, and stores it as the newest version of the secret name. No manager sees the value.
 // If the manager set changes before the command executes, PutSecret seals the value again for the new set.
 func (c *Client) PutSecret(ctx context.Context, name string, value []byte, mode api.WriteMode, labels []*api.Label) Outcome {
+	return c.PutSecretIf(ctx, nil, name, value, mode, labels)
+}
+
+// PutSecretIf is PutSecret with the preconditions of SubmitIf.
+func (c *Client) PutSecretIf(
+	ctx context.Context, preconditions *api.Preconditions, name string, value []byte, mode api.WriteMode, labels []*api.Label,
+) Outcome {
 	for {
 		if err := c.WaitUntilReady(ctx); err != nil {
 			return newRefusedOutcome(err)
@@ -24,7 +31,7 @@ func (c *Client) PutSecret(ctx context.Context, name string, value []byte, mode 
 		if err != nil {
 			return newRefusedOutcome(err)
 		}
-		outcome := c.Execute(ctx, operation)
+		outcome := c.ExecuteIf(ctx, preconditions, operation)
 		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_WRONG_EPOCH {
 			return outcome
 		}

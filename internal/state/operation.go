@@ -11,17 +11,29 @@ import (
 type request struct {
 	command *Command
 	signer  signer
+	// operations are those that execute. From feature level 4, an api.DryRun that follows them is not among them.
+	operations []*api.Operation
 	// operationIndex is the operation in execution, or the one that was rejected.
 	operationIndex int
 	// revisionCost is the work of the command's secret writes and rollbacks, which counts even if it is rejected.
 	revisionCost int
 	// isApproved is set while the changes of a proposal execute.
 	isApproved bool
+	// hasFailedPrecondition is set if checkPreconditions has found a changed object.
+	hasFailedPrecondition bool
 
 	events          []queuedEvent
 	serviceVersions []uint64
 	logGrant        *api.LogGrant
 	accessRevoked   bool
+}
+
+func (s *State) newRequest(command *Command, signer signer) *request {
+	created := &request{command: command, signer: signer, operations: command.Body.Operations}
+	if len(created.operations) > 1 && created.isDryRun() && !s.IsBelowLevel4() {
+		created.operations = created.operations[:len(created.operations)-1]
+	}
+	return created
 }
 
 func (r *request) recordVersion(version uint64, err error) error {

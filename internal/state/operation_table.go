@@ -169,6 +169,13 @@ func defineSecretOperations() []operationDefinition[*api.Operation] {
 			},
 			captureFields: (*State).captureSecretFields,
 		}),
+		defineOperation((*api.Operation).GetReleaseSecret, operationDefinition[*api.ReleaseSecret]{
+			action: "secret.release", featureLevel: 4, role: roleDeployer, class: eventClassWorkload,
+			getTarget: (*api.ReleaseSecret).GetName,
+			apply: func(s *State, _ *request, release *api.ReleaseSecret) error {
+				return s.getSecrets().releaseSecret(release.Name)
+			},
+		}),
 		defineOperation((*api.Operation).GetReshareSecret, operationDefinition[*api.ReshareSecret]{
 			action: "secret.reshare", featureLevel: 1, role: roleAdmin, class: eventClassRoutine,
 			getTarget: (*api.ReshareSecret).GetName,

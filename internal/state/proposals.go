@@ -90,7 +90,7 @@ func (c accessController) checkNotProposed(signerName string, key []byte) error 
 }
 
 func checkOnlyOperation(request *request, action string) error {
-	if len(request.command.Body.Operations) > 1 {
+	if len(request.operations) > 1 {
 		return fmt.Errorf("%s must be the only operation of its command", action)
 	}
 	return nil
@@ -116,7 +116,7 @@ func (s *State) createProposal(parent *request, changes []*api.AccessChange) err
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has %d open proposals, which is the limit", parent.signer.name, len(own))
 	}
 	// Nobody is asked to approve changes that cannot apply.
-	if err := s.fork().applyProposal(&request{command: parent.command, signer: parent.signer}, proposal); err != nil {
+	if err := s.fork().applyProposal(s.newRequest(parent.command, parent.signer), proposal); err != nil {
 		return err
 	}
 	for _, expired := range s.getAccess().listProposals(func(other *api.Proposal) bool { return !s.getAccess().isOpen(other) }) {

@@ -232,6 +232,18 @@ func (c secretController) removeSecret(name string) error {
 	return nil
 }
 
+// releaseSecret removes the label by which a stack owns a secret.
+func (c secretController) releaseSecret(name string) error {
+	stored, found := c.secrets.Get(name)
+	if !found {
+		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
+	}
+	stored = stored.CloneVT()
+	stored.Labels = slices.DeleteFunc(stored.Labels, func(label *api.Label) bool { return label.Key == api.StackLabel })
+	c.secrets.Set(name, stored)
+	return nil
+}
+
 func (c secretController) reshareSecret(operation *api.ReshareSecret) error {
 	set := c.membership.Managers
 	if staged := c.membership.Replacement.GetStagedManagers(); staged != nil && operation.GetShares().GetEpoch() != set.Epoch {

@@ -45,6 +45,16 @@ type Stack struct {
 	externalNetworks []string
 }
 
+// Clone returns a copy that a deploy can adapt to the cluster without changing s.
+func (s *Stack) Clone() *Stack {
+	clone := *s
+	clone.Services, clone.Secrets, clone.Notices = slices.Clone(s.Services), slices.Clone(s.Secrets), slices.Clone(s.Notices)
+	for index, service := range s.Services {
+		clone.Services[index] = service.CloneVT()
+	}
+	return &clone
+}
+
 // disableLibraryLog stops compose-go from writing to standard error. Of its warnings, only the one about unset
 // variables applies to stack files, and Load reports that in Stack.Notices.
 var disableLibraryLog = sync.OnceFunc(func() { logrus.SetOutput(io.Discard) })

@@ -25,6 +25,8 @@ const (
 	ActionRemove    Action = "remove"
 	// ActionKeep is for a service of the stack that the files no longer have, unless the deploy prunes.
 	ActionKeep Action = "keep"
+	// ActionRelease is for a secret of the stack that the files now declare external.
+	ActionRelease Action = "release"
 )
 
 // The kinds of object that a deploy changes.
@@ -53,25 +55,31 @@ type FieldChange struct {
 type Plan struct {
 	Operations []*api.Operation
 	Changes    []Change
+	// Preconditions lists all that the plan was derived from, including what it found unchanged.
+	Preconditions *api.Preconditions
 }
 
 // PlanDeploy returns the command that turns current, the services and the secrets that the cluster has, into the
 // stack. With prune, it removes the stack's services that the files no longer have.
 func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo, sealer Sealer, prune bool) (*Plan, error) {
-	plan := &Plan{}
-	currentSpecs := map[string]*api.ServiceSpec{}
+	plan := &Plan{Preconditions: &api.Preconditions{}}
+	if prune {
+		plan.Preconditions.Stacks = []string{s.Name}
+	}
+	members := map[string]*api.ServiceInfo{}
 	for _, service := range current {
 		name := service.GetSpec().GetName()
 		if service.GetSpec().GetStack() != s.Name {
 			continue
 		}
-		currentSpecs[name] = service.Spec
+		members[name] = service
 		if slices.ContainsFunc(s.Services, func(desired *api.ServiceSpec) bool { return desired.Name == name }) {
 			continue
 		}
 		action := ActionKeep
 		if prune {
 			action = ActionRemove
+			plan.Preconditions.ExpectService(name, service)
 			plan.Operations = append(plan.Operations, &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: name}}})
 		}
 		plan.Changes = append(plan.Changes, Change{Kind: KindService, Name: name, Action: action})
@@ -81,11 +89,12 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 		return nil, err
 	}
 	for _, desired := range s.Services {
-		existing := currentSpecs[desired.Name]
+		existing := members[desired.Name]
 		if existing == nil && slices.ContainsFunc(current, func(other *api.ServiceInfo) bool { return other.GetSpec().GetName() == desired.Name }) {
 			return nil, fmt.Errorf("service %q exists and does not belong to stack %q: remove it, or rename the stack or its service", desired.Name, s.Name)
 		}
-		plan.addService(desired.CloneVT(), existing, newestVersions)
+		plan.Preconditions.ExpectService(desired.Name, existing)
+		plan.addService(desired.CloneVT(), existing.GetSpec(), newestVersions)
 	}
 	return plan, nil
 }

@@ -77,6 +77,9 @@ func (s Sealer) isUnchanged(stackName string, declared Secret, existing *api.Sec
 	}
 	ownFingerprint := s.computeOwnFingerprint(getNewestVersion(existing).GetDigest(), declared.Value)
 	switch {
+	case len(getNewestVersion(existing).GetManagerSetHashes()) == 0:
+		// After a restore with a new recovery key, no task can read the stored value.
+		return false, nil
 	case api.GetLabel(existing.Labels, ownFingerprintLabel) == ownFingerprint:
 		return true, nil
 	case s.CompareValue == nil:
@@ -119,10 +122,16 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 	for index, declared := range s.Secrets {
 		existing := currentByName[declared.Name]
 		newestVersions[declared.Name] = getNewestVersion(existing).GetVersion()
+		plan.Preconditions.ExpectSecret(declared.Name, existing)
 		switch {
 		case declared.External && existing == nil:
 			return nil, fmt.Errorf("external secret %q does not exist: create it with `quorate secret create %[1]s FILE`", declared.Name)
 		case declared.External:
+			if GetOwningStack(existing) == s.Name && !declared.IsUndeclared && !s.writesSecret(declared.Name) {
+				release := &api.ReleaseSecret{Name: declared.Name}
+				plan.Operations = append(plan.Operations, &api.Operation{Kind: &api.Operation_ReleaseSecret{ReleaseSecret: release}})
+				plan.Changes = append(plan.Changes, Change{Kind: KindSecret, Name: declared.Name, Action: ActionRelease})
+			}
 			continue
 		case existing != nil && GetOwningStack(existing) != s.Name:
 			return nil, fmt.Errorf("secret %q exists and does not belong to stack %q: declare it with `external: true`, or remove it", declared.Name, s.Name)
@@ -142,7 +151,17 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 		}
 		plan.Changes = append(plan.Changes, change)
 	}
+	for _, info := range current {
+		if _, isDeclared := newestVersions[info.Name]; !isDeclared && GetOwningStack(info) == s.Name && len(plan.Preconditions.Stacks) > 0 {
+			plan.Preconditions.ExpectSecret(info.Name, info)
+		}
+	}
 	return newestVersions, nil
+}
+
+// writesSecret reports whether the files give the secret name a value.
+func (s *Stack) writesSecret(name string) bool {
+	return slices.ContainsFunc(s.Secrets, func(declared Secret) bool { return declared.Name == name && !declared.External })
 }
 
 func (s Sealer) sealSecret(stackName string, declared Secret) (*api.PutSecret, error) {

@@ -65,6 +65,8 @@ func TestSecretIsWrittenOnlyIfItMayDiffer(t *testing.T) {
 	put := plan.Operations[0].GetPutSecret()
 	digest := secret.Digest(put.Payload)
 	stored := []*api.SecretInfo{{Name: put.Name, Labels: put.Labels, Versions: []*api.SecretVersionInfo{{Version: 1, Digest: digest[:]}}}}
+	version := stored[0].Versions[0]
+	version.ManagerSetHashes = [][]byte{put.Shares.ManagerSetHash}
 
 	plan, err = stack.PlanDeploy(nil, stored, sealer, false)
 	expectChanges(t, plan, err, "[{secret shop_key unchanged []}]")
@@ -74,6 +76,11 @@ func TestSecretIsWrittenOnlyIfItMayDiffer(t *testing.T) {
 	changed := &Stack{Name: "shop", Secrets: []Secret{{Name: "shop_key", Value: []byte("two")}}}
 	plan, err = changed.PlanDeploy(nil, stored, sealer, false)
 	expectChanges(t, plan, err, update)
+	// A restore with a new recovery key leaves no shares.
+	version.ManagerSetHashes = nil
+	plan, err = stack.PlanDeploy(nil, stored, sealer, false)
+	expectChanges(t, plan, err, update)
+	version.ManagerSetHashes = [][]byte{put.Shares.ManagerSetHash}
 	// A write by another command keeps the labels.
 	digest[0]++
 	plan, err = stack.PlanDeploy(nil, stored, sealer, false)
@@ -92,4 +99,22 @@ func TestDeployDoesNotTakeOverWhatItDoesNotOwn(t *testing.T) {
 			t.Errorf("error is %v, expected one that contains %q", err, messagePart)
 		}
 	}
+}
+
+func TestPlanForLevel3NamesServiceIDsAndRefusesToReleaseASecret(t *testing.T) {
+	level3 := &api.ClusterInfo{FeatureLevel: 3}
+	current := []*api.ServiceInfo{{Id: 7, Spec: &api.ServiceSpec{Name: "shop_web", Stack: "shop", Task: &api.TaskSpec{Image: "nginx"}}}}
+	plan, err := loadContents(t, "services: {web: {image: nginx}}").PlanDeploy(current, nil, Sealer{}, false)
+	require.NoError(t, err)
+	require.NoError(t, plan.RestrictToCluster(level3))
+	require.Nil(t, plan.Preconditions)
+	require.EqualValues(t, 7, plan.Operations[0].GetDeployService().ExpectedServiceId)
+
+	stack, owned := &Stack{Name: "shop", Secrets: []Secret{{Name: "key", External: true}}}, []*api.SecretInfo{{Name: "key", Labels: ListOwnerLabels("shop")}}
+	plan, err = stack.PlanDeploy(nil, owned, Sealer{}, false)
+	expectChanges(t, plan, err, "[{secret key release []}]")
+	require.ErrorContains(t, plan.RestrictToCluster(level3), `secret "key" is declared external`)
+	stack.Secrets[0].IsUndeclared = true
+	plan, err = stack.PlanDeploy(nil, owned, Sealer{}, false)
+	expectChanges(t, plan, err, "[]")
 }

@@ -16,8 +16,11 @@ type Secret struct {
 	Name string
 	// External is set for a secret that must exist already. It has no Value and no Labels.
 	External bool
-	Value    []byte
-	Labels   []*api.Label
+	// IsUndeclared marks an External secret that a service uses and the files do not name, such as registry credentials.
+	// It keeps its owner.
+	IsUndeclared bool
+	Value        []byte
+	Labels       []*api.Label
 }
 
 func loadSecret(stackName, key string, config types.SecretConfig, environment types.Mapping) (Secret, error) {

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/quorate/quorate/api"
@@ -89,26 +91,50 @@ func parseScale(request *http.Request, body []byte) (*api.Operation, error) {
 	return &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: scale}}, nil
 }
 
-func parseRemove(request *http.Request, _ []byte) (*api.Operation, error) {
-	return &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: request.PathValue("name")}}}, nil
-}
-
-func parseSuspend(request *http.Request, _ []byte) (*api.Operation, error) {
-	return &api.Operation{Kind: &api.Operation_SuspendOperator{SuspendOperator: &api.SuspendOperator{Name: request.PathValue("name")}}}, nil
+func parseRemove(request *http.Request, body []byte) (*api.Operation, error) {
+	remove := &api.RemoveService{Name: request.PathValue("name")}
+	return &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: remove}}, checkEmptyBody(body)
 }
 
 // suspendOperator spares administrators, so that access to a gateway cannot lock them out.
 func (g *gateway) suspendOperator(ctx context.Context, request *http.Request) (any, error) {
-	result, _, err := g.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
+	name := request.PathValue("name")
+	operation, err := parseOperation(request, func(_ *http.Request, body []byte) (*api.Operation, error) {
+		return &api.Operation{Kind: &api.Operation_SuspendOperator{SuspendOperator: &api.SuspendOperator{Name: name}}}, checkEmptyBody(body)
+	})
 	if err != nil {
 		return nil, err
 	}
-	for _, operator := range result.Operators {
-		if operator.Name == request.PathValue("name") && operator.Role == api.Role_ROLE_ADMIN {
-			return nil, newBadRequest("operator %q is an administrator: use `quorate operator suspend`", operator.Name)
+	cluster, err := g.Client.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		result, _, err := g.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
+		if err != nil {
+			return nil, err
+		}
+		var operator *api.Operator
+		if index := slices.IndexFunc(result.Operators, func(other *api.Operator) bool { return other.Name == name }); index >= 0 {
+			operator = result.Operators[index]
+		}
+		if operator.GetRole() == api.Role_ROLE_ADMIN {
+			return nil, newBadRequest("operator %q is an administrator: use `quorate operator suspend`", name)
+		}
+		preconditions := &api.Preconditions{}
+		preconditions.ExpectOperator(name, operator)
+		if outcome := g.executeOperation(ctx, preconditions.RestrictToCluster(cluster), operation); !client.IsPreconditionFailure(outcome.Err) {
+			return reportOutcome(outcome)
 		}
 	}
-	return g.newCommandHandler(parseSuspend)(ctx, request)
+}
+
+// checkEmptyBody refuses the body of a route that takes none, whose caller may mean it as a precondition. It admits {}.
+func checkEmptyBody(body []byte) error {
+	if text := strings.Join(strings.Fields(string(body)), ""); text != "" && text != "{}" {
+		return newBadRequest("the request has a body of %d bytes, and this route takes none", len(body))
+	}
+	return nil
 }
 
 // operationParser returns the operation of a request with a body.
@@ -120,7 +146,7 @@ func (g *gateway) newCommandHandler(parse operationParser) func(context.Context,
 		if err != nil {
 			return nil, err
 		}
-		return reportOutcome(g.executeOperation(ctx, operation))
+		return reportOutcome(g.executeOperation(ctx, nil, operation))
 	}
 }
 
@@ -132,8 +158,8 @@ func parseOperation(request *http.Request, parse operationParser) (*api.Operatio
 	return parse(request, body)
 }
 
-func (g *gateway) executeOperation(ctx context.Context, operation *api.Operation) client.Outcome {
-	pending := g.Client.Submit(operation)
+func (g *gateway) executeOperation(ctx context.Context, preconditions *api.Preconditions, operation *api.Operation) client.Outcome {
+	pending := g.Client.SubmitIf(preconditions, operation)
 	outcome := pending.Wait(ctx)
 	if outcome.Status == client.StatusUnknown {
 		g.unknown.add(outcome.CommandID, pending)

@@ -40,7 +40,7 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	}
 	compose.Mode{IsGlobal: service.Global, IsJob: service.Job}.Apply(service)
 	isJob := compose.AdaptJob(service, cluster)
-	outcome := g.executeOperation(ctx, operation)
+	outcome := g.executeOperation(ctx, nil, operation)
 	if outcome.Err != nil {
 		return reportOutcome(outcome)
 	}

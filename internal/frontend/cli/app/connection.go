@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,9 @@ type Connection struct {
 	*App
 	Config client.Config
 	Client *client.Client
+
+	// featureLevel is that of the newest read of the cluster, or 0.
+	featureLevel atomic.Uint32
 }
 
 // LoadConfig loads the operator's identity from --config, from QUORATE_CONFIG or from the development cluster.
@@ -82,7 +86,7 @@ func (a *App) WithConnection(
 // Execute sends operations as one atomic command. The error is nil only if it applied. Operations that need
 // approvals become a proposal.
 func (conn *Connection) Execute(ctx context.Context, operations ...*api.Operation) (client.Outcome, error) {
-	return conn.Submit(ctx, func(ctx context.Context) client.Outcome { return conn.Client.ExecuteOrPropose(ctx, operations...) })
+	return conn.ExecuteIf(ctx, nil, operations...)
 }
 
 // Submit is execute for the client's methods that build their own command.

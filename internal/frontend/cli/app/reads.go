@@ -36,6 +36,9 @@ func (conn *Connection) Read(ctx context.Context, query *api.Query) (*api.QueryR
 	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
 	defer cancel()
 	result, _, err := conn.Client.Read(ctx, query)
+	if cluster := result.GetCluster(); cluster != nil {
+		conn.featureLevel.Store(cluster.FeatureLevel)
+	}
 	return result, err
 }
 

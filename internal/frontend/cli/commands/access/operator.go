@@ -101,7 +101,7 @@ func parseExpiry(text string, now time.Time) (int64, error) {
 // addBoundFlags defines the flags of api.OperatorBounds. The result returns a copy of its argument with their values, or
 // nil if none was given.
 func addBoundFlags(flags *pflag.FlagSet, constraintFlag string) func(*api.OperatorBounds) *api.OperatorBounds {
-	bounds := &api.OperatorBounds{}
+	var bounds *api.OperatorBounds
 	var edits []func()
 	bind := func(kind flagvalue.Type[uint32], name, usage string, store func(uint32)) {
 		kind.Bind(flags, name, usage, func(value uint32) { edits = append(edits, func() { store(value) }) })
@@ -122,7 +122,7 @@ func addBoundFlags(flags *pflag.FlagSet, constraintFlag string) func(*api.Operat
 		if len(edits) == 0 {
 			return nil
 		}
-		bounds = cmp.Or(current.CloneVT(), bounds)
+		bounds = cmp.Or(current.CloneVT(), &api.OperatorBounds{})
 		for _, edit := range edits {
 			edit()
 		}
@@ -217,7 +217,7 @@ func newOperatorUpdateCommand(a *app.App) *cobra.Command {
 	expiryValue.Bind(flags, "expires", expiryUsage, func(expiresAtMs int64) { update.ExpiresAtMs = &expiresAtMs })
 	editBounds := addBoundFlags(flags, "constraint-add")
 	removedConstraints := flags.StringArray("constraint-rm", nil, "remove a constraint")
-	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
+	updateOperator := func(ctx context.Context, conn *app.Connection, names []string) error {
 		result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
 		if err != nil {
 			return err
@@ -226,6 +226,9 @@ func newOperatorUpdateCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// The update replaces all bounds, including those that no flag names.
+		preconditions := &api.Preconditions{}
+		preconditions.ExpectOperator(names[0], operator)
 		update.Name, update.Bounds = names[0], editBounds(operator.Bounds)
 		for _, constraint := range *removedConstraints {
 			update.Bounds = cmp.Or(update.Bounds, operator.Bounds, &api.OperatorBounds{})
@@ -236,9 +239,14 @@ func newOperatorUpdateCommand(a *app.App) *cobra.Command {
 		if update.Bounds == nil && update.ExpiresAtMs == nil {
 			return app.NewUsageError("no flag says what to change")
 		}
-		return conn.ExecuteAndPrint(ctx, names, func(string) *api.Operation {
-			return &api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: update}}
-		})
+		outcome, err := conn.ExecuteIf(ctx, preconditions, &api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: update}})
+		if err != nil {
+			return err
+		}
+		return conn.PrintOutcome(outcome, names...)
+	}
+	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
+		return app.RetryAfterChange(func() error { return updateOperator(ctx, conn, names) })
 	})
 	return command
 }

@@ -13,15 +13,10 @@ import (
 	"github.com/quorate/quorate/client/images"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
-	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/compose"
 )
 
 const (
-	// registrySecretSuffix follows a service's name in that of the secret of --with-registry-auth.
-	registrySecretSuffix = "-registry-auth"
-	// owningServiceLabel distinguishes that secret from one that an operator has created under the same name.
-	owningServiceLabel = "quorate.service"
 	// maxConcurrentResolutions bounds a stack's requests to registries.
 	maxConcurrentResolutions = 8
 )
@@ -56,7 +51,7 @@ func addImageFlags(command *cobra.Command) *imageOptions {
 // that the same command must write, if any. current is the service's task spec until now, or nil.
 func applyImageOptions(
 	ctx context.Context, conn *app.Connection, options *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
-) (written []compose.Secret, _ error) {
+) (written *compose.Secret, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
 	defer cancel()
 	task, secretName := spec.Task, options.registrySecret
@@ -73,12 +68,18 @@ func applyImageOptions(
 		}
 		if credentials != nil {
 			secretName = new(spec.Name + registrySecretSuffix)
-			written = []compose.Secret{{Name: *secretName, Value: credentials}}
+			written = &compose.Secret{Name: *secretName, Value: credentials}
 		}
 	}
 	// As in Swarm, a service keeps its credentials through deploys that name none.
 	if index := slices.IndexFunc(current.GetSecrets(), (*api.SecretReference).GetRegistryCredentials); secretName == nil && index >= 0 {
 		secretName = &current.Secrets[index].Name
+	}
+	if slices.ContainsFunc(task.Secrets, func(reference *api.SecretReference) bool {
+		return reference.RegistryCredentials && secretName != nil && reference.Name == *secretName
+	}) && written == nil {
+		// Another position or version of the reference would change the task spec.
+		return nil, nil
 	}
 	task.Secrets = slices.DeleteFunc(task.Secrets, (*api.SecretReference).GetRegistryCredentials)
 	if secretName != nil && *secretName != "" {
@@ -87,7 +88,7 @@ func applyImageOptions(
 	return written, nil
 }
 
-// applyImageOptionsToStack also adds the secrets with registry credentials to the stack. current holds the cluster and its services.
+// applyImageOptionsToStack also adds the secrets with registry credentials to the stack. current holds the cluster, its services and its secrets.
 func applyImageOptionsToStack(
 	ctx context.Context, conn *app.Connection, options *imageOptions, stack *compose.Stack, current *api.QueryResult,
 ) error {
@@ -95,13 +96,13 @@ func applyImageOptionsToStack(
 	for _, service := range current.Services {
 		currentTasks[getServiceName(service)] = service.GetSpec().GetTask()
 	}
-	written := make([][]compose.Secret, len(stack.Services))
-	group, ctx := errgroup.WithContext(ctx)
+	written := make([]*compose.Secret, len(stack.Services))
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentResolutions)
 	for index, spec := range stack.Services {
 		if spec.Task.SelectsContainers(currentTasks[spec.Name], current.Cluster.GetFleet().GetContainerWorkers()) {
 			group.Go(func() (err error) {
-				written[index], err = applyImageOptions(ctx, conn, options, spec, currentTasks[spec.Name])
+				written[index], err = applyImageOptions(groupCtx, conn, options, spec, currentTasks[spec.Name])
 				return err
 			})
 		}
@@ -109,33 +110,28 @@ func applyImageOptionsToStack(
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	stack.Secrets = append(stack.Secrets, slices.Concat(written...)...)
+	for index, credentials := range written {
+		if credentials == nil {
+			continue
+		}
+		if slices.ContainsFunc(stack.Secrets, func(declared compose.Secret) bool { return declared.Name == credentials.Name }) {
+			return newRegistrySecretConflict(credentials.Name, "the stack files declare it")
+		}
+		if existing := slices.IndexFunc(current.Secrets, func(info *api.SecretInfo) bool { return info.Name == credentials.Name }); existing >= 0 {
+			if err := checkRegistrySecretOwner(ctx, conn, stack.Services[index], current.Secrets[existing]); err != nil {
+				return err
+			}
+		}
+		stack.Secrets = append(stack.Secrets, *credentials)
+	}
 	for _, spec := range stack.Services {
 		for _, reference := range spec.Task.Secrets {
 			if !slices.ContainsFunc(stack.Secrets, func(declared compose.Secret) bool { return declared.Name == reference.Name }) {
-				stack.Secrets = append(stack.Secrets, compose.Secret{Name: reference.Name, External: true})
+				stack.Secrets = append(stack.Secrets, compose.Secret{Name: reference.Name, External: true, IsUndeclared: true})
 			}
 		}
 	}
 	return nil
-}
-
-// removeRegistrySecrets removes the secrets that --with-registry-auth wrote for services that have been removed. It warns
-// of each that remains, as one does while a task uses it.
-func removeRegistrySecrets(ctx context.Context, conn *app.Connection, serviceNames []string) {
-	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
-	if err != nil {
-		output.PrintLine(conn.Stderr, "Warning: any secret SERVICE%s remains: %v", registrySecretSuffix, err)
-	}
-	for _, secret := range result.GetSecrets() {
-		serviceName, hasSuffix := strings.CutSuffix(secret.Name, registrySecretSuffix)
-		isOwned := slices.ContainsFunc(secret.Labels, (&api.Label{Key: owningServiceLabel, Value: serviceName}).EqualVT)
-		if hasSuffix && isOwned && slices.Contains(serviceNames, serviceName) {
-			if _, err := conn.Execute(ctx, newRemoveSecretOperation(secret.Name)); err != nil {
-				output.PrintLine(conn.Stderr, "Warning: the registry credentials remain until `quorate secret rm %s`: %v", secret.Name, err)
-			}
-		}
-	}
 }
 
 // removeDigest returns an image as Docker's tables show it.

@@ -96,17 +96,22 @@ func newNodeChangeCommand(a *app.App, verb, summary string, change *api.UpdateWo
 		}
 		return nil
 	}
-	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) (err error) {
-		if len(names) == 0 {
-			if names, err = selectWorkers(ctx, conn, filters); err != nil {
-				return err
+	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
+		var outcome client.Outcome
+		err := app.RetryAfterChange(func() (err error) {
+			preconditions := &api.Preconditions{}
+			if len(filters.Given) > 0 {
+				if names, err = selectWorkers(ctx, conn, filters, preconditions); err != nil {
+					return err
+				}
 			}
-		}
-		outcome, err := conn.Execute(ctx, lists.Map(names, func(name string) *api.Operation {
-			update := change.CloneVT()
-			update.Name = name
-			return &api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: update}}
-		})...)
+			outcome, err = conn.ExecuteIf(ctx, preconditions, lists.Map(names, func(name string) *api.Operation {
+				update := change.CloneVT()
+				update.Name = name
+				return &api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: update}}
+			})...)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -118,8 +123,11 @@ func newNodeChangeCommand(a *app.App, verb, summary string, change *api.UpdateWo
 	return command
 }
 
-// selectWorkers returns the names of the workers that filters select. A filter that matches none is an error.
-func selectWorkers(ctx context.Context, conn *app.Connection, filters *listing.FilterSet[*api.WorkerInfo]) ([]string, error) {
+// selectWorkers returns the names of the workers that filters select, and adds them to preconditions. A filter that matches
+// none is an error.
+func selectWorkers(
+	ctx context.Context, conn *app.Connection, filters *listing.FilterSet[*api.WorkerInfo], preconditions *api.Preconditions,
+) ([]string, error) {
 	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS})
 	if err != nil {
 		return nil, err
@@ -127,6 +135,9 @@ func selectWorkers(ctx context.Context, conn *app.Connection, filters *listing.F
 	nodes, err := filters.SelectItems(result.Workers)
 	if err != nil {
 		return nil, &client.RejectedError{Code: api.ResultCode_RESULT_CODE_NOT_FOUND, Message: err.Error() + ", so no worker was changed"}
+	}
+	for _, node := range nodes {
+		preconditions.ExpectWorker(node)
 	}
 	return lists.Map(nodes, output.GetNodeName), nil
 }

@@ -91,24 +91,18 @@ func newSecretWriteCommand(a *app.App, verb, summary string, mode api.WriteMode)
 		if len(value) == 0 {
 			return fmt.Errorf("the value of secret %q is empty", name)
 		}
-		var labels []*api.Label
+		var outcome client.Outcome
+		if err := app.RetryAfterChange(func() (err error) {
+			outcome, err = writeSecret(ctx, conn, name, value, mode, addedLabels)
+			return err
+		}); err != nil {
+			return err
+		}
 		var observers []progress.Observer
-		if mode == api.WriteMode_WRITE_MODE_UPDATE {
-			current, err := conn.GetSecret(ctx, name)
-			if err != nil {
-				return err
-			}
-			labels = current.Labels
+		if mode == api.WriteMode_WRITE_MODE_UPDATE && !wait.Detach {
 			if observers, err = observeConsumers(ctx, conn, name); err != nil {
 				return err
 			}
-		}
-		for _, label := range addedLabels {
-			labels = flagvalue.SetLabel(labels, label)
-		}
-		outcome, err := conn.Submit(ctx, func(ctx context.Context) client.Outcome { return conn.Client.PutSecret(ctx, name, value, mode, labels) })
-		if err != nil {
-			return err
 		}
 		if err := progress.WaitForGoals(ctx, conn, wait, outcome, observers...); err != nil {
 			return err
@@ -118,7 +112,30 @@ func newSecretWriteCommand(a *app.App, verb, summary string, mode api.WriteMode)
 	return command
 }
 
-// observeConsumers returns an observer of the next rollout of each service that uses the secret name.
+// writeSecret stores value with the secret's current labels and addedLabels.
+func writeSecret(
+	ctx context.Context, conn *app.Connection, name string, value []byte, mode api.WriteMode, addedLabels []*api.Label,
+) (client.Outcome, error) {
+	var labels []*api.Label
+	preconditions := &api.Preconditions{}
+	// A write without labels keeps the current ones.
+	if mode == api.WriteMode_WRITE_MODE_UPDATE && len(addedLabels) > 0 {
+		current, err := conn.GetSecret(ctx, name)
+		if err != nil {
+			return client.Outcome{}, err
+		}
+		preconditions.ExpectSecret(name, current)
+		labels = current.Labels
+	}
+	for _, label := range addedLabels {
+		labels = flagvalue.SetLabel(labels, label)
+	}
+	return conn.SubmitIf(ctx, preconditions, func(ctx context.Context, supported *api.Preconditions) client.Outcome {
+		return conn.Client.PutSecretIf(ctx, supported, name, value, mode, labels)
+	})
+}
+
+// observeConsumers returns an observer of the rollout of each service that uses the secret name.
 func observeConsumers(ctx context.Context, conn *app.Connection, name string) ([]progress.Observer, error) {
 	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Secret: name})
 	if err != nil {

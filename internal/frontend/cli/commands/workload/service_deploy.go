@@ -56,12 +56,18 @@ func newServiceCreateCommand(a *app.App) *cobra.Command {
 				observe = progress.ObserveJob
 			}
 		}
-		secretWrites, err := adaptSpec(ctx, conn, editor, image, spec, nil)
+		credentials, err := adaptSpec(ctx, conn, editor, image, spec, nil)
 		if err != nil {
 			return err
 		}
-		outcome, err := conn.Execute(ctx, append(secretWrites, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))...)
-		if err != nil {
+		var outcome client.Outcome
+		if err := app.RetryAfterChange(func() error {
+			secretWrites, preconditions, err := sealRegistrySecret(ctx, conn, spec, credentials)
+			if err == nil {
+				outcome, err = conn.ExecuteIf(ctx, preconditions, append(secretWrites, newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))...)
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 		return progress.WaitAndPrint(ctx, conn, wait, outcome, []string{spec.Name}, observe)
@@ -70,10 +76,10 @@ func newServiceCreateCommand(a *app.App) *cobra.Command {
 }
 
 // adaptSpec reduces spec to what the cluster can do with it, pins a container's image, and prints the notices that editor
-// has collected. It returns the operations that must precede the deploy. current is the service's task spec until now, or nil.
+// has collected. It returns the secret that the same command must write, if any. current is the service's task spec until now, or nil.
 func adaptSpec(
 	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
-) (secretWrites []*api.Operation, err error) {
+) (credentials *compose.Secret, err error) {
 	var cluster *api.ClusterInfo
 	needsLevel3 := compose.ReduceToLevel2(spec.CloneVT()) != nil
 	if !current.IsContainer() || needsLevel3 {
@@ -92,13 +98,7 @@ func adaptSpec(
 	if !spec.Task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
 		return nil, nil
 	}
-	written, err := applyImageOptions(ctx, conn, image, spec, current)
-	if len(written) == 0 {
-		return nil, err
-	}
-	labels := append(compose.ListOwnerLabels(spec.Stack), &api.Label{Key: owningServiceLabel, Value: spec.Name})
-	write, err := conn.Client.SealSecret(written[0].Name, written[0].Value, api.WriteMode_WRITE_MODE_UPSERT, labels)
-	return []*api.Operation{write}, err
+	return applyImageOptions(ctx, conn, image, spec, current)
 }
 
 func setImageAndCommand(spec *api.ServiceSpec, arguments []string, flags *pflag.FlagSet) error {
@@ -182,7 +182,11 @@ func updateService(
 		if err := editor.Apply(spec); err != nil {
 			return client.Outcome{}, err
 		}
-		secretWrites, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec.Task)
+		credentials, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec.Task)
+		if err != nil {
+			return client.Outcome{}, err
+		}
+		secretWrites, preconditions, err := sealRegistrySecret(ctx, conn, spec, credentials)
 		if err != nil {
 			return client.Outcome{}, err
 		}
@@ -192,7 +196,7 @@ func updateService(
 		if slices.ContainsFunc(before.Spec.Task.GetSecrets(), func(used *api.SecretReference) bool { return used.Name == operations[0].GetPutSecret().GetName() }) {
 			slices.Reverse(operations)
 		}
-		outcome, err := conn.Execute(ctx, operations...)
+		outcome, err := conn.ExecuteIf(ctx, preconditions, operations...)
 		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || attempt == maxUpdateAttempts {
 			return outcome, err
 		}

@@ -126,31 +126,33 @@ func newStackRemoveCommand(a *app.App) *cobra.Command {
 	}
 	wait := progress.AddFlags(command)
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, stackNames []string) error {
-		serviceNames, secretNames, err := listStackContents(ctx, conn, stackNames)
-		if err != nil {
+		var contents *stackContents
+		var outcome client.Outcome
+		if err := app.RetryAfterChange(func() (err error) {
+			if contents, err = listStackContents(ctx, conn, stackNames); err != nil {
+				return err
+			}
+			operations := lists.Map(contents.serviceNames, newRemoveServiceOperation)
+			if len(operations) == 0 {
+				operations = lists.Map(contents.secretNames, newRemoveSecretOperation)
+			}
+			outcome, err = conn.ExecuteIf(ctx, contents.preconditions, operations...)
+			return err
+		}); err != nil {
 			return err
 		}
-		var outcome client.Outcome
-		if len(serviceNames) > 0 {
-			if outcome, err = conn.Execute(ctx, lists.Map(serviceNames, newRemoveServiceOperation)...); err != nil {
-				return err
-			}
-			observers := progress.ObserveEach(conn, serviceNames, progress.ObserveRemoval)
-			if err := progress.WaitForGoals(ctx, conn, wait, outcome, observers...); err != nil && len(secretNames) > 0 {
-				return fmt.Errorf("%w; the stack's secrets remain until the command is run again", err)
-			} else if err != nil {
-				return err
-			}
+		serviceNames, secretNames := contents.serviceNames, contents.secretNames
+		observers := progress.ObserveEach(conn, serviceNames, progress.ObserveRemoval)
+		if err := progress.WaitForGoals(ctx, conn, wait, outcome, observers...); err != nil && len(secretNames) > 0 {
+			return fmt.Errorf("%w; the stack's secrets remain until the command is run again", err)
+		} else if err != nil {
+			return err
 		}
 		// The cluster refuses to remove a secret while an assigned task uses it, so this takes a second command.
-		if len(secretNames) > 0 {
-			secretsOutcome, err := conn.Execute(ctx, lists.Map(secretNames, newRemoveSecretOperation)...)
-			switch {
-			case len(serviceNames) == 0 && err != nil:
-				return err
-			case len(serviceNames) == 0:
-				outcome = secretsOutcome
-			case err != nil:
+		if len(serviceNames) > 0 && len(secretNames) > 0 {
+			// The stacks must have stayed without services.
+			preconditions := &api.Preconditions{Stacks: contents.preconditions.Stacks, Secrets: contents.preconditions.Secrets}
+			if _, err := conn.ExecuteIf(ctx, preconditions, lists.Map(secretNames, newRemoveSecretOperation)...); err != nil {
 				return &app.CommandError{Outcome: outcome, Err: &app.ExitError{Code: app.ExitNotConverged,
 					Err: fmt.Errorf("the services were removed, but the secrets may remain; run the command again once nothing uses them: %w", err)}}
 			}
@@ -160,28 +162,37 @@ func newStackRemoveCommand(a *app.App) *cobra.Command {
 	return command
 }
 
-func listStackContents(ctx context.Context, conn *app.Connection, stackNames []string) (serviceNames, secretNames []string, err error) {
+// stackContents is what some stacks own, with the preconditions under which that still holds.
+type stackContents struct {
+	serviceNames, secretNames []string
+	preconditions             *api.Preconditions
+}
+
+func listStackContents(ctx context.Context, conn *app.Connection, stackNames []string) (*stackContents, error) {
 	secrets, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	for _, stackName := range slices.Compact(slices.Sorted(slices.Values(stackNames))) {
-		countBefore := len(serviceNames) + len(secretNames)
+	contents := &stackContents{preconditions: &api.Preconditions{Stacks: slices.Compact(slices.Sorted(slices.Values(stackNames)))}}
+	for _, stackName := range contents.preconditions.Stacks {
+		countBefore := len(contents.serviceNames) + len(contents.secretNames)
 		services, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: stackName})
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		for _, service := range services.Services {
-			serviceNames = append(serviceNames, service.GetSpec().GetName())
+			contents.serviceNames = append(contents.serviceNames, getServiceName(service))
+			contents.preconditions.ExpectService(getServiceName(service), service)
 		}
 		for _, secret := range secrets.Secrets {
 			if compose.GetOwningStack(secret) == stackName {
-				secretNames = append(secretNames, secret.Name)
+				contents.secretNames = append(contents.secretNames, secret.Name)
+				contents.preconditions.ExpectSecret(secret.Name, secret)
 			}
 		}
-		if len(serviceNames)+len(secretNames) == countBefore {
-			return nil, nil, newStackNotFoundError(stackName)
+		if len(contents.serviceNames)+len(contents.secretNames) == countBefore {
+			return nil, newStackNotFoundError(stackName)
 		}
 	}
-	return serviceNames, secretNames, nil
+	return contents, nil
 }

@@ -44,7 +44,7 @@ func newStackDeployCommand(a *app.App) *cobra.Command {
 			return err
 		}
 		return a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
-			return deployStack(ctx, conn, stack, options)
+			return app.RetryAfterChange(func() error { return deployStack(ctx, conn, stack.Clone(), options) })
 		})(command, arguments)
 	}
 	return command
@@ -158,10 +158,13 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err != nil {
 		return err
 	}
+	if err := plan.RestrictToCluster(current.Cluster); err != nil {
+		return err
+	}
 	if options.dryRun {
 		return dryRunPlan(ctx, conn, stack, plan, current.Cluster)
 	}
-	outcome, err := conn.Execute(ctx, plan.Operations...)
+	outcome, err := conn.ExecuteIf(ctx, plan.Preconditions, plan.Operations...)
 	if err != nil {
 		return err
 	}
@@ -226,6 +229,8 @@ func printStackChanges(a *app.App, document output.Object, stack *compose.Stack,
 		line := fmt.Sprintf("%-9s %s %s", change.Action, change.Kind, change.Name)
 		if change.Action == compose.ActionKeep {
 			line += " (not in the files; --prune removes it)"
+		} else if change.Action == compose.ActionRelease {
+			line += " (now external; it no longer belongs to the stack)"
 		}
 		lines = append(lines, line)
 		for _, field := range change.Fields {
