@@ -79,8 +79,9 @@ type Pending struct {
 	epoch uint64
 	// signed is set from the first send until the command is resolved.
 	signed *api.SignedCommand
-	// executedClaims has bit i set if manager i has said that the command was executed.
-	executedClaims uint8
+	// executedClaims has bit i set if manager i has said that the command was executed, since the last lookup.
+	// earlierClaims holds the claims before that.
+	executedClaims, earlierClaims uint8
 }
 
 // Submit queues a command whose operations apply atomically, and returns at once. Commands apply in the order of the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,7 +21,12 @@ type connection struct {
 	stream transport.Stream
 	// calls holds the requests that wait for a response, by ID. Each channel has room for one, and is closed if the
 	// stream ends first.
-	calls         map[uint64]chan *api.ClientResponse
+	calls map[uint64]chan *api.ClientResponse
+	// abandonedIDs holds the requests that have neither a caller nor a response. The next request cancels them.
+	abandonedIDs map[uint64]struct{}
+	// changeWaits holds, by ID, when each wait for a change without a response was sent. Abandoned ones count too, because a
+	// manager of an earlier release ignores cancellations.
+	changeWaits   map[uint64]time.Time
 	readiness     *api.Readiness
 	readinessAt   time.Time
 	notReadyError error
@@ -39,6 +45,30 @@ func (c *connection) fail(reason error) {
 		c.failure = reason
 	}
 	c.stream.Close()
+}
+
+var errTooManyWatches = errors.New("has as many waits for a change as one client may send")
+
+// registerCall adds request, which has its ID, to the calls in progress. It requires Client.mutex.
+func (c *connection) registerCall(request *api.ClientRequest, responses chan *api.ClientResponse) error {
+	if request.Read.GetWaitForChange() {
+		if len(c.changeWaits) >= maxChangeWaits {
+			maps.DeleteFunc(c.changeWaits, func(_ uint64, sentAt time.Time) bool { return time.Since(sentAt) > 2*api.ChangeWaitTimeout })
+		}
+		if len(c.changeWaits) >= maxChangeWaits {
+			return errTooManyWatches
+		}
+		c.changeWaits[request.Id] = time.Now()
+	}
+	c.calls[request.Id] = responses
+	for id := range c.abandonedIDs {
+		if len(request.CanceledIds) == api.MaxCanceledRequests {
+			break
+		}
+		request.CanceledIds = append(request.CanceledIds, id)
+		delete(c.abandonedIDs, id)
+	}
+	return nil
 }
 
 // handshakeRecorder is the client's network. It notes when each manager has proved its key, and whether it was
@@ -72,7 +102,9 @@ func (c *Client) recordDialError(index int, err error) {
 }
 
 func (c *Client) serveStream(ctx context.Context, managers *certificate.Managers, index int, stream transport.Stream) {
-	opened := &connection{stream: stream, calls: map[uint64]chan *api.ClientResponse{}}
+	opened := &connection{
+		stream: stream, calls: map[uint64]chan *api.ClientResponse{}, abandonedIDs: map[uint64]struct{}{}, changeWaits: map[uint64]time.Time{},
+	}
 	c.mutex.Lock()
 	current := c.epoch
 	if current.connections == [certificate.ManagerCount]*connection{} {
@@ -123,6 +155,8 @@ func (c *Client) receiveResponses(ctx context.Context, current *epoch, index int
 func (c *Client) handleResponse(index int, source *connection, response *api.ClientResponse) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	delete(source.abandonedIDs, response.Id)
+	delete(source.changeWaits, response.Id)
 	if call, found := source.calls[response.Id]; found {
 		delete(source.calls, response.Id)
 		call <- response
@@ -146,25 +180,25 @@ func (c *Client) handleResponse(index int, source *connection, response *api.Cli
 }
 
 // callManager sends request to manager index, and returns its response. It waits for the first attempt to connect,
-// and fails at once if that has failed. It sets request.Id.
+// and fails at once if that has failed. It sets request.Id and request.CanceledIds.
 func (c *Client) callManager(ctx context.Context, current *epoch, index int, request *api.ClientRequest) (*api.ClientResponse, error) {
 	var target *connection
-	var dialError error
+	var sendError error
 	responses := make(chan *api.ClientResponse, 1)
 	err := c.waitUntil(ctx, func() bool {
-		if target, dialError = current.connections[index], current.dialErrors[index]; target == nil {
-			return !errors.Is(dialError, errConnecting) || current != c.epoch
+		if target, sendError = current.connections[index], current.dialErrors[index]; target == nil {
+			return !errors.Is(sendError, errConnecting) || current != c.epoch
 		}
 		c.lastRequestID++
-		request.Id = c.lastRequestID
-		target.calls[request.Id] = responses
+		request.Id, request.CanceledIds = c.lastRequestID, nil
+		sendError = target.registerCall(request, responses)
 		return true
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errConnecting, err)
 	}
-	if target == nil {
-		return nil, dialError
+	if target == nil || sendError != nil {
+		return nil, sendError
 	}
 	target.stream.Send(request)
 	select {
@@ -179,7 +213,10 @@ func (c *Client) callManager(ctx context.Context, current *epoch, index int, req
 	case <-ctx.Done():
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		delete(target.calls, request.Id)
+		if target.calls[request.Id] != nil {
+			delete(target.calls, request.Id)
+			target.abandonedIDs[request.Id] = struct{}{}
+		}
 		return nil, context.Cause(ctx)
 	}
 }

@@ -82,6 +82,10 @@ const (
 	changeWaitMargin = time.Second
 	// minChangePollInterval is the shortest wait for a change that ends without one.
 	minChangePollInterval = 100 * time.Millisecond
+	// maxChangeWaits is the most waits for a change that one stream has in progress. It leaves a quarter of a manager's 256
+	// slots to other requests. Further watches read again every busyChangePollInterval.
+	maxChangeWaits         = 192
+	busyChangePollInterval = time.Second
 	// pinnedFailureDelay is how long a read goes on after two managers have failed to serve its height.
 	pinnedFailureDelay = time.Second
 	// statusTimeout bounds a request for a manager's status.

@@ -12,7 +12,10 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-var errSessionExpired = errors.New("its session has expired, so it can no longer apply, and the cluster keeps no result of it")
+var (
+	errSessionExpired  = errors.New("its session has expired, so it can no longer apply, and the cluster keeps no result of it")
+	errResultDiscarded = errors.New("it has executed, and the cluster has discarded its result: its events show whether it applied")
+)
 
 // recordExecutedClaims notes that manager index holds no receipts of the executed commands ids. Only a second claim
 // causes a read. It requires mutex.
@@ -59,7 +62,7 @@ func (c *Client) takeWitnessedCommands() (witnessed []*Pending) {
 	defer c.mutex.Unlock()
 	for _, pending := range c.outbox.window {
 		if !pending.isResolved() && pending.isWitnessedAsExecuted() {
-			pending.executedClaims = 0
+			pending.executedClaims, pending.earlierClaims = 0, pending.earlierClaims|pending.executedClaims
 			witnessed = append(witnessed, pending)
 		}
 	}
@@ -72,22 +75,34 @@ func (c *Client) lookUpResult(pending *Pending) {
 		return
 	default:
 	}
-	if outcome := c.LookUpOutcome(c.ctx, pending.id); outcome.Result != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.resolveSent(pending, outcome)
+	var outcome Outcome
+	switch result, err := c.GetCommandResult(c.ctx, pending.id); {
+	case err == nil:
+		outcome = newExecutedOutcome(pending.id, result, nil)
+	case GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND && bits.OnesCount8(pending.earlierClaims) >= certificate.Quorum:
+		// A quorum had executed the command before this read began, so no result will ever come.
+		outcome = newUnknownOutcome(pending.id, errResultDiscarded)
+	default:
+		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.resolveSent(pending, outcome)
 }
 
-// LookUpOutcome returns the outcome of the command id, which any client may have sent, from GetCommandResult.
-// It has no receipt. If the read fails or finds no result, the outcome stays unknown.
+// LookUpOutcome returns the outcome of the command id, which any client may have sent, from GetCommandResult and
+// InterpretResult. It has no receipt. If the read fails or finds no result, the outcome stays unknown.
 func (c *Client) LookUpOutcome(ctx context.Context, id certificate.Hash) Outcome {
 	result, err := c.GetCommandResult(ctx, id)
 	if err != nil {
-		// The read's refusal or rejection is not the command's, so it is not wrapped.
-		return newUnknownOutcome(id, errors.New("the lookup was "+err.Error()))
+		return newFailedLookup(id, err)
 	}
-	return newExecutedOutcome(id, result, nil)
+	return c.InterpretResult(ctx, id, result)
+}
+
+func newFailedLookup(id certificate.Hash, cause error) Outcome {
+	// The read's refusal or rejection is not the command's, so it is not wrapped.
+	return newUnknownOutcome(id, errors.New("the lookup was "+cause.Error()))
 }
 
 // CancelCommand makes sure that the command id, which another client has sent, does not apply after this call has

@@ -66,27 +66,32 @@ func (c *Client) readAtOrAfter(ctx context.Context, query *api.Query, height uin
 	})
 }
 
-// WaitForChange is one step of Watch. It returns the result of query once that differs from the one at height, which
-// an earlier read has returned. It returns the result of Read, changed or not, if two managers report no change within
+// WaitForChange waits until the result of query differs from the one at height, which an earlier read has returned, and
+// then returns that of Read. It returns it, changed or not, if two managers report no change within
 // api.ChangeWaitTimeout, if they no longer hold height, or if height is 0. So no manager can hide a change for long.
 func (c *Client) WaitForChange(ctx context.Context, query *api.Query, height uint64) (*api.QueryResult, uint64, error) {
-	return c.readChange(ctx, query, height, func(Update) {})
+	if height == 0 {
+		return c.Read(ctx, query)
+	}
+	return c.readFrom(ctx, query, func(ctx context.Context, current *epoch, query *api.Query) (page, error) {
+		// The first two managers to report a change may lack a later command, which the others have acknowledged.
+		c.collectChanges(ctx, current, query, height)
+		return c.readFreshPage(ctx, current, query)
+	})
 }
 
-// readChange is WaitForChange. If two managers return one result for different heights, it holds at the honest one's.
-// sendEarlyUpdate then gets it, one round trip before the result at the higher of them is known.
+// readChange is one step of Watch. Its result is newer than the one at height, but need not be fresh. If two managers
+// return one result for different heights, it holds at the honest one's. sendEarlyUpdate then gets it, one round trip
+// before the result at the higher of them is known.
 func (c *Client) readChange(ctx context.Context, query *api.Query, height uint64, sendEarlyUpdate func(Update)) (*api.QueryResult, uint64, error) {
 	if height == 0 {
 		return c.Read(ctx, query)
 	}
 	return c.readFrom(ctx, query, func(ctx context.Context, current *epoch, query *api.Query) (page, error) {
-		startedAt := time.Now()
 		first, second, isChanged := c.collectChanges(ctx, current, query, height)
 		changedHeight := max(first.height, second.height)
 		switch isAgreed := first.withBody && first.digest == second.digest && !hasNextPage(first.body); {
 		case !isChanged:
-			// Managers that refuse to wait must not turn the watch into a busy loop. The read reports an error of ctx.
-			_ = wait.Sleep(ctx, minChangePollInterval-time.Since(startedAt))
 			return c.readFreshPage(ctx, current, query)
 		case isAgreed && first.height == second.height:
 			// The next wait compares with the state at the returned height, so equal digests alone would not do.
@@ -104,6 +109,7 @@ var errNoChange = errors.New("reports no change")
 
 // collectChanges returns the first two replies that show another result at a certified height above height.
 func (c *Client) collectChanges(ctx context.Context, current *epoch, query *api.Query, height uint64) (first, second pageReply, isChanged bool) {
+	startedAt, pollInterval := time.Now(), minChangePollInterval
 	ctx, cancel := context.WithTimeout(ctx, api.ChangeWaitTimeout+changeWaitMargin)
 	defer cancel()
 	verifier, attempts := &pageRead{client: c, epoch: current}, make(chan attempt[pageReply], certificate.ManagerCount)
@@ -121,10 +127,14 @@ func (c *Client) collectChanges(ctx context.Context, current *epoch, query *api.
 	var changes []pageReply
 	for failureCount := 0; failureCount < certificate.Witnesses; {
 		if received := <-attempts; received.err != nil {
-			failureCount++
+			if failureCount++; errors.Is(received.err, errTooManyWatches) {
+				pollInterval = busyChangePollInterval
+			}
 		} else if changes = append(changes, received.value); len(changes) == certificate.Witnesses {
 			return changes[0], changes[1], true
 		}
 	}
+	// Managers that refuse to wait must not turn the watch into a busy loop. The caller's read reports an error of ctx.
+	_ = wait.Sleep(ctx, pollInterval-time.Since(startedAt))
 	return pageReply{}, pageReply{}, false
 }

@@ -44,11 +44,19 @@ func needsResponse(request *clientRequest) bool {
 		request.SecretComparison != nil
 }
 
+// getReadHeight returns 0 if the manager serves no fresh read.
+func (m *Manager) getReadHeight(client *clientStream) uint64 {
+	if m.queries.CheckQuorum() != nil {
+		return 0
+	}
+	return m.replica.GetReadHeight(client.epoch)
+}
+
 // respondToRequest serves everything in a client's request but its commands.
 func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, request *clientRequest) *api.ClientResponse {
 	key, response := client.stream.PeerKey(), &api.ClientResponse{Id: request.Id}
 	if request.ReadHeight {
-		response.ReadHeight = m.replica.GetReadHeight(client.epoch)
+		response.ReadHeight = m.getReadHeight(client)
 	}
 	err := m.authorizeRequest(key, request)
 	if err == nil && request.Read != nil {

@@ -26,6 +26,17 @@ type clientStream struct {
 	endEpoch func(*certificate.Trust)
 	// processingTime is resources.clientTime.
 	processingTime *fairshare.Rate[certificate.PublicKey]
+	// cancelFunctions maps the ID of each request in progress to its context.CancelFunc.
+	cancelFunctions sync.Map
+}
+
+// cancelRequests ends the requests ids, so that they free their slots.
+func (c *clientStream) cancelRequests(ids []uint64) {
+	for _, id := range ids[:min(len(ids), api.MaxCanceledRequests)] {
+		if cancel, found := c.cancelFunctions.Load(id); found {
+			cancel.(context.CancelFunc)()
+		}
+	}
 }
 
 // Send implements pool.Subscriber. It charges the client for the bytes, because a short message can ask for a long one.
@@ -81,7 +92,7 @@ func (m *Manager) sendReadiness(clients ...*clientStream) {
 			}
 		}
 		client.stream.Send(&api.ClientResponse{Readiness: &api.Readiness{
-			Ready: status.Ready, Reason: status.Reason, ClockMs: clockMs, Credits: credits, ReadHeight: m.replica.GetReadHeight(client.epoch),
+			Ready: status.Ready, Reason: status.Reason, ClockMs: clockMs, Credits: credits, ReadHeight: m.getReadHeight(client),
 		}})
 	}
 }
@@ -143,6 +154,7 @@ func (m *Manager) serveClientMessage(ctx context.Context, client *clientStream, 
 		return err
 	}
 	defer m.resources.clientMemory.Release(key, fieldBytes)
+	client.cancelRequests(request.CanceledIds)
 	queryFieldCount, queryError := request.decodeQuery()
 	fieldCount += queryFieldCount
 	cost := link.EstimateDecodeTime(size, fieldCount)
@@ -179,8 +191,18 @@ func (m *Manager) startRequest(client *clientStream, requests requestgroup.Group
 		client.Send(&api.ClientResponse{Id: request.Id, Error: err.Error()})
 		return
 	}
+	// The next message may cancel the request before its goroutine runs.
+	canceled, cancel := context.WithCancel(context.Background())
+	client.cancelFunctions.Store(request.Id, cancel)
+	release := func() {
+		client.cancelFunctions.Delete(request.Id)
+		m.resources.clientMemory.Release(key, size)
+	}
 	isStarted := requests.TryStart(func(ctx context.Context) {
-		defer m.resources.clientMemory.Release(key, size)
+		defer release()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(canceled, cancel)()
 		response := m.respondToRequest(ctx, client, request)
 		// Package query has its own shares for pages and backups, so that they do not delay the key's commands.
 		bulkBytes := len(response.Read.GetResult()) + len(response.Backup.GetChunk())
@@ -188,7 +210,7 @@ func (m *Manager) startRequest(client *clientStream, requests requestgroup.Group
 		client.stream.Send(response)
 	})
 	if !isStarted {
-		m.resources.clientMemory.Release(key, size)
+		release()
 		refusal := fmt.Sprintf("more than %d requests are in progress", maxClientRequests)
 		client.Send(&api.ClientResponse{Id: request.Id, Error: refusal})
 	}

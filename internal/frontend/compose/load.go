@@ -43,6 +43,8 @@ type Stack struct {
 
 	// externalNetworks must exist before the stack is deployed.
 	externalNetworks []string
+	// undeclaredSecrets holds the names that AddUsedSecret has added.
+	undeclaredSecrets []string
 }
 
 // Clone returns a copy that a deploy can adapt to the cluster without changing s.

@@ -114,7 +114,8 @@ func TestPlanForLevel3NamesServiceIDsAndRefusesToReleaseASecret(t *testing.T) {
 	plan, err = stack.PlanDeploy(nil, owned, Sealer{}, false)
 	expectChanges(t, plan, err, "[{secret key release []}]")
 	require.ErrorContains(t, plan.RestrictToCluster(level3), `secret "key" is declared external`)
-	stack.Secrets[0].IsUndeclared = true
+	stack.Secrets = nil
+	stack.AddUsedSecret("key")
 	plan, err = stack.PlanDeploy(nil, owned, Sealer{}, false)
 	expectChanges(t, plan, err, "[]")
 }

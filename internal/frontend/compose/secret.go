@@ -3,6 +3,7 @@ package compose
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/compose-spec/compose-go/v2/types"
 
@@ -16,11 +17,16 @@ type Secret struct {
 	Name string
 	// External is set for a secret that must exist already. It has no Value and no Labels.
 	External bool
-	// IsUndeclared marks an External secret that a service uses and the files do not name, such as registry credentials.
-	// It keeps its owner.
-	IsUndeclared bool
-	Value        []byte
-	Labels       []*api.Label
+	Value    []byte
+	Labels   []*api.Label
+}
+
+// AddUsedSecret adds a secret that a service uses, such as its registry credentials, unless the files declare it. It must
+// exist, like an external one, but keeps its owner.
+func (s *Stack) AddUsedSecret(name string) {
+	if !slices.ContainsFunc(s.Secrets, func(declared Secret) bool { return declared.Name == name }) {
+		s.Secrets, s.undeclaredSecrets = append(s.Secrets, Secret{Name: name, External: true}), append(slices.Clip(s.undeclaredSecrets), name)
+	}
 }
 
 func loadSecret(stackName, key string, config types.SecretConfig, environment types.Mapping) (Secret, error) {

@@ -120,7 +120,10 @@ func getHTTPStatus(err error) int {
 	_, isBodyTooLarge := errors.AsType[*http.MaxBytesError](err)
 	rejection, isRejected := errors.AsType[*client.RejectedError](err)
 	_, isOfJob := errors.AsType[*jobError](err)
+	_, isProposed := errors.AsType[*client.ProposedError](err)
 	switch {
+	case isProposed:
+		return http.StatusConflict
 	case isOfJob:
 		return http.StatusFailedDependency
 	case isBodyTooLarge, errors.Is(err, client.ErrTooLarge):

@@ -25,7 +25,7 @@ func (e *jobError) Error() string { return e.cause.Error() }
 
 // waitForJob adds the member job to the document of an applied deploy. Only the caller bounds the run time of a job.
 func (g *gateway) waitForJob(request *http.Request, name string, outcome client.Outcome, document apijson.Object) (any, error) {
-	state, err := g.followJob(request.Context(), name, outcome.Result.GetHeight())
+	state, err := g.followJob(request.Context(), name, outcome.Result)
 	job := apijson.Object{"state": state}
 	document["job"] = job
 	if err == nil {
@@ -41,10 +41,10 @@ func (g *gateway) waitForJob(request *http.Request, name string, outcome client.
 }
 
 // followJob returns the job's last known state, and an error unless that is jobs.StateComplete.
-func (g *gateway) followJob(ctx context.Context, name string, height uint64) (jobs.State, error) {
+func (g *gateway) followJob(ctx context.Context, name string, result *api.Result) (jobs.State, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	updates := g.Client.Watch(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true}, height)
+	updates := g.Client.Watch(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true}, result.GetHeight())
 	var tracker jobs.Tracker
 	var first *api.ServiceInfo
 	var latest client.Update
@@ -66,13 +66,15 @@ func (g *gateway) followJob(ctx context.Context, name string, height uint64) (jo
 			continue
 		}
 		job := latest.Result.Services[0]
-		first = cmp.Or(first, job)
+		if first == nil {
+			first, _ = jobs.FindAppliedRevision(result, job)
+		}
 		switch job.RolloutState {
 		case api.RolloutState_ROLLOUT_STATE_PAUSED, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK,
 			api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED, api.RolloutState_ROLLOUT_STATE_ROLLED_BACK:
 			return jobs.StateFailed, fmt.Errorf("the rollout of job %s failed: %s", name, job.RolloutMessage)
 		}
-		if !job.Spec.GetTask().EqualVT(first.Spec.GetTask()) {
+		if !jobs.HasSameTasks(job, first) {
 			return state, fmt.Errorf("another command has replaced revision %d of job %s", first.Revision, name)
 		}
 		var err error

@@ -23,7 +23,7 @@ var errorDescriptions = map[int]string{
 	http.StatusUnauthorized:          "The token is missing or wrong.",
 	http.StatusForbidden:             "Host or Origin is not local, or the cluster denied the gateway's operator or no longer knows its key.",
 	http.StatusNotFound:              "The cluster found no such service or worker.",
-	http.StatusConflict:              "The cluster rejected the command: a precondition failed, or its deadline passed.",
+	http.StatusConflict:              "The cluster rejected the command: a precondition failed, or its deadline passed. Or its changes await approval.",
 	http.StatusRequestEntityTooLarge: "The body is too large.",
 	http.StatusUnprocessableEntity:   "The cluster rejected the command: it exceeds a quota.",
 	http.StatusFailedDependency:      "The deploy of a job has applied, but the job has not completed.",
@@ -124,7 +124,7 @@ func describeErrorSchema(schemas apijson.Schemas) apijson.Object {
 }
 
 func addOutcomeSchema(schemas apijson.Schemas, name string, required ...string) apijson.Object {
-	statuses := []client.Status{client.StatusApplied, client.StatusRejected, client.StatusRefused, client.StatusUnknown}
+	statuses := []client.Status{client.StatusApplied, client.StatusRejected, client.StatusRefused, client.StatusUnknown, client.StatusProposed}
 	schemas[name] = describeObject(apijson.Object{
 		"outcome":         apijson.Object{"type": "string", "enum": statuses},
 		"error":           stringSchema,

@@ -9,6 +9,8 @@ import (
 const (
 	// A read that waits for a change pauses between evaluations for changeCheckFactor times what the last one took.
 	changeCheckFactor = 20
+	// maxCommitAge is how long after its last commit a manager serves fresh reads. An idle cluster commits every 250 ms.
+	maxCommitAge = 3 * time.Second
 	// pinDuration is how long a state stays available after a page that has a successor.
 	pinDuration = 10 * time.Second
 

@@ -91,6 +91,20 @@ func (s *Server) getResources(query *api.Query) *queryResources {
 	return &s.stateQueries
 }
 
+var errCommitsStalled = fmt.Errorf("manager has committed no block for %v", maxCommitAge)
+
+// CheckQuorum returns why the manager serves no fresh read, or nil. Without a quorum the last state still holds every
+// acknowledged command, but it no longer follows the workers, so a reader must not take it for the current one.
+func (s *Server) CheckQuorum() error {
+	if err := s.config.Freshness.CheckReady(); err != nil {
+		return err
+	}
+	if !s.config.States.HasRecentCommit(maxCommitAge) {
+		return errCommitsStalled
+	}
+	return nil
+}
+
 // ServeRead returns one page of query, the decoded request.Query, as the client with key may see it.
 func (s *Server) ServeRead(
 	ctx context.Context, key certificate.PublicKey, request *api.ReadRequest, query *api.Query,
@@ -100,7 +114,9 @@ func (s *Server) ServeRead(
 	var err error
 	reply, height := &api.ReadReply{}, request.PinnedHeight
 	if height == 0 {
-		committed, err = s.config.Freshness.WaitForRead(ctx)
+		if committed, err = s.config.Freshness.WaitForRead(ctx); err == nil {
+			err = s.CheckQuorum()
+		}
 	} else {
 		source, err = s.waitForSource(ctx, pinID{key, height}, query)
 	}

@@ -41,6 +41,8 @@ type retainedState struct {
 // Store holds the latest committed state, and earlier ones for reads that are pinned to a height.
 type Store struct {
 	latest atomic.Pointer[Committed]
+	// publishedAt is when latest was last replaced.
+	publishedAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// recent is in ascending order of height.
@@ -58,6 +60,12 @@ func New() *Store { return &Store{} }
 
 // GetLatest returns nil until the replica has installed a state.
 func (s *Store) GetLatest() *Committed { return s.latest.Load() }
+
+// HasRecentCommit reports whether a state has been published within maxAge.
+func (s *Store) HasRecentCommit(maxAge time.Duration) bool {
+	publishedAt := s.publishedAt.Load()
+	return publishedAt != nil && time.Since(*publishedAt) <= maxAge
+}
 
 // Retain makes committed, the state at height, available to pinned reads.
 func (s *Store) Retain(height uint64, committed *state.State, now time.Time) {
@@ -81,6 +89,7 @@ func (s *Store) dropOldest() {
 func (s *Store) Publish(latest *Committed) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.publishedAt.Store(new(time.Now()))
 	s.latest.Store(latest)
 	s.uncommitted = slices.DeleteFunc(s.uncommitted, func(executed retainedState) bool { return executed.height <= latest.Checkpoint.Height })
 	s.waiters.wakeUpTo(latest.Checkpoint.Height)

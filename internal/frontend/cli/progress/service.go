@@ -38,11 +38,11 @@ func (g serviceGoal) isFailedBy(state api.RolloutState) bool {
 	}
 }
 
-// isSupersededBy reports whether current rolls out other tasks than first, the earliest observation after the command.
+// isSupersededBy reports whether current rolls out other tasks than first, the service as the command left it.
 // The rollback of a deploy is followed to its end, which isFailedBy reports.
 func (g serviceGoal) isSupersededBy(current, first *api.ServiceInfo) bool {
 	isOwnRollback := g == goalDeploy && current.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
-	return g.followsRollout() && !isOwnRollback && !current.Spec.GetTask().EqualVT(first.Spec.GetTask())
+	return g.followsRollout() && !isOwnRollback && !jobs.HasSameTasks(current, first)
 }
 
 // ObserveDeploy follows the rollout of the service name.
@@ -69,6 +69,7 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 	// A new revision has no earlier failure. For other goals, one that precedes the first observation proves nothing.
 	var earlierFailure string
 	var first *api.ServiceInfo
+	var isOwnRevision bool
 	var job jobs.Tracker
 	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
 	return func(ctx context.Context) (observation, error) {
@@ -80,13 +81,18 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 		if err != nil {
 			return observation{}, fmt.Errorf("the progress of service %s cannot be read: %w", name, err)
 		}
-		if goal.isFailedBy(service.RolloutState) {
-			return observation{}, fmt.Errorf("the rollout of service %s failed: %s", name, output.DescribeRollout(service))
-		}
 		if first == nil {
 			if first = service; !goal.followsRollout() {
 				earlierFailure = service.LastFailure
+			} else if conn.Applied != nil {
+				first, isOwnRevision = jobs.FindAppliedRevision(conn.Applied.Result, service)
 			}
+		}
+		// A deploy that changes no task leaves an earlier rollback to finish.
+		isEarlierRollback := isOwnRevision && service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK &&
+			service.Revision == first.Revision
+		if goal.isFailedBy(service.RolloutState) && !isEarlierRollback {
+			return observation{}, fmt.Errorf("the rollout of service %s failed: %s", name, output.DescribeRollout(service))
 		}
 		if goal.isSupersededBy(service, first) {
 			return observation{}, fmt.Errorf("another command has replaced revision %d of service %s by revision %d", first.Revision, name, service.Revision)
@@ -95,33 +101,9 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 		if (isJob || service.Spec.GetJob()) && service.Spec.GetTask().RunsCode() && goal != goalRebalance {
 			return describeJob(&job, service)
 		}
-		completedCount, err := countCompletedSlots(ctx, conn, service)
+		completedCount, err := countCompletedTasks(ctx, conn, service)
 		return describeProgress(service, goal, completedCount, earlierFailure), err
 	}
-}
-
-// countCompletedSlots counts the replicas that have exited successfully and are not restarted.
-func countCompletedSlots(ctx context.Context, conn *app.Connection, service *api.ServiceInfo) (uint32, error) {
-	if service.Spec.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_ANY || service.RunningTasks >= service.DesiredTasks {
-		return 0, nil
-	}
-	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: service.Spec.Name})
-	if err != nil {
-		return 0, err
-	}
-	newestBySlot := map[uint32]*api.TaskInfo{}
-	for _, task := range result.Tasks {
-		if task.Id > newestBySlot[task.Slot].GetId() {
-			newestBySlot[task.Slot] = task
-		}
-	}
-	var count uint32
-	for _, task := range newestBySlot {
-		if task.State == api.TaskState_TASK_STATE_COMPLETE {
-			count++
-		}
-	}
-	return min(count, service.DesiredTasks-service.RunningTasks), nil
 }
 
 func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount uint32, earlierFailure string) observation {

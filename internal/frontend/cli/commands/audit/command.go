@@ -68,7 +68,7 @@ func NewCommandCommand(a *app.App) *cobra.Command {
 	return app.NewGroup("command", "Look up or cancel commands", newCancelCommand(a, parseID, &commandID), &cobra.Command{
 		Use:   "status ID",
 		Short: "Resolve a command whose outcome was unknown",
-		Long:  "Resolve a command whose outcome was unknown. The exit code is that of the outcome: applied, rejected or still unknown.",
+		Long:  "Resolve a command whose outcome was unknown. The exit code is that of the outcome: applied, rejected, proposed or still unknown.",
 		Args:  parseID,
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 			result, err := findCommandResult(ctx, conn, commandID)
@@ -76,11 +76,13 @@ func NewCommandCommand(a *app.App) *cobra.Command {
 				// A refused or rejected lookup says nothing about the command.
 				return &app.ExitError{Code: app.ExitUnknown, Err: err}
 			}
-			outcome := newOutcome(commandID, result)
+			ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
+			defer cancel()
+			outcome := conn.Client.InterpretResult(ctx, commandID, result)
 			if outcome.Err != nil {
 				return &app.CommandError{Outcome: outcome, Err: outcome.Err}
 			}
-			return a.PrintLines(app.DescribeOutcome(outcome), fmt.Sprintf("applied at height %d", result.Height))
+			return a.PrintLines(app.DescribeOutcome(outcome), fmt.Sprintf("applied at height %d", outcome.Result.Height))
 		}),
 	})
 }
@@ -101,12 +103,4 @@ func findCommandResult(ctx context.Context, conn *app.Connection, id certificate
 		}
 	}
 	return nil, fmt.Errorf("%w: command %s has no result: it has not executed yet, or it is older than the audit trail", client.ErrUnknown, id)
-}
-
-func newOutcome(id certificate.Hash, result *api.Result) client.Outcome {
-	outcome := client.Outcome{Status: client.StatusApplied, CommandID: id, Result: result}
-	if result.GetCode() != api.ResultCode_RESULT_CODE_APPLIED {
-		outcome.Status, outcome.Err = client.StatusRejected, &client.RejectedError{Code: result.GetCode(), Message: result.GetMessage()}
-	}
-	return outcome
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
@@ -61,11 +62,11 @@ func verifyReceipt(trust *certificate.Trust, encoded []byte) (any, string, error
 	}
 	var id certificate.Hash
 	copy(id[:], result.CommandId)
-	outcome := newOutcome(id, result)
+	outcome := client.DescribeResult(id, result)
 	document := app.DescribeOutcome(outcome)
 	document["cluster_id"], document["epoch"], document["message"] = trust.ClusterID(), claimed.Epoch, result.Message
 	line := fmt.Sprintf("valid: command %s was %s at height %d of epoch %d", id, outcome.Status, result.Height, claimed.Epoch)
-	if outcome.Err != nil {
+	if outcome.Status == client.StatusRejected {
 		line += ": " + result.Message
 	}
 	return document, line, nil

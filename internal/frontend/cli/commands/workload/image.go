@@ -126,9 +126,7 @@ func applyImageOptionsToStack(
 	}
 	for _, spec := range stack.Services {
 		for _, reference := range spec.Task.Secrets {
-			if !slices.ContainsFunc(stack.Secrets, func(declared compose.Secret) bool { return declared.Name == reference.Name }) {
-				stack.Secrets = append(stack.Secrets, compose.Secret{Name: reference.Name, External: true, IsUndeclared: true})
-			}
+			stack.AddUsedSecret(reference.Name)
 		}
 	}
 	return nil

@@ -1,0 +1,34 @@
+package jobs
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
+
+// FindAppliedRevision returns the ID, the revision and the spec that the command with result has given the service
+// observed, which later commands may have changed. The spec is nil if the service no longer keeps it. If result does not
+// name the service, as below feature level 4, it returns observed and false.
+func FindAppliedRevision(result *api.Result, observed *api.ServiceInfo) (applied *api.ServiceInfo, found bool) {
+	revisions := result.GetServiceRevisions()
+	index := slices.IndexFunc(revisions, func(revision *api.ServiceRevision) bool { return revision.Name == observed.Spec.GetName() })
+	if index < 0 {
+		return observed, false
+	}
+	applied = &api.ServiceInfo{Id: revisions[index].Id, Revision: revisions[index].Revision}
+	if applied.Revision == observed.Revision {
+		applied.Spec = observed.Spec
+	}
+	for _, revision := range observed.Revisions {
+		if revision.Revision == applied.Revision {
+			applied.Spec = revision.Spec
+		}
+	}
+	return applied, true
+}
+
+// HasSameTasks reports whether current is the service applied, and still has its task spec.
+func HasSameTasks(current, applied *api.ServiceInfo) bool {
+	// A service shows its ID only from feature level 3, to which the cluster may rise during a wait.
+	return (applied.Id == 0 || current.Id == applied.Id) && current.Spec.GetTask().EqualVT(applied.Spec.GetTask())
+}
