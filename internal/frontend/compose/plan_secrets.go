@@ -127,7 +127,7 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 		case declared.External && existing == nil:
 			return nil, fmt.Errorf("external secret %q does not exist: create it with `quorate secret create %[1]s FILE`", declared.Name)
 		case declared.External:
-			if GetOwningStack(existing) == s.Name && !slices.Contains(s.undeclaredSecrets, declared.Name) && !s.writesSecret(declared.Name) {
+			if GetOwningStack(existing) == s.Name && !slices.Contains(s.undeclaredSecrets, declared.Name) {
 				release := &api.ReleaseSecret{Name: declared.Name}
 				plan.Operations = append(plan.Operations, &api.Operation{Kind: &api.Operation_ReleaseSecret{ReleaseSecret: release}})
 				plan.Changes = append(plan.Changes, Change{Kind: KindSecret, Name: declared.Name, Action: ActionRelease})
@@ -157,11 +157,6 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 		}
 	}
 	return newestVersions, nil
-}
-
-// writesSecret reports whether the files give the secret name a value.
-func (s *Stack) writesSecret(name string) bool {
-	return slices.ContainsFunc(s.Secrets, func(declared Secret) bool { return declared.Name == name && !declared.External })
 }
 
 func (s Sealer) sealSecret(stackName string, declared Secret) (*api.PutSecret, error) {

@@ -227,9 +227,10 @@ func printStackChanges(a *app.App, document output.Object, stack *compose.Stack,
 	var lines []string
 	for _, change := range plan.Changes {
 		line := fmt.Sprintf("%-9s %s %s", change.Action, change.Kind, change.Name)
-		if change.Action == compose.ActionKeep {
+		switch change.Action {
+		case compose.ActionKeep:
 			line += " (not in the files; --prune removes it)"
-		} else if change.Action == compose.ActionRelease {
+		case compose.ActionRelease:
 			line += " (now external; it no longer belongs to the stack)"
 		}
 		lines = append(lines, line)
