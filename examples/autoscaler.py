@@ -6,6 +6,7 @@ Each decision that sends a command is printed as one line of JSON, with its rece
 """
 
 import argparse
+import http.client
 import json
 import math
 import sys
@@ -101,7 +102,7 @@ def main() -> int:
         try:
             token = options.token_file.read_text(encoding="utf-8-sig").strip()
             scale_once(Gateway(options.url, token), options)
-        except (OSError, ValueError, RuntimeError) as error:
+        except (OSError, ValueError, RuntimeError, http.client.HTTPException) as error:
             print(f"cannot scale {options.service!r}: {str(error)!r}", file=sys.stderr)
             exit_code = 1
         if options.once:

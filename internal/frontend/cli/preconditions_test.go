@@ -179,3 +179,15 @@ func TestRegistryCredentialsReplaceNoOtherSecret(t *testing.T) {
 	secrets := c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Secret: "ci-registry-auth"}).Secrets
 	require.EqualValues(t, 1, secrets[0].Versions[0].Version)
 }
+
+func TestSecretUpdateWritesSeveralSecretsInOneCommand(t *testing.T) {
+	c := startRacingCluster(t)
+	valuePath := filepath.Join(t.TempDir(), "value")
+	require.NoError(t, os.WriteFile(valuePath, []byte("one"), 0o600))
+	c.Apply(c.sealSecret("a"), c.sealSecret("b"))
+	runCommand(t, c.Cluster, app.ExitRejected, "secret", "update", "a", valuePath, "absent", valuePath)
+	runCommand(t, c.Cluster, 0, "secret", "update", "a", valuePath, "b", valuePath)
+	for _, secret := range c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS}).Secrets {
+		require.EqualValues(t, 2, secret.Versions[0].Version, secret.Name)
+	}
+}

@@ -30,13 +30,14 @@ func Main() int {
 
 // Run runs one command line and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app.App{Stdin: stdin, Stdout: stdout, Stderr: stderr}
+	a := &app.App{Stdin: stdin, Stdout: stdout, Stderr: stderr, Interrupted: ctx.Done()}
 	root := newRootCommand(a)
 	root.SetArgs(append([]string{}, arguments...))
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
+	a.RecoverFormat(arguments)
 	return a.ReportError(command, err)
 }
 

@@ -67,6 +67,7 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 	if err != nil {
 		return err
 	}
+	var mountOptions mountOptionChecker
 	layer, err := loader.LoadModelWithContext(ctx, types.ConfigDetails{
 		WorkingDir: directory, Environment: environment.Clone(),
 		// The first entry makes the library accept a file that has only a version.
@@ -77,7 +78,9 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 		options.SetProjectName(loader.NormalizeProjectName(r.stackName), true)
 		options.Interpolate.Substitute = func(text string, lookUp template.Mapping) (string, error) {
 			r.notices.addUnsetVariables(text, lookUp)
-			return template.Substitute(text, lookUp)
+			substituted, err := template.Substitute(text, lookUp)
+			mountOptions.addText(substituted)
+			return substituted, err
 		}
 	})
 	if err != nil {
@@ -97,7 +100,7 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 	for _, name := range slices.Sorted(maps.Keys(services)) {
 		service := getMapping(services, name)
 		expandPortRanges(service)
-		if err := cmp.Or(r.splitCommands(name, service), r.resolveEnvironment(service, environment)); err != nil {
+		if err := cmp.Or(mountOptions.checkService(service), r.splitCommands(name, service), r.resolveEnvironment(service, environment)); err != nil {
 			return fmt.Errorf("services.%s.%w", name, err)
 		}
 	}
@@ -188,7 +191,8 @@ func (r *layerReader) splitCommands(name string, service mapping) error {
 	return nil
 }
 
-// resolveEnvironment folds env_file into environment, which becomes a mapping.
+// resolveEnvironment turns env_file and environment into mappings of variables. They stay apart until foldEnvironment,
+// because a later file can reset either.
 func (r *layerReader) resolveEnvironment(service mapping, environment types.Mapping) error {
 	var files []types.EnvFile
 	if err := loader.Transform(service["env_file"], &files); err != nil {
@@ -216,19 +220,29 @@ func (r *layerReader) resolveEnvironment(service mapping, environment types.Mapp
 			variables[key] = value
 		}
 	}
-	maps.Copy(variables, convertToMapping(service["environment"]))
+	stated := maps.Clone(convertToMapping(service["environment"]))
+	service["env_file"], service["environment"] = maps.Clone(variables), stated
+	maps.Copy(variables, stated)
 	for key, value := range variables {
 		if callerValue, found := environment[key]; found && value == nil {
-			variables[key] = callerValue
+			stated[key] = callerValue
 		} else if value == "" && callerValue != "" {
 			r.notices.add("empty environment values stay empty, where Docker would use the caller's (write KEY without = for that)", key)
 		}
 	}
-	delete(service, "env_file")
-	if delete(service, "environment"); len(variables) > 0 {
+	return nil
+}
+
+// foldEnvironment merges the two mappings of resolveEnvironment into environment.
+func foldEnvironment(service mapping) {
+	variables := mapping{}
+	for _, key := range []string{"env_file", "environment"} {
+		maps.Copy(variables, getMapping(service, key))
+		delete(service, key)
+	}
+	if len(variables) > 0 {
 		service["environment"] = variables
 	}
-	return nil
 }
 
 // convertToMapping accepts a mapping, or a list of KEY=VALUE and KEY entries. The value of KEY is nil.

@@ -1,6 +1,8 @@
 package compose
 
 const (
+	// maxResetKeys bounds the work that aliases of tagged values can cause.
+	maxResetKeys = 1 << 20
 	// MaxFileBytes is the largest stack file or environment file.
 	MaxFileBytes = 2 << 20
 	// maxFiles is the largest number of stack files, included ones counted.

@@ -186,6 +186,7 @@ func (r *layerReader) loadProject(ctx context.Context, files []File, environment
 		services := getMapping(layer, "services")
 		for name := range services {
 			service := getMapping(services, name)
+			foldEnvironment(service)
 			storeAsList(service, "environment")
 			storeAsList(service, "labels")
 			storeAsList(getMapping(service, "deploy"), "labels")

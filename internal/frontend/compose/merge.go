@@ -1,9 +1,11 @@
 package compose
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -19,6 +21,10 @@ func removeReplacedValues(earlier, later mapping, resetPaths [][]string) {
 			parent = getMapping(parent, key)
 		}
 		delete(parent, path[len(path)-1])
+		if len(path) == 4 && path[0] == "services" && path[2] == "environment" {
+			// The removal of one variable also holds for its value in an env_file.
+			delete(getMapping(getMapping(getMapping(earlier, "services"), path[1]), "env_file"), path[3])
+		}
 	}
 	for _, section := range []string{"secrets", "configs", "volumes", "networks"} {
 		for name := range getMapping(later, section) {
@@ -76,7 +82,7 @@ func removeEmptyOverrides(earlier, later mapping) {
 	for key, value := range later {
 		list, isList := value.([]any)
 		switch {
-		case earlier[key] == nil || key == "environment" || key == "labels" || key == "sysctls":
+		case earlier[key] == nil || key == "environment" || key == "env_file" || key == "labels" || key == "sysctls":
 		case value == nil || isList && len(list) == 0 || !isList && getMapping(later, key) == nil && value == "":
 			delete(later, key)
 		default:
@@ -85,24 +91,63 @@ func removeEmptyOverrides(earlier, later mapping) {
 	}
 }
 
-// findResetPaths returns the keys of a stack file that have the tag !reset or !override.
-func findResetPaths(content []byte) (paths [][]string, err error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(content, &document); err != nil {
-		return nil, explainSyntaxError(content, err)
-	}
-	if len(document.Content) == 0 {
-		return nil, errors.New("the file is empty")
-	}
-	var visitNode func(node *yaml.Node, path []string)
-	visitNode = func(node *yaml.Node, path []string) {
-		if len(path) > 0 && (node.Tag == "!reset" || node.Tag == "!override") {
-			paths = append(paths, slices.Clone(path))
+// findResetPaths returns the keys that have the tag !reset or !override in any document of a stack file.
+func findResetPaths(content []byte) ([][]string, error) {
+	finder := resetFinder{pathsByNode: map[*yaml.Node][][]string{}}
+	var paths [][]string
+	for decoder, isFirst := yaml.NewDecoder(bytes.NewReader(content)), true; ; isFirst = false {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && isFirst:
+			return nil, errors.New("the file is empty")
+		case errors.Is(err, io.EOF):
+			return slices.DeleteFunc(paths, func(path []string) bool { return len(path) == 0 }), nil
+		case err != nil:
+			return nil, explainSyntaxError(content, err)
 		}
-		for index := 0; node.Kind == yaml.MappingNode && index < len(node.Content); index += 2 {
-			visitNode(node.Content[index+1], append(path, node.Content[index].Value))
+		for _, root := range document.Content {
+			paths = append(paths, finder.listPaths(root)...)
+		}
+		if finder.keyCount > maxResetKeys {
+			return nil, fmt.Errorf("the paths of the tags !reset and !override have more than %d keys, with aliases expanded", maxResetKeys)
 		}
 	}
-	visitNode(document.Content[0], nil)
-	return paths, nil
+}
+
+// resetFinder visits each node once, however many aliases name it.
+type resetFinder struct {
+	pathsByNode map[*yaml.Node][][]string
+	keyCount    int
+}
+
+// listPaths returns the paths from node to the tagged values, through aliases and merge keys.
+func (f *resetFinder) listPaths(node *yaml.Node) (paths [][]string) {
+	node = cmp.Or(node.Alias, node)
+	if node.Tag == "!reset" || node.Tag == "!override" {
+		return [][]string{{}}
+	}
+	if known, isVisited := f.pathsByNode[node]; isVisited || node.Kind != yaml.MappingNode {
+		return known
+	}
+	// This ends a cycle, which the library then reports.
+	f.pathsByNode[node] = nil
+	for pair := range slices.Chunk(node.Content, 2) {
+		prefix, values := []string{pair[0].Value}, pair[1:]
+		if pair[0].Tag == "!!merge" {
+			prefix = nil
+			if merged := cmp.Or(pair[1].Alias, pair[1]); merged.Kind == yaml.SequenceNode {
+				values = merged.Content
+			}
+		}
+		for _, value := range values {
+			for _, path := range f.listPaths(value) {
+				if f.keyCount += 1 + len(path); f.keyCount > maxResetKeys {
+					return nil
+				}
+				paths = append(paths, slices.Concat(prefix, path))
+			}
+		}
+	}
+	f.pathsByNode[node] = paths
+	return paths
 }

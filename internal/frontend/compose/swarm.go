@@ -27,13 +27,8 @@ func ApplySwarmRules(service *api.ServiceSpec, current *api.TaskSpec) (notices [
 		service.Placement.Constraints = slices.DeleteFunc(service.Placement.Constraints, IsAlwaysSatisfied)
 	}
 	task := service.Task
-	if task.Container.SizeVT() == 0 {
-		task.Container = nil
-	}
-	if check := task.HealthCheck; check != nil {
-		check.ImageCommand = !check.Disabled && len(check.Command) == 0 && check.HttpPort == 0 && check.TcpPort == 0
-	}
-	if task.EqualVT(current) {
+	if normalizeTask(task); current != nil && task.EqualVT(normalizeTask(current.CloneVT())) {
+		service.Task = current.CloneVT()
 		return nil, nil
 	}
 	for _, field := range taskspec.ListTemplates(task) {
@@ -55,6 +50,17 @@ func ApplySwarmRules(service *api.ServiceSpec, current *api.TaskSpec) (notices [
 		task.StopSignal = strconv.Itoa(signal)
 	}
 	return notices, err
+}
+
+// normalizeTask removes the differences of form between flags, stack files and other clients, and returns task.
+func normalizeTask(task *api.TaskSpec) *api.TaskSpec {
+	if task.Container.SizeVT() == 0 {
+		task.Container = nil
+	}
+	if check := task.HealthCheck; check != nil {
+		check.ImageCommand = !check.Disabled && len(check.Command) == 0 && check.HttpPort == 0 && check.TcpPort == 0
+	}
+	return task
 }
 
 // IsAlwaysSatisfied reports whether a constraint only asks for Linux, which every worker runs. A spec does not store it.

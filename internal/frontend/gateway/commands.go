@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -155,8 +157,20 @@ func parseOperation(request *http.Request, parse operationParser) (*api.Operatio
 	if err != nil {
 		return nil, newBadRequest("read the body, of at most %d bytes: %w", maxBodyBytes, err)
 	}
+	// The JSON decoder would silently replace such text by U+FFFD.
+	if !utf8.Valid(body) {
+		return nil, newBadRequest("the body is not valid UTF-8")
+	}
+	for _, match := range escapePattern.FindAllSubmatch(body, -1) {
+		if match[1] != nil {
+			return nil, newBadRequest("the body has the unpaired surrogate %s", match[0])
+		}
+	}
 	return parse(request, body)
 }
+
+// escapePattern matches an escaped backslash, an escaped surrogate pair or, in its group, a single escaped surrogate.
+var escapePattern = regexp.MustCompile(`(?i)\\(?:\\|ud[89ab]..\\ud[c-f]..|(ud[89a-f]..))`)
 
 func (g *gateway) executeOperation(ctx context.Context, preconditions *api.Preconditions, operation *api.Operation) client.Outcome {
 	pending := g.Client.SubmitIf(preconditions, operation)

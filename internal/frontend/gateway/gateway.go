@@ -160,6 +160,9 @@ func describeError(err error) apijson.Object {
 	return document
 }
 
+// nonzeroParameters are the filters and preconditions for which the cluster would take 0 to mean none.
+var nonzeroParameters = []string{"expected_version", "expected_revision", "expected_service_id", "task_id", "slot", "before_event", "until_ms"}
+
 // checkParameterNames refuses a misspelled, empty or repeated query parameter, which would otherwise drop a filter or a
 // precondition silently.
 func checkParameterNames(route *route, request *http.Request) error {
@@ -169,7 +172,7 @@ func checkParameterNames(route *route, request *http.Request) error {
 		if !slices.ContainsFunc(route.parameters, hasName) && route.switches[name] == "" {
 			return newBadRequest("%s %s has no query parameter %.64q", route.method, route.path, name)
 		}
-		if given[0] == "" || (name == "expected_version" || name == "task_id" || name == "slot") && strings.Trim(given[0], "0") == "" {
+		if given[0] == "" || slices.Contains(nonzeroParameters, name) && strings.Trim(given[0], "+-0") == "" {
 			return newBadRequest("the query parameter %q is %.64q, which names nothing: give a value, or omit it", name, given[0])
 		}
 		if len(given) > 1 {

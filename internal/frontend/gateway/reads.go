@@ -118,6 +118,8 @@ func (g *gateway) read(ctx context.Context, request *http.Request, parameters []
 	if err := applyParameters(request, parameters, query); err != nil {
 		return nil, 0, err
 	}
+	// In a query, after_event 0 means none, which selects the newest events.
+	query.FromOldest = query.FromOldest || query.AfterEvent == 0 && request.URL.Query().Has("after_event")
 	options, slots := &api.ReadOptions{}, g.readSlots
 	if err := applyParameters(request, []parameter{changedSince}, options); err != nil {
 		return nil, 0, err

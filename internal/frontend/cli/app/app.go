@@ -16,6 +16,8 @@ type App struct {
 	receiptDirectory string
 	Stdin            io.Reader
 	Stdout, Stderr   io.Writer
+	// Interrupted, if set, is closed when a signal asks the process to end.
+	Interrupted <-chan struct{}
 
 	// started is set once the command line has been accepted. Earlier errors are usage errors.
 	started bool

@@ -3,9 +3,11 @@ package app
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/wire/apijson"
@@ -102,7 +104,9 @@ func (a *App) ReportError(command *cobra.Command, err error) int {
 		document = DescribeOutcome(failure.Outcome)
 		if code == ExitUnknown {
 			output.PrintLine(a.Stderr, "Resolve it with: quorate command status %s", failure.Outcome.CommandID)
-			output.PrintLine(a.Stderr, "`quorate command cancel` with that ID keeps it from applying later.")
+			// A command executes only once cluster time is within the longest session lifetime of its session's expiry.
+			since := time.Now().Add(-api.MaxSessionLifetime - a.Timeout).UTC().Format(time.RFC3339)
+			output.PrintLine(a.Stderr, "`quorate command cancel --since %s` with that ID keeps it from applying later.", since)
 		}
 	}
 	if isProposed {

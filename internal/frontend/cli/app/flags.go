@@ -3,8 +3,10 @@ package app
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -52,4 +54,18 @@ func (a *App) BindGlobalFlags(root *cobra.Command) {
 	flags.DurationVar(&a.Timeout, "timeout", defaultTimeout, "time limit of each read, and of the wait for each receipt")
 	flags.StringVar(&a.receiptDirectory, "receipt-dir", os.Getenv(receiptDirectoryVariable),
 		"`directory` in which to save the receipt of each command (default $"+receiptDirectoryVariable+")")
+}
+
+// RecoverFormat finds --format json in a command line whose parsing has stopped at an earlier, invalid flag.
+func (a *App) RecoverFormat(arguments []string) {
+	if a.started || a.UseJSON {
+		return
+	}
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	format := flags.String("format", "", "")
+	// The caller reports the first error of the command line.
+	_ = flags.Parse(arguments)
+	a.UseJSON = strings.EqualFold(*format, "json")
 }

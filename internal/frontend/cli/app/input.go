@@ -16,12 +16,25 @@ func ReadFile(path string, maxBytes int) ([]byte, error) {
 	return readAll(file, path, maxBytes)
 }
 
-// ReadInput is ReadFile, with "-" for standard input.
+// ReadInput is ReadFile, with "-" for standard input. A signal ends its wait for a pipe or a terminal.
 func (a *App) ReadInput(path string, maxBytes int) ([]byte, error) {
-	if path == "-" {
-		return readAll(a.Stdin, "standard input", maxBytes)
+	var content []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		if path == "-" {
+			content, err = readAll(a.Stdin, "standard input", maxBytes)
+		} else {
+			content, err = ReadFile(path, maxBytes)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return content, err
+	case <-a.Interrupted:
+		return nil, fmt.Errorf("a signal interrupted the read of %q", path)
 	}
-	return ReadFile(path, maxBytes)
 }
 
 func readAll(reader io.Reader, name string, maxBytes int) ([]byte, error) {

@@ -1,6 +1,8 @@
 package progress
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,5 +32,34 @@ func TestLateWaitNoticesThatItsDeployWasSuperseded(t *testing.T) {
 		require.NoError(t, cluster.Client.DeployService(t.Context(), newSpec("v2")).Err)
 		_, err = ObserveDeploy(conn, "web")(t.Context())
 		require.ErrorContains(t, err, "another command has replaced revision 1 of service web by revision 3")
+	})
+}
+
+func TestDeployThatChangesNoTaskIsNotFailedByAnEarlierRollback(t *testing.T) {
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{Workers: 1})
+		deployImage := func(image string, replicas uint32) *api.Operation {
+			spec := &api.ServiceSpec{Name: "web", Replicas: &replicas, Task: &api.TaskSpec{Image: image}, Update: &api.UpdatePolicy{MonitorMs: new(uint32(1))}}
+			return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}}
+		}
+		waitForRollout := func(state api.RolloutState) {
+			cluster.WaitUntil(func(ctx context.Context) error {
+				service, err := cluster.Client.GetService(ctx, "web")
+				if err == nil && service.RolloutState != state {
+					return fmt.Errorf("the rollout is %v, expected %v", service.RolloutState, state)
+				}
+				return err
+			})
+		}
+		cluster.Apply(deployImage("v1", 1))
+		cluster.WaitForService("web", 1)
+		cluster.Apply(deployImage("v2", 1))
+		waitForRollout(api.RolloutState_ROLLOUT_STATE_COMPLETED)
+		own := cluster.Apply(&api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "web"}}}, deployImage("v1", 2))
+		waitForRollout(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK)
+		own.ResolvedAt = time.Time{}
+		conn := &app.Connection{App: &app.App{Timeout: testcluster.Timeout, Applied: &own}, Client: cluster.Client}
+		_, err := ObserveDeploy(conn, "web")(t.Context())
+		require.NoError(t, err)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,14 +12,17 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 )
 
 func newCancelCommand(a *app.App, parseID cobra.PositionalArgs, commandID *certificate.Hash) *cobra.Command {
-	return &cobra.Command{
+	var since time.Time
+	command := &cobra.Command{
 		Use:   "cancel ID",
 		Short: "Make sure that a command whose outcome was unknown does not apply later",
-		Long: "Make sure that a command whose outcome was unknown does not apply later. This fails if it has already applied.\n" +
+		Long: "Make sure that a command whose outcome was unknown does not apply later. This fails if it has already applied,\n" +
+			"or with exit code 5 if it may have applied before the oldest retained event.\n" +
 			"An administrator may cancel any command but another's vote on a proposal. For another operator, it affects only a command of the same key.",
 		Args: parseID,
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
@@ -28,22 +32,53 @@ func newCancelCommand(a *app.App, parseID cobra.PositionalArgs, commandID *certi
 			}
 			// The cancellation saw only the stored results, and the audit trail outlasts them.
 			result, err := findCommandResult(ctx, conn, *commandID)
-			if result.GetCode() == api.ResultCode_RESULT_CODE_APPLIED {
-				// The cancellation has applied, but has had no effect.
-				a.Applied = nil
+			if errors.Is(err, client.ErrUnknown) {
+				warnOfUnknownSigner(ctx, conn)
+				err = checkEventsRetained(ctx, conn, since)
+			}
+			// The exit code is about the canceled command, and not about the cancellation, which has applied.
+			a.Applied = nil
+			switch {
+			case err != nil:
+				return &app.ExitError{Code: app.ExitUnknown, Err: fmt.Errorf("command %s can no longer apply, but it may have applied earlier: %w", commandID, err)}
+			case result.GetProposalCreated():
+				return &client.RejectedError{
+					Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: fmt.Sprintf("command %s has already stored a proposal: see `quorate command status`", commandID),
+				}
+			case result.GetCode() == api.ResultCode_RESULT_CODE_APPLIED:
 				return &client.RejectedError{
 					Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: fmt.Sprintf("command %s has already applied, at height %d", commandID, result.Height),
 				}
 			}
-			if err != nil && !errors.Is(err, client.ErrUnknown) {
-				output.PrintLine(a.Stderr, "Warning: the command can no longer apply, but the check that it has not applied earlier failed: %v", err)
-			}
-			if result == nil {
-				warnOfUnknownSigner(ctx, conn)
-			}
 			return a.PrintOutcome(outcome, commandID.String())
 		}),
 	}
+	flagvalue.Type[time.Time]{Name: "time", Parse: func(text string) (time.Time, error) { return flagvalue.ParseSince(text, time.Now()) }}.
+		Bind(command.Flags(), "since", "a time, or a duration ago, before which the command cannot have applied", func(value time.Time) { since = value })
+	return command
+}
+
+// checkEventsRetained fails if the event of a command that applied at or after since may have expired.
+func checkEventsRetained(ctx context.Context, conn *app.Connection, since time.Time) error {
+	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENT_HISTORY})
+	if err != nil {
+		return err
+	}
+	return checkExpiredEvents(result.GetEventHistory(), since)
+}
+
+func checkExpiredEvents(history *api.EventHistory, since time.Time) error {
+	var newest *api.StreamPosition
+	for _, info := range history.GetStreams() {
+		holdsCommands := info.Stream == api.EventStream_EVENT_STREAM_ACCESS || info.Stream == api.EventStream_EVENT_STREAM_COMMANDS
+		if holdsCommands && info.Expired.GetSequence() > 0 && info.Expired.TimeMs >= newest.GetTimeMs() {
+			newest = info.Expired
+		}
+	}
+	if newest == nil || since.UnixMilli() > newest.TimeMs {
+		return nil
+	}
+	return fmt.Errorf("the events up to %s have expired; if the command was sent later, give --since", output.FormatTime(newest.TimeMs))
 }
 
 // warnOfUnknownSigner says which commands a cancellation does not cover, since the cluster has not seen the command yet.
@@ -99,7 +134,10 @@ func findCommandResult(ctx context.Context, conn *app.Connection, id certificate
 	}
 	for _, event := range trail.Events {
 		if event.Signer != "" {
-			return &api.Result{CommandId: id[:], Code: event.Code, Message: event.Message, Height: event.Height}, nil
+			return &api.Result{
+				CommandId: id[:], Code: event.Code, Message: event.Message, Height: event.Height,
+				ProposalCreated: event.Action == "proposal.create" && event.Code == api.ResultCode_RESULT_CODE_APPLIED,
+			}, nil
 		}
 	}
 	return nil, fmt.Errorf("%w: command %s has no result: it has not executed yet, or it is older than the audit trail", client.ErrUnknown, id)

@@ -8,13 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
-	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/listing"
-	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
-	"github.com/quorate/quorate/internal/frontend/cli/progress"
 )
 
 var secretListing = listing.Definition[*api.SecretInfo]{
@@ -72,76 +68,4 @@ func newSecretRemoveCommand(a *app.App) *cobra.Command {
 		return nil
 	})
 	return command
-}
-
-func newSecretWriteCommand(a *app.App, verb, summary string, mode api.WriteMode) *cobra.Command {
-	command := &cobra.Command{Use: verb + " SECRET FILE|-", Short: summary, Args: cobra.ExactArgs(2)}
-	var addedLabels []*api.Label
-	flagvalue.Label.Bind(command.Flags(), "label,l", "secret label, KEY=VALUE", func(label *api.Label) { addedLabels = append(addedLabels, label) })
-	wait := &progress.Options{}
-	if mode == api.WriteMode_WRITE_MODE_UPDATE {
-		wait = progress.AddFlags(command)
-	}
-	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, arguments []string) error {
-		name := arguments[0]
-		value, err := a.ReadInput(arguments[1], api.MaxSecretBytes)
-		if err != nil {
-			return err
-		}
-		if len(value) == 0 {
-			return fmt.Errorf("the value of secret %q is empty", name)
-		}
-		var outcome client.Outcome
-		if err := app.RetryAfterChange(func() (err error) {
-			outcome, err = writeSecret(ctx, conn, name, value, mode, addedLabels)
-			return err
-		}); err != nil {
-			return err
-		}
-		var observers []progress.Observer
-		if mode == api.WriteMode_WRITE_MODE_UPDATE && !wait.Detach {
-			if observers, err = observeConsumers(ctx, conn, name); err != nil {
-				return err
-			}
-		}
-		if err := progress.WaitForGoals(ctx, conn, wait, outcome, observers...); err != nil {
-			return err
-		}
-		return conn.PrintOutcome(outcome, name)
-	})
-	return command
-}
-
-// writeSecret stores value with the secret's current labels and addedLabels.
-func writeSecret(
-	ctx context.Context, conn *app.Connection, name string, value []byte, mode api.WriteMode, addedLabels []*api.Label,
-) (client.Outcome, error) {
-	var labels []*api.Label
-	preconditions := &api.Preconditions{}
-	// A write without labels keeps the current ones.
-	if mode == api.WriteMode_WRITE_MODE_UPDATE && len(addedLabels) > 0 {
-		current, err := conn.GetSecret(ctx, name)
-		if err != nil {
-			return client.Outcome{}, err
-		}
-		preconditions.ExpectSecret(name, current)
-		labels = current.Labels
-	}
-	for _, label := range addedLabels {
-		labels = flagvalue.SetLabel(labels, label)
-	}
-	return conn.SubmitIf(ctx, preconditions, func(ctx context.Context, supported *api.Preconditions) client.Outcome {
-		return conn.Client.PutSecretIf(ctx, supported, name, value, mode, labels)
-	})
-}
-
-// observeConsumers returns an observer of the rollout of each service that uses the secret name.
-func observeConsumers(ctx context.Context, conn *app.Connection, name string) ([]progress.Observer, error) {
-	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Secret: name})
-	if err != nil {
-		return nil, err
-	}
-	return lists.Map(result.Services, func(service *api.ServiceInfo) progress.Observer {
-		return progress.ObserveDeploy(conn, service.GetSpec().GetName())
-	}), nil
 }

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+)
+
+func TestUsageErrorIsJSONIfAnInvalidFlagPrecedesTheFormat(t *testing.T) {
+	for _, line := range []string{"service ls --filter=status=broken --format=json", "service ls --unknown --format json"} {
+		var stdout strings.Builder
+		require.Equal(t, app.ExitUsage, Run(t.Context(), strings.Fields(line), nil, &stdout, io.Discard))
+		require.Contains(t, stdout.String(), `"exit_code": 2`, line)
+	}
+}
+
+func TestSignalEndsTheWaitForStandardInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stdin, _ := io.Pipe()
+		defer stdin.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		exitCodes := make(chan int, 1)
+		go func() { exitCodes <- Run(ctx, []string{"stack", "config", "-c", "-"}, stdin, io.Discard, io.Discard) }()
+		synctest.Wait()
+		cancel()
+		synctest.Wait()
+		require.Len(t, exitCodes, 1)
+		require.Equal(t, app.ExitFailure, <-exitCodes)
+	})
+}
