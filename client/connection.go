@@ -89,6 +89,7 @@ func (r handshakeRecorder) Dial(ctx context.Context, address string, channel tra
 		r.client.epoch.authenticatedAt[index] = time.Now()
 		announcer, canAnnounce := stream.(transport.ReadinessAnnouncer)
 		r.client.epoch.hasAnnouncedReadiness[index] = canAnnounce && announcer.HasAnnouncedReadiness()
+		r.client.epoch.progress[index], _ = stream.(transport.ProgressReporter)
 		r.client.wakeSendLoop()
 	}
 	return stream, nil

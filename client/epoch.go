@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 var (
@@ -35,6 +36,8 @@ type epoch struct {
 	authenticatedAt [certificate.ManagerCount]time.Time
 	// hasAnnouncedReadiness is set if the manager said in that handshake that it is ready.
 	hasAnnouncedReadiness [certificate.ManagerCount]bool
+	// progress holds the stream of that handshake, if it can report a transfer.
+	progress [certificate.ManagerCount]transport.ProgressReporter
 }
 
 func newEpoch(ctx context.Context, trust *certificate.Trust) *epoch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -17,7 +18,7 @@ import (
 // height that is far away, which the fourth reply replaces. If managers cannot report their heights, or that takes too
 // long, the read waits for their certificates instead.
 func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Query) (page, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
+	ctx, cancel := c.withReadTimeout(ctx, current)
 	defer cancel()
 	query = query.CloneVT()
 	startedAt, replies := time.Now(), make(chan uint64, certificate.ManagerCount)
@@ -25,17 +26,14 @@ func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Q
 		go func() { replies <- c.requestReadHeight(ctx, current, index, startedAt) }()
 	}
 	pinnedPages, certifiedPage := make(chan page, certificate.ManagerCount), make(chan attempt[page], 1)
-	readCertifiedPage := func() {
-		value, err := c.readPage(ctx, current, query, 0)
-		certifiedPage <- attempt[page]{value: value, err: err}
-	}
-	certifiedRead := time.AfterFunc(min(certifiedReadDelay, c.readyTimeout/2), readCertifiedPage)
-	defer certifiedRead.Stop()
-	startCertifiedRead := func() {
-		if certifiedRead.Stop() {
-			go readCertifiedPage()
-		}
-	}
+	startCertifiedRead := sync.OnceFunc(func() {
+		go func() {
+			value, err := c.readPage(ctx, current, query, 0)
+			certifiedPage <- attempt[page]{value: value, err: err}
+		}()
+	})
+	certifiedDelay := time.NewTimer(min(certifiedReadDelay, c.readyTimeout/2))
+	defer certifiedDelay.Stop()
 	// That read also explains a failure.
 	defer context.AfterFunc(ctx, startCertifiedRead)()
 	var heights []uint64
@@ -43,6 +41,13 @@ func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Q
 		select {
 		case value := <-pinnedPages:
 			return value, nil
+		case <-certifiedDelay.C:
+			if c.countTransfers(current) >= certificate.Witnesses {
+				// A second read would only compete with those transfers.
+				certifiedDelay.Reset(certifiedReadDelay)
+			} else {
+				startCertifiedRead()
+			}
 		case received := <-certifiedPage:
 			return received.value, received.err
 		case height := <-replies:

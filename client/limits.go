@@ -74,6 +74,12 @@ const (
 	// minBodyDelay and maxBodyDelay bound the wait for the result from the preferred manager before others are asked.
 	minBodyDelay = 3 * time.Millisecond
 	maxBodyDelay = time.Second
+	// A message of minTransferBytes or more postpones the timeout of reads while it arrives, for up to maxTransferTime.
+	minTransferBytes      = 32 << 10
+	maxTransferTime       = 5 * time.Minute
+	transferCheckInterval = 250 * time.Millisecond
+	// pinRenewalInterval is well below the 10 s for which a manager keeps the state of a page that has a successor.
+	pinRenewalInterval = 3 * time.Second
 	// maxSmallWorkerCount is the most named workers for which every manager sends the result, not only its digest.
 	maxSmallWorkerCount = 256
 	// certifiedReadDelay is how long a read relies on the managers' read heights alone.

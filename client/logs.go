@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/hpke"
 	"errors"
@@ -58,7 +57,7 @@ func (c *Client) ReadLogs(ctx context.Context, service string, options LogOption
 	}
 	reader := &logReader{
 		client: c, service: service, options: options, handle: handle, key: readerKey,
-		workers: map[string]*loggedWorker{},
+		workers: map[string]*loggedWorker{}, tasks: map[uint64]*loggedTask{}, unlisted: map[uint64]*loggedTask{},
 	}
 	poller := rate.NewLimiter(rate.Every(logPollInterval), 1)
 	for isFirst := true; ; isFirst = false {
@@ -104,6 +103,11 @@ type logReader struct {
 	listedAt   time.Time
 	tasks      map[uint64]*loggedTask
 	workers    map[string]*loggedWorker
+	// unlisted holds the tasks that have left tasks, or nil for one that is done. The list omits stopped tasks while their
+	// worker is down, so they can return.
+	unlisted map[uint64]*loggedTask
+	// lastEventNumber is the newest event that listEndedTasks has covered.
+	lastEventNumber uint64
 	// relayIndex is the manager that last relayed a valid reply.
 	relayIndex atomic.Int32
 	handle     func(LogLine) error
@@ -154,37 +158,6 @@ func (r *logReader) renewGrant(ctx context.Context) error {
 		}
 	}
 	return fmt.Errorf("no receipt for the log grant in %d attempts", maxAttempts)
-}
-
-// listTasks updates r.tasks from the certified state. A task that has left the list is kept for one last read.
-func (r *logReader) listTasks(ctx context.Context, isFirst bool) error {
-	result, _, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: r.service, IncludeStoppedTasks: true})
-	if err != nil {
-		return err
-	}
-	previous := r.tasks
-	r.tasks, r.listedAt = map[uint64]*loggedTask{}, time.Now()
-	for id, task := range previous {
-		if !task.isDone && !task.hasFailed {
-			task.hasEnded, r.tasks[id] = true, task
-		}
-	}
-	for _, info := range result.Tasks {
-		if info.Id == 0 || info.Worker == "" || r.options.TaskID != 0 && info.Id != r.options.TaskID {
-			continue
-		}
-		task := cmp.Or(previous[info.Id], &loggedTask{info: info, lines: tasklog.NewLineReader()})
-		if isFirst && r.options.TailLines != 0 {
-			task.lines = tasklog.NewTailReader(max(0, r.options.TailLines))
-		}
-		task.hasEnded = !r.options.Follow || slices.Contains(endedTaskStates, info.State)
-		r.tasks[info.Id] = task
-	}
-	if isFirst && r.options.TaskID != 0 && len(r.tasks) == 0 {
-		message := fmt.Sprintf("service %q has no task %d", r.service, r.options.TaskID)
-		return &RejectedError{Code: api.ResultCode_RESULT_CODE_NOT_FOUND, Message: message}
-	}
-	return nil
 }
 
 var endedTaskStates = []api.TaskState{

@@ -17,6 +17,7 @@ import (
 var (
 	errHeightUnavailable = errors.New("the managers no longer serve the height that was being read")
 	errDigestDiffers     = errors.New("returned a result that no other manager confirms")
+	errBodyMissing       = errors.New("confirmed the digest, but has not delivered the result in time")
 )
 
 const noManager = -1
@@ -66,7 +67,7 @@ type pageRead struct {
 
 // readPage returns the result of query at height, or a fresh one if height is 0.
 func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query, height uint64) (page, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
+	ctx, cancel := c.withReadTimeout(ctx, current)
 	defer cancel()
 	r := &pageRead{
 		client: c, epoch: current, query: api.Encode(query), target: page{height: height}, targetKnown: height != 0,
@@ -81,12 +82,21 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 
 	startedAt := time.Now()
 	var bodyTimer, failureTimer <-chan time.Time
+	pinRenewals := time.NewTicker(pinRenewalInterval)
+	defer pinRenewals.Stop()
 	for secondRound := height != 0; ; {
 		select {
 		case received := <-r.attempts:
 			r.recordAttempt(received)
 		case <-bodyTimer:
-			bodyTimer, r.bodySource = nil, noManager
+			if c.countTransfers(current) >= certificate.Witnesses {
+				// One of two senders is honest, and a further copy would only slow its transfer.
+				bodyTimer = time.After(transferCheckInterval)
+			} else {
+				bodyTimer, r.bodySource = nil, noManager
+			}
+		case <-pinRenewals.C:
+			r.renewPins(ctx)
 		case <-failureTimer:
 			return page{}, joinCause(r.explainFailure(), errHeightUnavailable)
 		case <-ctx.Done():
@@ -103,7 +113,12 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 		case agreed && (r.bodySource == noManager || bodyTimer == nil):
 			// A faulty manager that stays just within this delay doubles the time of a read. One that exceeds it loses its turn.
 			if r.bodySource != noManager || r.requestBody(ctx, digest) {
-				bodyTimer = time.After(min(max(minBodyDelay, time.Since(startedAt)), maxBodyDelay))
+				delay := min(max(minBodyDelay, time.Since(startedAt)), maxBodyDelay)
+				if c.countTransfers(current) > 0 && countTrue(r.pinnedBodyRequested) >= certificate.Witnesses {
+					// The copy that was just requested needs time to begin, on a link that may be slow.
+					delay = maxBodyDelay
+				}
+				bodyTimer = time.After(delay)
 			}
 		case !agreed && r.targetKnown && !secondRound:
 			secondRound = true
@@ -116,6 +131,17 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 		if failureTimer == nil && countTrue(r.pinnedFailed) >= certificate.Witnesses {
 			failureTimer = time.After(pinnedFailureDelay)
 		}
+	}
+}
+
+// renewPins asks for the page's digest again during a long transfer, so that the managers keep its state for the next page.
+func (r *pageRead) renewPins(ctx context.Context) {
+	if !r.targetKnown || r.client.countTransfers(r.epoch) == 0 {
+		return
+	}
+	request := &api.ReadRequest{Query: r.query, PinnedHeight: r.target.height, DigestOnly: true}
+	for index := range certificate.ManagerCount {
+		go r.client.callManager(ctx, r.epoch, index, &api.ClientRequest{Read: request}) //nolint:errcheck // The next page shows a failure.
 	}
 }
 
@@ -276,10 +302,16 @@ func (r *pageRead) explainFailure() error {
 	if r.targetKnown {
 		summary = fmt.Sprintf("no %d managers returned the same result for height %d", certificate.Witnesses, r.target.height)
 	}
+	digest, agreed := r.findAgreedDigest()
+	if agreed {
+		summary = fmt.Sprintf("no manager delivered the result for height %d", r.target.height)
+	}
 	problems := r.problems
 	for index, problem := range problems {
 		switch {
 		case problem != nil, !r.targetKnown && r.unpinned[index] != nil:
+		case agreed && r.digests[index] != nil && *r.digests[index] == digest:
+			problems[index] = errBodyMissing
 		case r.digests[index] != nil:
 			problems[index] = errDigestDiffers
 		default:

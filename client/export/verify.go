@@ -65,6 +65,9 @@ type verifier struct {
 	summary          Summary
 	uncertifiedCount int
 	encoded          []byte
+	// streamIndex is the index in summary.Streams of the round's last event. highestNumber is the highest Event.Number so far.
+	streamIndex   int
+	highestNumber uint64
 }
 
 func (v *verifier) addRecord(record *api.ExportRecord) error {
@@ -138,6 +141,13 @@ func (v *verifier) addEvent(target *chain, event *api.Event) error {
 		return fmt.Errorf("event %d has the sequence %d in the stream %s, expected %d: events are missing, repeated or out of order",
 			event.Number, event.Sequence, apijson.FormatEnum(event.Stream), target.sequence+1)
 	}
+	// A round returns to an earlier stream only after an interruption, and then with events that have happened since.
+	streamIndex := slices.Index(v.summary.Streams, event.Stream)
+	if streamIndex < v.streamIndex && event.Number < v.highestNumber {
+		return fmt.Errorf("event %d of the stream %s follows the later event %d of another stream: events were moved",
+			event.Number, apijson.FormatEnum(event.Stream), v.highestNumber)
+	}
+	v.streamIndex, v.highestNumber = streamIndex, max(v.highestNumber, event.Number)
 	v.closeGap(target, event.TimeMs)
 	v.encoded = api.AppendEncoded(v.encoded[:0], event)
 	target.sequence, target.number, target.timeMs = event.Sequence, event.Number, event.TimeMs
@@ -173,6 +183,7 @@ func (v *verifier) addCheckpoint(certified *api.ExportCheckpoint) error {
 		target.hasUncertifiedEvents = false
 	}
 	v.summary.Height, v.summary.TimeMs, v.uncertifiedCount = checkpoint.Height, certified.History.TimeMs, 0
+	v.streamIndex = 0
 	return nil
 }
 

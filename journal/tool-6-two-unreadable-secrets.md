@@ -1,0 +1,14 @@
+# TOOL-6: the procedure for a new recovery key took a service down
+
+Found by an independent tester of the operator's tools (a model). The update of the first of two secrets replaced a running task by one that could not
+read the second. Its rollback restored the unreadable version of the first.
+
+**Cause.** `secret update` took one secret, and rolled its services whatever their other secrets were.
+
+**Fix.** It takes several secrets, and writes them in one command. It is rejected, with the complete command line, if a running service would keep an
+unreadable one. Deferring the rollout in the state machine was the alternative. It would lose the update if the other secret became readable by
+resharing, and would not work in a cluster restored at an earlier level.
+
+**Test.** `TestSecretUpdateMustCoverEveryUnreadableSecretOfARunningService`, `TestSecretUpdateWritesSeveralSecretsInOneCommand`.
+
+**Cost.** One or two more reads before each update. `Client.PutSecret` has no such check.
