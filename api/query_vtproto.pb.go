@@ -551,6 +551,7 @@ func (m *SecretVersionInfo) CloneVT() *SecretVersionInfo {
 	r := new(SecretVersionInfo)
 	r.Version = m.Version
 	r.CiphertextBytes = m.CiphertextBytes
+	r.HasVoidShares = m.HasVoidShares
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1729,6 +1730,9 @@ func (this *SecretVersionInfo) EqualVT(that *SecretVersionInfo) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.HasVoidShares != that.HasVoidShares {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3732,6 +3736,16 @@ func (m *SecretVersionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasVoidShares {
+		i--
+		if m.HasVoidShares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ManagerSetHashes) > 0 {
 		for iNdEx := len(m.ManagerSetHashes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ManagerSetHashes[iNdEx])
@@ -4991,6 +5005,9 @@ func (m *SecretVersionInfo) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasVoidShares {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10240,6 +10257,26 @@ func (m *SecretVersionInfo) UnmarshalVT(dAtA []byte) error {
 			m.ManagerSetHashes = append(m.ManagerSetHashes, make([]byte, postIndex-iNdEx))
 			copy(m.ManagerSetHashes[len(m.ManagerSetHashes)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasVoidShares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasVoidShares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

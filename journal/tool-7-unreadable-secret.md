@@ -6,5 +6,7 @@ start.
 **Cause.** The key's own fingerprint still matched, although the version had no shares.
 
 **Fix.** A secret whose newest version has no shares is written again.
+A second tester (a model) showed that a manager replacement then stores void shares, which look like real ones. From feature level 4, a query
+marks those too.
 
-**Test.** `TestSecretIsWrittenOnlyIfItMayDiffer`.
+**Test.** `TestVersionWithVoidSharesIsNotReadable`, `TestSecretIsWrittenOnlyIfItMayDiffer`.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/secret"
 )
 
 // executeIf runs one command with preconditions in a new session of keyName.
@@ -121,4 +122,14 @@ func TestDryRunHasTheOutcomeOfItsOperations(t *testing.T) {
 		require.Equal(t, actual.Code, predicted.Code, predicted.Message)
 		require.Equal(t, actual.Message, predicted.Message)
 	}
+}
+
+func TestVersionWithVoidSharesIsNotReadable(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(c.buildPutSecret("key", "one"))
+	require.True(t, c.getSecretInfo("key").Versions[0].IsReadable())
+	reshare := c.buildReshares(c.state.Managers())[0]
+	reshare.GetReshareSecret().Shares = secret.CreateVoidShares(c.state.managers)
+	c.applyOperations(reshare)
+	require.False(t, c.getSecretInfo("key").Versions[0].IsReadable())
 }

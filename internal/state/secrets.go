@@ -321,6 +321,11 @@ func (c secretController) sweepSecrets() {
 	}
 }
 
+// areSharesVoid reports whether shares are those of secret.CreateVoidShares.
+func areSharesVoid(shares *api.SecretShares) bool {
+	return !slices.ContainsFunc(shares.SealedShares, func(share []byte) bool { return bytes.Count(share, []byte{0}) < len(share) })
+}
+
 func (c secretController) describeSecret(name string, stored *statepb.Secret) *api.SecretInfo {
 	info := &api.SecretInfo{Name: name, Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs}
 	for _, version := range stored.Versions {
@@ -331,6 +336,7 @@ func (c secretController) describeSecret(name string, stored *statepb.Secret) *a
 		}
 		for _, shares := range version.Shares {
 			versionInfo.ManagerSetHashes = append(versionInfo.ManagerSetHashes, shares.ManagerSetHash)
+			versionInfo.HasVoidShares = versionInfo.HasVoidShares || areSharesVoid(shares)
 		}
 		info.Versions = append(info.Versions, versionInfo)
 	}

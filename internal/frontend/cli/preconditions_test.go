@@ -170,10 +170,19 @@ func TestRegistryCredentialsReplaceNoOtherSecret(t *testing.T) {
 	runService(app.ExitRejected, "create", "--name", "ci", "localhost:1/app")
 	runService(0, "create", "--name", "own", "localhost:1/app")
 	runService(0, "update", "own")
+	countReferences := func(name string) int {
+		return len(c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name}).Services[0].Spec.Task.Secrets)
+	}
+	runCommand(t, c.Cluster, 0, "service", "update", "-d", "--no-resolve-image", "--label-add", "a=b", "own")
+	require.Equal(t, 1, countReferences("own"))
+	runCommand(t, c.Cluster, 0, "service", "update", "-d", "--no-resolve-image", "--secret-rm", "own-registry-auth", "own")
+	require.Zero(t, countReferences("own"))
 
 	const services = "services: {web: {image: 'localhost:1/app'}}\n"
 	c.deployStack(0, services, flags...)
 	c.deployStack(0, services, flags...)
+	c.deployStack(0, services, "--no-resolve-image")
+	require.Equal(t, 1, countReferences("shop_web"))
 	runService(0, "update", "shop_web")
 	c.deployStack(app.ExitRejected, services+"secrets: {web-registry-auth: {file: value}}", flags...)
 	secrets := c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Secret: "ci-registry-auth"}).Secrets

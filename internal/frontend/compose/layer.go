@@ -33,7 +33,13 @@ type layerReader struct {
 	skipInterpolation bool
 	notices           *noticeSet
 	// layers is in merge order. A layer no longer has the values that a later one replaces.
-	layers    []mapping
+	layers []mapping
+	// origins has an entry for each of layers.
+	origins []layerOrigin
+	// scope identifies the entries of include through which the current file is read, outermost first.
+	scope []int
+	// included holds the files that an include has read.
+	included  []includedFile
 	fileCount int
 }
 
@@ -104,11 +110,7 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 			return fmt.Errorf("services.%s.%w", name, err)
 		}
 	}
-	for _, earlier := range r.layers {
-		removeReplacedValues(earlier, layer, resetPaths)
-	}
-	r.layers = append(r.layers, layer)
-	return nil
+	return r.appendLayer(layer, file.Path, resetPaths)
 }
 
 func (r *layerReader) readInclude(ctx context.Context, include types.IncludeConfig, directory string, environment types.Mapping, includers []string) error {
@@ -144,7 +146,13 @@ func (r *layerReader) readInclude(ctx context.Context, include types.IncludeConf
 		}
 		maps.Copy(defaults, variables)
 	}
-	return r.readFiles(ctx, files, resolvePath(cmp.Or(include.ProjectDirectory, filepath.Dir(files[0].Path))), environment.Clone().Merge(defaults), includers)
+	directory, environment = resolvePath(cmp.Or(include.ProjectDirectory, filepath.Dir(files[0].Path))), environment.Clone().Merge(defaults)
+	files = r.omitIncludedFiles(files, directory, environment)
+	// fileCount differs for each entry that reads a file.
+	outerScope := r.scope
+	r.scope = append(slices.Clip(outerScope), r.fileCount)
+	defer func() { r.scope = outerScope }()
+	return r.readFiles(ctx, files, directory, environment, includers)
 }
 
 // expandPortRanges publishes a target on every port of its range, as Swarm does. It leaves a range that is too long.

@@ -14,7 +14,8 @@ import (
 
 // removeReplacedValues prepares two layers for the library's merge, which follows the rules of Docker Compose, so that
 // the result follows those of `docker stack deploy`. resetPaths are the keys that later tags !reset or !override.
-func removeReplacedValues(earlier, later mapping, resetPaths [][]string) {
+// The declarations in replacedSections are replaced as a whole.
+func removeReplacedValues(earlier, later mapping, resetPaths [][]string, replacedSections []string) {
 	for _, path := range resetPaths {
 		parent := earlier
 		for _, key := range path[:len(path)-1] {
@@ -26,7 +27,7 @@ func removeReplacedValues(earlier, later mapping, resetPaths [][]string) {
 			delete(getMapping(getMapping(getMapping(earlier, "services"), path[1]), "env_file"), path[3])
 		}
 	}
-	for _, section := range []string{"secrets", "configs", "volumes", "networks"} {
+	for _, section := range replacedSections {
 		for name := range getMapping(later, section) {
 			delete(getMapping(earlier, section), name)
 		}

@@ -77,7 +77,7 @@ func (s Sealer) isUnchanged(stackName string, declared Secret, existing *api.Sec
 	}
 	ownFingerprint := s.computeOwnFingerprint(getNewestVersion(existing).GetDigest(), declared.Value)
 	switch {
-	case len(getNewestVersion(existing).GetManagerSetHashes()) == 0:
+	case !getNewestVersion(existing).IsReadable():
 		// After a restore with a new recovery key, no task can read the stored value.
 		return false, nil
 	case api.GetLabel(existing.Labels, ownFingerprintLabel) == ownFingerprint:

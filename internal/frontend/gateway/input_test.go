@@ -20,4 +20,5 @@ func TestGatewayDropsAndChangesNoInput(t *testing.T) {
 
 	c.send("POST", "/v1/services/web/scale", `{"replicas": 0}`, 200)
 	expectMember(t, "service.deploy", c.send("GET", "/v1/events?service=web&limit=1&after_event=0", "", 200), "events", 0, "action")
+	expectMember(t, "[]", c.send("GET", "/v1/prometheus/targets?service=removed", "", 200))
 }

@@ -64,6 +64,10 @@ func (g *gateway) listReadRoutes() []route {
 			describeResponse: describeTargetGroups,
 			handle: func(ctx context.Context, request *http.Request) (any, error) {
 				result, _, err := g.read(ctx, request, []parameter{service, stack}, &api.Query{Kind: api.QueryKind_QUERY_KIND_ENDPOINTS})
+				if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND {
+					// After an error, Prometheus would keep the targets of the removed service.
+					err = nil
+				}
 				return listTargetGroups(result.GetEndpoints()), err
 			},
 		},

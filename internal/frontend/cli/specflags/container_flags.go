@@ -85,9 +85,14 @@ func (e *Editor) defineNetworkFlags() {
 	defineAddition(e, networkValue, "network", "network, NAME or name=NAME,alias=ALIAS", func(s *api.ServiceSpec, v *api.NetworkAttachment) {
 		if v.Name == compose.HostNetwork {
 			getContainer(s).HostNetwork = true
-		} else {
-			s.Task.Networks = lists.Set(s.Task.Networks, v, (*api.NetworkAttachment).GetName)
+			return
 		}
+		attachment := &api.NetworkAttachment{Name: v.Name}
+		if index := slices.IndexFunc(s.Task.Networks, func(other *api.NetworkAttachment) bool { return other.Name == v.Name }); index >= 0 {
+			attachment = s.Task.Networks[index]
+		}
+		attachment.Aliases = lists.RemoveDuplicates(slices.Concat(attachment.Aliases, v.Aliases))
+		s.Task.Networks = lists.Set(s.Task.Networks, attachment, (*api.NetworkAttachment).GetName)
 	})
 	defineRemoval(e, flagvalue.List, "network", "leave a network", func(s *api.ServiceSpec, v string) bool {
 		if container := getContainer(s); v == compose.HostNetwork && container.HostNetwork {

@@ -92,6 +92,9 @@ func parseNetwork(text string) (*api.NetworkAttachment, error) {
 	if !reflect.DeepEqual(parsed, opts.NetworkAttachmentOpts{Target: parsed.Target, Aliases: parsed.Aliases}) {
 		return nil, errors.New("only the options name and alias are supported")
 	}
+	if parsed.Target == "none" {
+		return nil, errors.New("a task without a network is not supported: use an internal network in a stack file")
+	}
 	return &api.NetworkAttachment{Name: parsed.Target, Aliases: parsed.Aliases}, nil
 }
 

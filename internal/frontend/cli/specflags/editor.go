@@ -1,6 +1,7 @@
 package specflags
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,6 +65,7 @@ func (e *Editor) Apply(spec *api.ServiceSpec) error {
 	for _, edit := range slices.Concat(e.fileEdits, e.edits) {
 		edit(spec)
 	}
+	keepUnstatedSettings(spec.Task, current)
 	slices.SortStableFunc(spec.Labels, func(left, right *api.Label) int { return strings.Compare(left.Key, right.Key) })
 	if !e.forUpdate {
 		e.mode.Apply(spec)
@@ -71,6 +73,23 @@ func (e *Editor) Apply(spec *api.ServiceSpec) error {
 	notices, err := compose.ApplySwarmRules(spec, current)
 	e.AddNotice(notices...)
 	return err
+}
+
+// keepUnstatedSettings gives the networks and mounts that flags have stated again the settings of current that those flags
+// have not stated, or cannot state.
+func keepUnstatedSettings(task, current *api.TaskSpec) {
+	for _, earlier := range current.GetNetworks() {
+		for _, attachment := range task.Networks {
+			attachment.Internal = attachment.Internal || attachment.Name == earlier.Name && earlier.Internal
+		}
+	}
+	for _, earlier := range current.GetContainer().GetMounts() {
+		for _, mount := range task.GetContainer().GetMounts() {
+			if mount.Type == earlier.Type && mount.Source == earlier.Source && mount.Target == earlier.Target {
+				mount.External, mount.Scope = earlier.External, cmp.Or(mount.Scope, earlier.Scope)
+			}
+		}
+	}
 }
 
 func (e *Editor) checkConflicts() (err error) {

@@ -71,18 +71,15 @@ func applyImageOptions(
 			written = &compose.Secret{Name: *secretName, Value: credentials}
 		}
 	}
-	// As in Swarm, a service keeps its credentials through deploys that name none.
-	if index := slices.IndexFunc(current.GetSecrets(), (*api.SecretReference).GetRegistryCredentials); secretName == nil && index >= 0 {
-		secretName = &current.Secrets[index].Name
+	isNamed := func(reference *api.SecretReference) bool {
+		return reference.RegistryCredentials && reference.Name == *secretName
 	}
-	if slices.ContainsFunc(task.Secrets, func(reference *api.SecretReference) bool {
-		return reference.RegistryCredentials && secretName != nil && reference.Name == *secretName
-	}) && written == nil {
+	if secretName == nil || written == nil && slices.ContainsFunc(task.Secrets, isNamed) {
 		// Another position or version of the reference would change the task spec.
 		return nil, nil
 	}
 	task.Secrets = slices.DeleteFunc(task.Secrets, (*api.SecretReference).GetRegistryCredentials)
-	if secretName != nil && *secretName != "" {
+	if *secretName != "" {
 		task.Secrets = append(task.Secrets, &api.SecretReference{Name: *secretName, RegistryCredentials: true})
 	}
 	return written, nil
@@ -101,6 +98,12 @@ func applyImageOptionsToStack(
 	group.SetLimit(maxConcurrentResolutions)
 	for index, spec := range stack.Services {
 		if spec.Task.SelectsContainers(currentTasks[spec.Name], current.Cluster.GetFleet().GetContainerWorkers()) {
+			// As in Swarm, a service keeps its credentials through deploys that name none.
+			for _, reference := range currentTasks[spec.Name].GetSecrets() {
+				if reference.RegistryCredentials {
+					spec.Task.Secrets = append(spec.Task.Secrets, &api.SecretReference{Name: reference.Name, RegistryCredentials: true})
+				}
+			}
 			group.Go(func() (err error) {
 				written[index], err = applyImageOptions(groupCtx, conn, options, spec, currentTasks[spec.Name])
 				return err

@@ -164,7 +164,7 @@ func checkSecretReferences(consumers []*api.ServiceInfo, secrets []*api.SecretIn
 	for _, service := range consumers {
 		for _, reference := range service.Spec.Task.Secrets {
 			isUnreadable := slices.ContainsFunc(versionsByName[reference.Name], func(version *api.SecretVersionInfo) bool {
-				return version.Version == reference.Version && len(version.ManagerSetHashes) == 0
+				return version.Version == reference.Version && !version.IsReadable()
 			})
 			if isUnreadable && !slices.Contains(secretNames, reference.Name) {
 				serviceNames, unreadableNames = append(serviceNames, getServiceName(service)), append(unreadableNames, reference.Name)
