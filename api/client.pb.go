@@ -39,8 +39,10 @@ type ClientRequest struct {
 	// Asks for ClientResponse.read_height.
 	ReadHeight       bool              `protobuf:"varint,9,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
 	SecretComparison *SecretComparison `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The IDs of earlier requests that the client has abandoned. The manager ends them, and responds to each at once.
+	CanceledIds   []uint64 `protobuf:"varint,21,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClientRequest) Reset() {
@@ -139,6 +141,13 @@ func (x *ClientRequest) GetReadHeight() bool {
 func (x *ClientRequest) GetSecretComparison() *SecretComparison {
 	if x != nil {
 		return x.SecretComparison
+	}
+	return nil
+}
+
+func (x *ClientRequest) GetCanceledIds() []uint64 {
+	if x != nil {
+		return x.CanceledIds
 	}
 	return nil
 }
@@ -1244,7 +1253,7 @@ var File_api_client_proto protoreflect.FileDescriptor
 const file_api_client_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/client.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\"\xb6\x03\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\"\xd9\x03\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12+\n" +
@@ -1256,7 +1265,8 @@ const file_api_client_proto_rawDesc = "" +
 	"\x12unreached_managers\x18\b \x01(\rR\x11unreachedManagers\x12\x1f\n" +
 	"\vread_height\x18\t \x01(\bR\n" +
 	"readHeight\x12I\n" +
-	"\x11secret_comparison\x18\x14 \x01(\v2\x1c.quorate.v1.SecretComparisonR\x10secretComparison\"e\n" +
+	"\x11secret_comparison\x18\x14 \x01(\v2\x1c.quorate.v1.SecretComparisonR\x10secretComparison\x12!\n" +
+	"\fcanceled_ids\x18\x15 \x03(\x04R\vcanceledIds\"e\n" +
 	"\x10SecretComparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
