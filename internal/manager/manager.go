@@ -79,6 +79,8 @@ type Manager struct {
 	throttling *fairshare.Monitor
 	resources  resources
 
+	level2Replay level2Replay
+
 	// The inputs of blocks: commands, and reports of what the workers say.
 	pool                 *pool.Pool
 	verifiers            verifierCache
@@ -192,7 +194,7 @@ func (m *Manager) createComponents() {
 // Run serves until ctx ends or the replica fails. It can be called once.
 func (m *Manager) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.replica.Run(ctx) })
+	group.Go(func() error { return m.level2Replay.runReplica(ctx, m.replica.Run) })
 	group.Go(func() error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
 		isReady := func() bool { return m.CheckReady() == nil }

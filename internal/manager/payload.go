@@ -53,7 +53,7 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 		a.statusUpdateDeferral.RecordExecution(height, time.Since(start))
 	}
 
-	isFull := isBlockFull(block.Commands) || len(payload) > validity.MaxPayloadBytes-api.MaxCommandBytes
+	isFull := isBlockFull(parent, block.Commands) || len(payload) > validity.MaxPayloadBytes-api.MaxCommandBytes
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.IsSaturated = isFull || len(saturatedSigners) > 0
@@ -69,10 +69,10 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 
 // isBlockFull reports whether an honest leader may have left out a command because of the number or the fields of
 // commands.
-func isBlockFull(commands []*state.Command) bool {
+func isBlockFull(parent *state.State, commands []*state.Command) bool {
 	fieldCount := 0
 	for _, command := range commands {
-		fieldCount += command.FieldCount
+		fieldCount += parent.CountFields(command)
 	}
 	return len(commands) == validity.MaxPayloadCommands || fieldCount > validity.MaxPayloadFields-api.MaxMessageFields
 }
@@ -126,11 +126,15 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes that no signature covers", padding)
 	}
+	isReplaying := m.replica != nil && m.replica.IsReplaying()
+	if isReplaying {
+		m.level2Replay.selectCharges(parent, block.Commands)
+	}
 	saturatedSigners, err := checkCommandSequences(parent, block.Commands)
 	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands)); err != nil {
 		return state.Block{}, nil, err
 	}
-	if m.replica != nil && m.replica.IsReplaying() {
+	if isReplaying {
 		// An honest manager has verified these signatures before it signed the block's certificate.
 		return block, saturatedSigners, nil
 	}
@@ -174,7 +178,7 @@ func checkCommandSequences(parent *state.State, commands []*state.Command) (satu
 func checkByteBudgets(parent *state.State, commands []*state.Command) error {
 	chargedBytes := map[certificate.PublicKey]int{}
 	for _, command := range commands {
-		if charged := command.GetChargedBytes(); charged > 0 {
+		if charged := parent.GetChargedBytes(command); charged > 0 {
 			if budget := parent.GetByteBudget(command.Signer); chargedBytes[command.Signer] >= budget {
 				return fmt.Errorf("command %s is beyond the budget of %d bytes of signer %s", command.ID, budget, command.Signer)
 			}

@@ -10,9 +10,11 @@ import (
 // Blocks form a chain, so the time to transfer, hash and sync one command delays all later ones. Each key therefore has
 // a budget of bytes, which cluster time refills. A command beyond it waits, whichever manager leads.
 
-// GetChargedBytes returns what the command takes from its signer's byte budget. It is 0 for an ordinary command.
-func (c *Command) GetChargedBytes() int {
-	return max(len(c.Signed.Command)+chargedBytesPerField*c.FieldCount-FreeCommandBytes, 0)
+// GetChargedBytes returns what command takes from its signer's byte budget at the cluster's feature level. It is 0 for
+// an ordinary command.
+func (c *clusterContext) GetChargedBytes(command *Command) int {
+	fieldCount := command.countFields(max(c.getSchemaLevel(), command.minChargeLevel))
+	return max(len(command.Signed.Command)+chargedBytesPerField*fieldCount-FreeCommandBytes, 0)
 }
 
 // getByteRate returns how many bytes a key's budget gains in a second.
@@ -48,7 +50,7 @@ func (s *State) IsByteBudgetLow(signer certificate.PublicKey) bool {
 // chargeBytes charges all commands of a block, also those that produced no result.
 func (c sessionController) chargeBytes(commands []*Command) {
 	for _, command := range commands {
-		if charged := command.GetChargedBytes(); charged > 0 {
+		if charged := c.GetChargedBytes(command); charged > 0 {
 			key := string(command.Signer[:])
 			usage, _ := c.byteUsages.Get(key)
 			c.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: c.getUsedBytes(usage) + int64(charged), AtMs: c.header.TimeMs})

@@ -28,8 +28,13 @@ type Command struct {
 	Signer  certificate.PublicKey
 	Signed  *api.SignedCommand
 	Body    *api.Command
-	// FieldCount is the number of fields in Body, nested ones included.
+	// FieldCount is the number of fields in Body, nested ones included. It depends on the release, so it only estimates
+	// local costs. Whatever managers must agree on uses State.CountFields.
 	FieldCount int
+	// earlierFieldCounts holds the FieldCount of each level below schemaLevel.
+	earlierFieldCounts [FeatureLevel]int32
+	// minChargeLevel is the lowest level by whose fields the command is charged. See ChargeAsLevel3.
+	minChargeLevel uint32
 	// fieldError is set if a field is unknown or malformed at FeatureLevel. Execution rejects such a command.
 	fieldError error
 	// schemaLevel is the feature level from which every level up to FeatureLevel decodes the command alike.
@@ -48,6 +53,7 @@ func (c *Command) decodeBody(encoded []byte, level uint32) error {
 	fields := level1Fields
 	c.schemaLevel = 1
 	for err == nil && fields.UnknownFieldError != nil && c.schemaLevel < level {
+		c.earlierFieldCounts[c.schemaLevel] = int32(fields.FieldCount)
 		c.schemaLevel++
 		fields, err = commandTypes[c.schemaLevel].Summarize(encoded, api.MaxMessageFields)
 	}
@@ -62,6 +68,13 @@ func (c *Command) decodeBody(encoded []byte, level uint32) error {
 	if err == nil || c.schemaLevel == 1 {
 		return err
 	}
+	// The command may be malformed at earlier levels too, which changes their counts.
+	var earlier Command
+	if err := earlier.decodeBody(encoded, c.schemaLevel-1); err != nil {
+		return err
+	}
+	c.earlierFieldCounts = earlier.earlierFieldCounts
+	c.earlierFieldCounts[c.schemaLevel-1] = int32(earlier.FieldCount)
 	c.Body, c.FieldCount, c.fieldError = &api.Command{}, level1Fields.FieldCount, errMalformedField
 	return c.Body.UnmarshalVT(commandTypes[1].RemoveUnknownFields(encoded))
 }

@@ -44,10 +44,16 @@ func (c *Command) interpretAtLevel(level uint32) *Command {
 	return &interpreted
 }
 
-// CountFields returns the number of fields that command adds to a block on s.
-func (s *State) CountFields(command *Command) int {
-	return command.interpretAtLevel(s.getSchemaLevel()).FieldCount
+// countFields returns the FieldCount of interpretAtLevel(level), without decoding the command again.
+func (c *Command) countFields(level uint32) int {
+	if level >= c.schemaLevel {
+		return c.FieldCount
+	}
+	return int(c.earlierFieldCounts[level])
 }
+
+// CountFields returns the number of fields that command adds to a block on s.
+func (s *State) CountFields(command *Command) int { return command.countFields(s.getSchemaLevel()) }
 
 // GetReportLevel returns the lowest feature level at which a block may hold encoded, which DecodeReport has accepted.
 func GetReportLevel(encoded []byte) uint32 {

@@ -40,7 +40,7 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*
 	for _, next := range heads {
 		pending := signer.sessions[next.command.Session]
 		for ; next != nil && len(runnable) < limit && !p.isHeldBack(next); next = pending.entries[next.command.Body.Sequence+1] {
-			charged := next.command.GetChargedBytes()
+			charged := parent.GetChargedBytes(next.command)
 			if p.isOverdue(parent, next.command) || charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer) {
 				break
 			}
@@ -70,7 +70,7 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 	for len(queues) > 0 {
 		remaining := queues[:0]
 		for _, queue := range queues {
-			signed, fieldCount := queue[0].command.Signed, queue[0].command.FieldCount
+			signed, fieldCount := queue[0].command.Signed, parent.CountFields(queue[0].command)
 			size := len(signed.Command) + commandOverheadBytes
 			if len(selected) == validity.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
 				continue

@@ -1,0 +1,28 @@
+# HALT-18: Two releases charged a command with fields of a later level differently
+
+**Found by** an independent tester of the core (a model).
+
+**Symptom.** At level 2, one rejected command of 40 `MoveTask` operations stopped all commits of two managers of 0.2.0 and two of 0.3.0. If 0.2.0 had
+logged it, 0.3.0 exited with "this build replays the log differently".
+
+**Cause.** `GetChargedBytes` used `Command.FieldCount`, the count of the newest level that the release knows. The earlier release counts an unknown
+field as one, so the hashed table `byteUsages` differed. The class of a command and the validity of a block used the same number. Each command field of
+level 4 would have repeated this at level 3.
+
+**Fix.** `DecodeCommand` keeps the count of every level, and `GetChargedBytes` is a method of the state that uses the count of the cluster's level.
+At level 3 that is the charge of 0.3.0. At level 2 the two released charges disagree, and this release uses that of 0.2.0, which defined the level.
+
+A log that 0.3.0 wrote at level 2 must open too, and it does not name its writer. If the replay diverges after a block for which the two charges
+differ, the manager replays again with the charge of 0.3.0 up to that block. The certificates decide, so no wrong state can be accepted.
+
+**What cannot be had.** A vote has one state hash, so at level 2 this release cannot agree with both 0.2.0 and 0.3.0 about a live block. Beside 0.3.0 at
+level 2, such a command still stops a cluster that is split two and two, until a third manager is upgraded. A single manager that disagrees, or that
+catches up on such a block, needs a snapshot from after it. Raising the cluster to level 3 before the upgrade avoids all of this.
+
+**Rejected.** Keeping the charge of 0.3.0 after such a replay: managers that start from a later snapshot would disagree with the others. Leaving
+such commands out of blocks: a leader of an earlier release still proposes them, and the client would get no rejection.
+
+**Tests.** `TestEachLevelChargesALaterFieldAsOneUnknownField` covers every later field at every level. `TestFieldCountOfEachLevelEqualsThatOfItsDecoding` and
+`TestReplayAtLevel2FindsTheChargeOfEachBlock` cover the counts and the replay.
+
+**Cost.** The log is replayed once more for each such block of 0.3.0 in it. A malformed command is decoded once more for each earlier level.
