@@ -46,8 +46,9 @@ type Client struct {
 	outbox        outbox
 }
 
-// Dial starts to connect to the managers of config, and returns at once. Commands and reads wait for the
-// connections. The client outlives ctx: release it with Close.
+// Dial starts to connect to the managers of config, and returns once their host names are resolved, the
+// lookups have failed or ctx has ended. Commands and reads wait for the connections. The client outlives ctx: release it
+// with Close.
 func Dial(ctx context.Context, config Config, options ...Option) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
@@ -80,6 +81,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 			OnError:   c.recordDialError,
 		})
 	})
+	link.WaitForAddresses(ctx, c.network, config.Trust.Current().Set().Managers...)
 	return c, nil
 }
 

@@ -145,6 +145,8 @@ func checkEnrolment(
 // probeEnrolment returns the status on which two managers, and so an honest one, agree. A key is unknown only if three
 // say so, because an honest manager may lag.
 func probeEnrolment(ctx context.Context, identity worker.Identity, instanceID uint64) (agreed enrolmentStatus) {
+	network := transport.NewNetwork(nil)
+	link.WaitForAddresses(ctx, network, identity.Trust.Current().Set().Managers...)
 	ctx, cancel := context.WithTimeout(ctx, enrolmentProbeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -158,7 +160,7 @@ func probeEnrolment(ctx context.Context, identity worker.Identity, instanceID ui
 		}
 	}
 	link.Maintain(ctx, link.Config{
-		Network: transport.NewNetwork(nil),
+		Network: network,
 		Channel: transport.ChannelWorker,
 		GetKey:  func() *certificate.PrivateKey { return identity.Key },
 		Trust:   identity.Trust,

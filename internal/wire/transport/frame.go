@@ -3,7 +3,6 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
-	"sync"
 )
 
 // A frame is a big-endian 32-bit header and a body. The low bits of the header hold the size of the body. If the high
@@ -17,20 +16,6 @@ const (
 
 // keepaliveMessage sets only the highest protobuf field number, which no message of the schema uses.
 var keepaliveMessage = []byte{0xf8, 0xff, 0xff, 0xff, 0x0f, 0}
-
-// buffer is pooled, so that an idle stream holds none.
-type buffer struct{ data []byte }
-
-var bufferPool = sync.Pool{New: func() any { return new(buffer) }}
-
-func acquireBuffer() *buffer { return bufferPool.Get().(*buffer) }
-
-func (b *buffer) release() {
-	if cap(b.data) <= maxPooledBufferBytes {
-		b.data = b.data[:0]
-		bufferPool.Put(b)
-	}
-}
 
 func appendFragment(frames []byte, level priority, body []byte, isLast bool) []byte {
 	header := uint32(level)<<framePriorityShift | uint32(len(body))

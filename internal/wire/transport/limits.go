@@ -7,6 +7,10 @@ import (
 )
 
 const (
+	// maxHandshakeBytes limits what either end reads in a TLS handshake, which takes about 2 KiB. maxCertificateBytes
+	// limits the peer's certificate, of about 200 bytes. Parsed, it can be 50 times as large, and the connection keeps it.
+	maxHandshakeBytes   = 8 << 10
+	maxCertificateBytes = 1 << 10
 	// maxFirstMessageBytes limits the first message of an accepted stream, which precedes authorization.
 	maxFirstMessageBytes = 4 << 10
 	// maxQueuedBytes limits the messages that Send has accepted and the connection has not.
@@ -28,6 +32,10 @@ const (
 	maxLaneShards       = 1024
 	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of validity.MaxPayloadBytes.
 	maxPooledBufferBytes = 8 << 20
+	// minBufferBytes is the capacity of the smallest size class.
+	minBufferBytes = 64
+	// minFramesBufferBytes is the initial capacity for the whole messages of one write.
+	minFramesBufferBytes = 4 << 10
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.
 	maxPendingConnections = 1024
 	// The source addresses share maxWaitingConnections beyond those, or half of the limit on open files.
@@ -63,6 +71,16 @@ const (
 	// Each poll of a full window waits pollDelayStep longer than the last, up to maxPollDelay.
 	pollDelayStep = 500 * time.Microsecond
 	maxPollDelay  = 50 * time.Millisecond
+)
+
+// Host names.
+const (
+	// lookupTimeout outlasts the system's resolver with its defaults: two attempts of 5 s at each of three name servers.
+	lookupTimeout = 40 * time.Second
+	// slowLookupDuration is how long a dial waits for a lookup before it uses the result of an earlier one.
+	slowLookupDuration = 500 * time.Millisecond
+	// nextAddressDelay is how long a dial waits for one IP address of a name before it also tries the next.
+	nextAddressDelay = 300 * time.Millisecond
 )
 
 // Lanes.

@@ -40,17 +40,18 @@ func getChannel(connection *tls.Conn) Channel {
 
 // network implements Network, with one TCP connection for each stream.
 type network struct {
-	dial   DialFunc
-	limits limits
+	dial DialFunc
+	// resolver is nil if the caller of NewNetwork has supplied dial.
+	resolver *resolver
+	limits   limits
 }
 
 // NewNetwork returns a Network that writes length-prefixed frames on TLS. A nil dial opens plain TCP connections;
 // others must return connections that support read deadlines.
 func NewNetwork(dial DialFunc) Network {
 	if dial == nil {
-		dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		resolver := newResolver()
+		return &network{dial: resolver.dial, resolver: resolver, limits: defaultLimits}
 	}
 	return &network{dial: dial, limits: defaultLimits}
 }
@@ -99,6 +100,9 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 }
 
 func runHandshake(ctx context.Context, connection *tls.Conn) (certificate.PublicKey, error) {
+	raw := connection.NetConn().(*socket)
+	raw.isHandshaking = true
+	defer func() { raw.isHandshaking = false }()
 	if err := connection.HandshakeContext(ctx); err != nil {
 		return certificate.PublicKey{}, fmt.Errorf("TLS handshake: %w", err)
 	}

@@ -25,8 +25,8 @@ func (q *sendQueue) addMessage(level priority, size int, encode func(body []byte
 	if level == priorityControl {
 		header |= uint32(level) << framePriorityShift
 	} else if waiting := &q.fragmented[level]; level != priorityUrgent && (size > maxUnfragmentedBytes || len(waiting.messages) > 0) {
-		message := acquireBuffer()
-		message.data = slices.Grow(message.data, size)[:size]
+		message := acquireBuffer(size)
+		message.data = message.data[:size]
 		if err := encode(message.data); err != nil {
 			return err
 		}
@@ -34,8 +34,9 @@ func (q *sendQueue) addMessage(level priority, size int, encode func(body []byte
 		return nil
 	}
 	if q.frames == nil {
-		q.frames = acquireBuffer()
+		q.frames = acquireBuffer(max(frameHeaderSize+size, minFramesBufferBytes))
 	}
+	q.frames.ensureCapacity(len(q.frames.data) + frameHeaderSize + size)
 	frames := binary.BigEndian.AppendUint32(q.frames.data, header)
 	frames = append(frames, make([]byte, size)...)
 	if err := encode(frames[len(frames)-size:]); err != nil {
@@ -60,7 +61,7 @@ func (q *sendQueue) findFragmented() int {
 // takeFragments removes about maxBytes of the fragmented messages, and returns them as frames. releasedBytes is the
 // size, as whole frames, of the messages that it has finished.
 func (q *sendQueue) takeFragments(maxBytes int) (frames *buffer, releasedBytes int) {
-	frames = acquireBuffer()
+	frames = acquireBuffer(maxBytes + frameHeaderSize)
 	for level := q.findFragmented(); level >= 0 && len(frames.data) < maxBytes; level = q.findFragmented() {
 		waiting := &q.fragmented[level]
 		message := waiting.messages[0]

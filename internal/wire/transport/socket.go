@@ -27,9 +27,14 @@ type socket struct {
 	isNonBlocking bool
 	// readHook, if set, runs once before the next read.
 	readHook func()
+	// While isHandshaking is set, Read returns at most maxHandshakeBytes in total, which handshakeBytes counts.
+	isHandshaking  bool
+	handshakeBytes int
 	// backlog, if set, takes all writes.
 	backlog *writeBacklog
 }
+
+var errHandshakeTooLarge = fmt.Errorf("the peer sent more than %d bytes in the handshake", maxHandshakeBytes)
 
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
 	s := &socket{Conn: useRawSyscalls(connection), idleTimeout: idleTimeout, closed: make(chan struct{})}
@@ -83,6 +88,13 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.isNonBlocking {
 		return 0, errNoInput
 	}
+	if s.isHandshaking {
+		// TLS reads ahead, so only a read beyond the limit shows that the handshake itself exceeds it.
+		if s.handshakeBytes == maxHandshakeBytes {
+			return 0, errHandshakeTooLarge
+		}
+		buffer = buffer[:min(len(buffer), maxHandshakeBytes-s.handshakeBytes)]
+	}
 	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
 		return 0, err
 	}
@@ -91,6 +103,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	count, err := s.Conn.Read(buffer)
+	if s.isHandshaking {
+		s.handshakeBytes += count
+	}
 	if errors.Is(err, os.ErrDeadlineExceeded) && !s.interrupted.Load() {
 		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)
 	}

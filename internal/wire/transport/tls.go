@@ -31,6 +31,9 @@ func getPeerKey(state tls.ConnectionState) (certificate.PublicKey, error) {
 	if count := len(state.PeerCertificates); count != 1 {
 		return certificate.PublicKey{}, fmt.Errorf("the peer sent %d certificates, expected 1", count)
 	}
+	if size := len(state.PeerCertificates[0].Raw); size > maxCertificateBytes {
+		return certificate.PublicKey{}, fmt.Errorf("the peer sent a certificate of %d bytes, limit %d", size, maxCertificateBytes)
+	}
 	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !isEd25519 {
 		return certificate.PublicKey{}, fmt.Errorf("the peer has a %s key, expected Ed25519", state.PeerCertificates[0].PublicKeyAlgorithm)

@@ -146,7 +146,7 @@ func (w *wire) readFrame(maxBytes int) (*buffer, error) {
 	}
 	message := w.incomplete[level]
 	if message == nil {
-		message = acquireBuffer()
+		message = acquireBuffer(min(size, minBufferGrowthBytes))
 	}
 	offset := len(message.data)
 	if err := checkMessageSize(offset+size, maxBytes); err != nil {
@@ -178,7 +178,8 @@ func (w *wire) readBody(message *buffer, size int) error {
 	for end := len(message.data) + size; len(message.data) < end; {
 		offset := len(message.data)
 		count := min(end-offset, max(cap(message.data)-offset, bufferGrowthFactor*offset, minBufferGrowthBytes))
-		message.data = slices.Grow(message.data, count)[:offset+count]
+		message.ensureCapacity(offset + count)
+		message.data = message.data[:offset+count]
 		_, err := io.ReadFull(w.source, message.data[offset:])
 		if err != nil {
 			return err

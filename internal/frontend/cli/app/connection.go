@@ -58,6 +58,8 @@ func (a *App) Connect(ctx context.Context, config client.Config, options ...clie
 		client.WithSessionLifetime(client.OneShotSessionLifetime),
 		client.WithReadyTimeout(min(readyTimeout, a.Timeout)),
 	}
+	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
+	defer cancel()
 	connected, err := client.Dial(ctx, config, append(defaults, options...)...)
 	if err != nil {
 		return nil, err
