@@ -218,7 +218,7 @@ func (r *Replica) Describe() *api.ManagerStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status.Phase, status.Epoch = string(r.nodeStatus.Phase), r.nodeStatus.Trust.Current().Epoch()
-	if r.nodeStatus.Phase == node.PhaseFailed {
+	if r.nodeStatus.Phase == node.PhaseFailed || r.nodeStatus.Phase == node.PhaseStalled {
 		status.Error = r.nodeStatus.Reason
 	}
 	return status

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/samber/lo"
@@ -31,6 +32,8 @@ type signingJournal struct {
 	managerName string
 	// sequence is that of the last record. While syncedSequence is lower, file belongs to the background job.
 	sequence, syncedSequence uint64
+	// writeStartedAt is when that job began.
+	writeStartedAt time.Time
 	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that the journal lacks, or 0.
 	// It has signed nothing in a later epoch, so a reconfiguration ends a rejoin too.
 	rejoinEpoch uint64
@@ -200,6 +203,7 @@ func (n *Node) writeJournal() {
 	}
 	core, signedCount := n.core, journal.pendingSignedCount
 	encoded := journal.takePending()
+	journal.writeStartedAt = n.now
 	n.runInBackground(func() func() {
 		err := write(encoded)
 		return func() {

@@ -64,6 +64,7 @@ type blockLog struct {
 	writeAt                 time.Time
 	queuedBytes             int
 	startedJob, finishedJob syncTicket
+	jobStartedAt            time.Time
 
 	firstSegment uint64
 	segmentBytes int
@@ -148,6 +149,7 @@ func (n *Node) writeLog() {
 		return
 	}
 	job := log.takeJob(&n.journal)
+	log.jobStartedAt = n.now
 	n.runInBackground(func() func() {
 		err := job.writeRecords(log.records)
 		return func() {

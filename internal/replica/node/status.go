@@ -17,6 +17,7 @@ const (
 	PhaseStarting  Phase = "starting"
 	PhaseRejoining Phase = "rejoining"
 	PhaseVoting    Phase = "voting"
+	PhaseStalled   Phase = "stalled"
 	PhaseObserving Phase = "observing"
 	PhaseRetired   Phase = "retired"
 	PhaseFailed    Phase = "failed"
@@ -69,6 +70,8 @@ func (n *Node) getPhase() Phase {
 		return PhaseRejoining
 	case !n.maySign() || n.core.IsRecovering():
 		return PhaseStarting
+	case n.describeDiskStall() != "":
+		return PhaseStalled
 	}
 	return PhaseVoting
 }
@@ -77,6 +80,8 @@ func (n *Node) explainUnreadiness(phase Phase) string {
 	switch phase {
 	case PhaseFailed:
 		return "the manager has stopped voting: " + n.failure.Error()
+	case PhaseStalled:
+		return "the manager cannot vote: " + n.describeDiskStall()
 	case PhaseRetired:
 		return "the manager has been replaced"
 	case PhaseObserving:
