@@ -38,8 +38,12 @@ func TestBothEndsRefuseALargeCertificate(t *testing.T) {
 			require.NoError(t, err)
 			local, err := listener.Accept()
 			require.NoError(t, err)
-			remoteDone := make(chan error)
-			go func() { remoteDone <- ends[1](remote, config).Handshake() }()
+			remoteDone := make(chan struct{})
+			go func() {
+				defer close(remoteDone)
+				// Only the local end's result matters: a TLS client finishes before the server reads its certificate.
+				_ = ends[1](remote, config).Handshake()
+			}()
 
 			_, err = runHandshake(t.Context(), ends[0](newSocket(local, testTimeout), ownConfig))
 			if expectedError != "" {
