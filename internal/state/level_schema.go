@@ -46,10 +46,10 @@ func (c *Command) interpretAtLevel(level uint32) *Command {
 
 // countFields returns the FieldCount of interpretAtLevel(level), without decoding the command again.
 func (c *Command) countFields(level uint32) int {
-	if level >= c.schemaLevel {
-		return c.FieldCount
+	if level < c.schemaLevel {
+		return int(c.earlierFieldCounts[level])
 	}
-	return int(c.earlierFieldCounts[level])
+	return c.FieldCount
 }
 
 // CountFields returns the number of fields that command adds to a block on s.
