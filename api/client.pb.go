@@ -673,7 +673,7 @@ func (x *ReadReply) GetResult() []byte {
 // ManagerStatus is one manager's description of itself. Only evidence can be verified.
 type ManagerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// starting, rejoining, voting, observing, retired or failed.
+	// starting, rejoining, voting, stalled, observing, retired or failed.
 	Phase   string        `protobuf:"bytes,1,opt,name=phase,proto3" json:"phase,omitempty"`
 	Epoch   uint64        `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	View    uint64        `protobuf:"varint,3,opt,name=view,proto3" json:"view,omitempty"`

@@ -2437,8 +2437,10 @@ type SecretVersionInfo struct {
 	RecoverySealedKey []byte                 `protobuf:"bytes,5,opt,name=recovery_sealed_key,json=recoverySealedKey,proto3" json:"recovery_sealed_key,omitempty"`
 	// The hashes of the manager sets for which shares are stored.
 	ManagerSetHashes [][]byte `protobuf:"bytes,6,rep,name=manager_set_hashes,json=managerSetHashes,proto3" json:"manager_set_hashes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A replacement could not split the version, and has stored shares that no manager can open. From feature level 4.
+	HasVoidShares bool `protobuf:"varint,7,opt,name=has_void_shares,json=hasVoidShares,proto3" json:"has_void_shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SecretVersionInfo) Reset() {
@@ -2511,6 +2513,13 @@ func (x *SecretVersionInfo) GetManagerSetHashes() [][]byte {
 		return x.ManagerSetHashes
 	}
 	return nil
+}
+
+func (x *SecretVersionInfo) GetHasVoidShares() bool {
+	if x != nil {
+		return x.HasVoidShares
+	}
+	return false
 }
 
 // Event is an entry of the audit trail.
@@ -3235,14 +3244,15 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12\"\n" +
 	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x12\"\n" +
 	"\rupdated_at_ms\x18\x04 \x01(\x03R\vupdatedAtMs\x129\n" +
-	"\bversions\x18\x05 \x03(\v2\x1d.quorate.v1.SecretVersionInfoR\bversions\"\xf5\x01\n" +
+	"\bversions\x18\x05 \x03(\v2\x1d.quorate.v1.SecretVersionInfoR\bversions\"\x9d\x02\n" +
 	"\x11SecretVersionInfo\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x12%\n" +
 	"\x0ekey_commitment\x18\x04 \x01(\fR\rkeyCommitment\x12.\n" +
 	"\x13recovery_sealed_key\x18\x05 \x01(\fR\x11recoverySealedKey\x12,\n" +
-	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\"\xbd\x03\n" +
+	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\x12&\n" +
+	"\x0fhas_void_shares\x18\a \x01(\bR\rhasVoidShares\"\xbd\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
