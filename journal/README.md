@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, how it was found, the options with their numbers, what failed, and why one was chosen. An entry
+Most entries record one design decision: the problem, how it was found, the options with their numbers, what failed, and why one was chosen. An entry
 describes the code of its time, so its figures, names and paths may be out of date. The [manual](../README.md#manual) describes today's product.
 
 To learn why Quorate is built as it is, read [the starting design](starting-design.md), then [leader replacement](leader-replacement.md) and
@@ -141,6 +141,126 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [measurements-of-level-3](measurements-of-level-3.md): every run of the targets, beside release 0.2.0.
 - [runs-of-release-0.2.0](runs-of-release-0.2.0.md): each case of the fault matrix, and the lab's runs on lossy links.
 - [retired-measurements](retired-measurements.md): costs of single components that once stood in the manual.
+
+## Bugs
+
+Each entry records one bug: who found it, how it showed, its cause, its fix and its test. It also says if the bug, or a part of it, is still open.
+
+- [loss-1-rename-beside-another-user](loss-1-rename-beside-another-user.md): a rename loses its volume beside another user.
+- [loss-2-rename-from-another-slot](loss-2-rename-from-another-slot.md): a rename starts empty if the replica was not in slot 1.
+- [loss-3-rename-to-earlier-name](loss-3-rename-to-earlier-name.md): a rename to an earlier name returns to outdated data.
+- [loss-4-global-services](loss-4-global-services.md): global services have no protection of volumes.
+- [loss-5-node-rm-after-redeploy](loss-5-node-rm-after-redeploy.md): `node rm` releases a service that was created again.
+- [loss-6-scale-down-of-shared-slots](loss-6-scale-down-of-shared-slots.md): a scale-down keeps the empty shared volume.
+- [loss-7-unconfirmed-start](loss-7-unconfirmed-start.md): a start that is reported with its exit pins nothing.
+- [loss-8-ninth-mount](loss-8-ninth-mount.md): the ninth mount is not protected.
+- [loss-9-volume-name-as-path](loss-9-volume-name-as-path.md): a volume template names the volume of another team.
+- [loss-10-forced-removal-wait](loss-10-forced-removal-wait.md): a command cancels the wait after `node rm --force`.
+- [loss-11-restore-grace](loss-11-restore-grace.md): a command cancels the grace period of a restore.
+- [loss-12-lost-container-process](loss-12-lost-container-process.md): an engine restart during a start left a second writer.
+- [loss-13-pruned-volume](loss-13-pruned-volume.md): a prune in the restart delay deleted a volume.
+- [loss-14-external-secret](loss-14-external-secret.md): `stack rm` deleted an external secret.
+- [loss-15-registry-secret](loss-15-registry-secret.md): `--with-registry-auth` overwrote an operator's secret.
+- [loss-16-preconditions](loss-16-preconditions.md): a delayed `stack deploy` took over and pruned services outside its stack.
+- [loss-17-salvage](loss-17-salvage.md): a salvage lacked acknowledged commands.
+- [loss-18-restore-of-older-backup](loss-18-restore-of-older-backup.md): the restore of a backup from before an upgrade loses volumes.
+- [loss-19-backup-path](loss-19-backup-path.md): `backup create` replaced a private key.
+- [loss-20-container-not-adopted](loss-20-container-not-adopted.md): a restarted agent overlooked its own container.
+- [loss-21-copy-displaces-agent](loss-21-copy-displaces-agent.md): a copied directory displaced the real agent.
+- [loss-22-clone-holds-lease](loss-22-clone-holds-lease.md): a clone with the same boot ID held a lease beside the original.
+- [loss-23-claim-limit](loss-23-claim-limit.md): volume locations grow past their limit.
+- [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
+- [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
+- [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
+- [client-4-operator-bounds](client-4-operator-bounds.md): concurrent `operator update` commands dropped a restriction.
+- [client-5-proposal-status](client-5-proposal-status.md): `command status` called a proposal applied.
+- [client-6-completed-replicas](client-6-completed-replicas.md): waits miscounted completed replicas.
+- [client-7-abandoned-requests](client-7-abandoned-requests.md): abandoned requests filled a stream's slots.
+- [client-8-discarded-result](client-8-discarded-result.md): one evicted result blocked a client.
+- [client-9-superseded-update](client-9-superseded-update.md): a superseded update exited with 0.
+- [client-10-reset-tags](client-10-reset-tags.md): `!reset` and `!override` were ignored in stack files.
+- [client-11-mount-options](client-11-mount-options.md): `data:/data:readonly` gave a writable mount.
+- [client-12-after-event-zero](client-12-after-event-zero.md): `after_event=0` returned the newest events.
+- [client-13-late-command](client-13-late-command.md): a command applied after an outage, past its deadline (open).
+- [client-14-cancel-unknown](client-14-cancel-unknown.md): the cancel of an applied command exited with 0.
+- [client-15-container-log-gaps](client-15-container-log-gaps.md): a container's log lost short lines, and lines after a step of the clock.
+- [client-15-followed-logs](client-15-followed-logs.md): `service logs --follow` skipped and repeated tasks.
+- [client-16-slow-link](client-16-slow-link.md): a large listing was refused on a slow link.
+- [client-17-small-faults](client-17-small-faults.md): eight small faults of the interfaces.
+- [client-19-moved-events](client-19-moved-events.md): `events verify` accepted moved events (partly fixed).
+- [client-20-dry-run](client-20-dry-run.md): `DryRun` and `Execute` disagreed.
+- [client-21-applied-without-receipt](client-21-applied-without-receipt.md): an outcome can be `applied` without a receipt (open).
+- [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
+- [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
+- [halt-4-inherited-throttle](halt-4-inherited-throttle.md): a replacement inherited the throttle of the faulty manager.
+- [halt-6-host-ports](halt-6-host-ports.md): a scale with many host ports stopped all commands.
+- [halt-8-first-name-server-down](halt-8-first-name-server-down.md): nothing connected by name while the first name server was down.
+- [halt-9-rejoin-tie](halt-9-rejoin-tie.md): one equivocation during one rejoin stopped the cluster for good.
+- [halt-10-rolled-back-image](halt-10-rolled-back-image.md): a manager with a rolled-back disk signed conflicting votes.
+- [halt-11-slow-link](halt-11-slow-link.md): a manager behind a slow link filled it with duplicates.
+- [halt-14-raised-limits](halt-14-raised-limits.md): raised limits sheltered a slow leader.
+- [halt-15-forwarding-search](halt-15-forwarding-search.md): the search for commands to forward scanned the whole backlog.
+- [halt-16-closed-or-stalled-log](halt-16-closed-or-stalled-log.md): a closed or stalled log stopped a daemon.
+- [halt-18-charge-of-later-fields](halt-18-charge-of-later-fields.md): two releases charged a command with fields of a later level differently.
+- [halt-19-field-count-of-a-block](halt-19-field-count-of-a-block.md): a leader and its followers counted the fields of a block differently.
+- [halt-20-large-certificates](halt-20-large-certificates.md): large TLS certificates of unknown keys exhausted the managers' memory.
+- [halt-21-pooled-buffers](halt-21-pooled-buffers.md): a fragment of one byte held a pooled buffer of 6 MiB.
+- [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
+- [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
+- [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
+- [net-4-kernel-wireguard-endpoints](net-4-kernel-wireguard-endpoints.md): a partition erased the endpoints of the kernel's WireGuard.
+- [net-5-unready-tasks-displace-ready-ones](net-5-unready-tasks-displace-ready-ones.md): a scale-up beyond 64 tasks refused connections.
+- [net-7-new-task-misses-service](net-7-new-task-misses-service.md): a new task could not resolve a service of its own deploy.
+- [net-8-upstream-outage](net-8-upstream-outage.md): an outage of the upstream DNS server made service names fail.
+- [net-9-stored-endpoints](net-9-stored-endpoints.md): the disk decided which endpoints a worker used.
+- [net-14-hostname-hides-names](net-14-hostname-hides-names.md): the hostname `tasks.db` hid the tasks of `db`.
+- [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
+- [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
+- [sec-4-stated-runtime](sec-4-stated-runtime.md): one worker key turned every update of a stand-in fleet into containers.
+- [sec-5-key-constraints](sec-5-key-constraints.md): a move, a rebalance or an automatic rollback left a key's constraints.
+- [sec-8-earlier-token](sec-8-earlier-token.md): an earlier token enrolled a removed worker again.
+- [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
+- [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
+- [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
+- [task-4-probe-cannot-run](task-4-probe-cannot-run.md): faults of the host failed health checks.
+- [task-5-successor-without-room](task-5-successor-without-room.md): an update stopped containers whose successors fit nowhere.
+- [task-6-outdated-lease-report](task-6-outdated-lease-report.md): an outdated report of a missing lease stopped running tasks.
+- [task-7-eviction-after-outage](task-7-eviction-after-outage.md): workers that had long returned were evicted after an outage.
+- [task-8-timeout-in-outage](task-8-timeout-in-outage.md): an outage ends the wait for a stopping task.
+- [task-9-update-during-eviction](task-9-update-during-eviction.md): an update during an eviction lost its monitoring and its rollback.
+- [task-10-rollback-monitor](task-10-rollback-monitor.md): a rollback to a revision that crashes early replaced all tasks.
+- [task-11-unproven-revision](task-11-unproven-revision.md): a revision that had worked counted as unproven.
+- [task-12-rotation-resumes-update](task-12-rotation-resumes-update.md): new registry credentials resumed a failed update.
+- [task-13-credentials-limit](task-13-credentials-limit.md): registry credentials could not be rotated after 16 versions.
+- [task-14-global-job-runs-again](task-14-global-job-runs-again.md): a completed global job ran again.
+- [task-15-completed-job-reruns](task-15-completed-job-reruns.md): a job that completed while the agent was down ran again.
+- [task-16-global-runtime](task-16-global-runtime.md): a global service got no task when it changed to containers.
+- [task-17-replica-limit](task-17-replica-limit.md): a lower maximum of replicas per worker never converged.
+- [task-18-hung-engine-hides-exit](task-18-hung-engine-hides-exit.md): a hung engine hid a dead container.
+- [task-19-blocked-mount](task-19-blocked-mount.md): a blocked mount blocked the whole worker.
+- [task-20-read-only-disk](task-20-read-only-disk.md): a worker with a read-only disk attracted tasks.
+- [task-22-health-after-agent-restart](task-22-health-after-agent-restart.md): a restarted agent forgot that a task was healthy.
+- [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed.
+- [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): a pinned task loses its reservation in the restart delay.
+- [task-26-false-causes](task-26-false-causes.md): the task history named a false cause.
+- [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
+- [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
+- [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
+- [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
+- [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
+- [tool-4-upgrade-forgets-pulls](tool-4-upgrade-forgets-pulls.md): after an upgrade, a service could not restart from its own image.
+- [tool-6-two-unreadable-secrets](tool-6-two-unreadable-secrets.md): the procedure for a new recovery key took a service down.
+- [tool-7-unreadable-secret](tool-7-unreadable-secret.md): `stack deploy` called an unreadable secret unchanged.
+- [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed.
+- [tool-9-restored-task-ids](tool-9-restored-task-ids.md): two restores of one backup used the same task IDs.
+- [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
+- [tool-13-interrupted-join](tool-13-interrupted-join.md): an interrupted join lost the enrolment.
+- [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): a manager with a hung disk stayed ready and `voting`.
+- [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
+- [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
+- [client-targets-of-removed-service](client-targets-of-removed-service.md): Prometheus kept the targets of a removed service.
+- [process-orphaned-secrets](process-orphaned-secrets.md): secrets of a process that never started stayed in memory.
+- [pull-queue-message-lost](pull-queue-message-lost.md): a pull in the engine's queue timed out.
 
 ## Old terms and paths
 
