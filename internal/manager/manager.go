@@ -179,7 +179,7 @@ func (m *Manager) createComponents() {
 	m.reporter = &report.Reporter{
 		Replica: m.replica, States: m.states, Witness: m.witness, Inbox: m.reports, Deferral: &m.statusUpdateDeferral,
 		Signal: m.reportSignal, Now: m.config.Now, EditReport: m.config.EditReport,
-		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes,
+		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes, Logger: m.config.Logger,
 	}
 	m.queries = query.NewServer(query.Config{
 		States: m.states, Freshness: m.freshness, Archive: m.archive, DataDirectory: m.config.DataDirectory, BuiltPages: m.metrics.reads,
