@@ -75,5 +75,6 @@ type Application[State, Effects any] interface {
 	// WriteSnapshot writes the deterministic encoding of state. It is called in the background.
 	WriteSnapshot(state State, w io.Writer) error
 	// ReadSnapshot reverses WriteSnapshot. It sets the state and its two hashes.
-	ReadSnapshot(r io.Reader) (Execution[State, Effects], error)
+	// assignmentsRoot is that of the snapshot's checkpoint, which the caller compares with the result's.
+	ReadSnapshot(r io.Reader, assignmentsRoot certificate.Hash) (Execution[State, Effects], error)
 }

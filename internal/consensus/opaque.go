@@ -81,8 +81,8 @@ func (a erasedApplication[State, _]) WriteSnapshot(state OpaqueState, w io.Write
 	return a.typed.WriteSnapshot(state.(State), w)
 }
 
-func (a erasedApplication[_, _]) ReadSnapshot(r io.Reader) (OpaqueExecution, error) {
-	return eraseExecution(a.typed.ReadSnapshot(r))
+func (a erasedApplication[_, _]) ReadSnapshot(r io.Reader, assignmentsRoot certificate.Hash) (OpaqueExecution, error) {
+	return eraseExecution(a.typed.ReadSnapshot(r, assignmentsRoot))
 }
 
 func eraseExecution[State, Effects any](execution Execution[State, Effects], err error) (OpaqueExecution, error) {

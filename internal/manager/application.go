@@ -75,12 +75,12 @@ func (w pausingWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-func (a application) ReadSnapshot(reader io.Reader) (blockExecution, error) {
+func (a application) ReadSnapshot(reader io.Reader, assignmentsRoot certificate.Hash) (blockExecution, error) {
 	restored, err := state.ReadSnapshot(reader)
 	if err != nil {
 		return blockExecution{}, err
 	}
-	return newExecution(&blockState{state: restored}), nil
+	return newExecution(&blockState{state: restored.MatchAssignmentsRoot(assignmentsRoot)}), nil
 }
 
 func (a application) HasWork(head *blockState) bool {

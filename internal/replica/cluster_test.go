@@ -39,9 +39,9 @@ type testApplication struct {
 	hasReadSnapshot atomic.Bool
 }
 
-func (a *testApplication) ReadSnapshot(reader io.Reader) (ledger.Execution, error) {
+func (a *testApplication) ReadSnapshot(reader io.Reader, assignmentsRoot certificate.Hash) (ledger.Execution, error) {
 	a.hasReadSnapshot.Store(true)
-	return a.Ledger.ReadSnapshot(reader)
+	return a.Ledger.ReadSnapshot(reader, assignmentsRoot)
 }
 
 // blockingGossip makes ReceiveGossip block until the test ends.

@@ -131,6 +131,10 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 			return
 		}
 		events = []queuedEvent{{eventClassRoutine, event}}
+	} else {
+		for _, completeEvent := range request.eventCompletions {
+			completeEvent()
+		}
 	}
 	for _, queued := range events {
 		queued.event.CommandId = result.CommandId

@@ -22,6 +22,9 @@ type request struct {
 	// hasFailedPrecondition is set if checkPreconditions has found a changed object.
 	hasFailedPrecondition bool
 
+	// eventCompletions set the changes of events. Their cost depends on stored specs, so they run only if the command applies.
+	eventCompletions []func()
+
 	events          []queuedEvent
 	serviceVersions []uint64
 	logGrant        *api.LogGrant
@@ -173,7 +176,10 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	}
 	request.accessRevoked = request.accessRevoked || definition.flags&flagRevokesAccess != 0
 	if event.Message = definition.summarize(operation); listOldFields != nil {
-		event.Changes = listChanges(listOldFields(), definition.captureFields(s, target)(), s.IsBelowLevel3())
+		listNewFields, isBelowLevel3 := definition.captureFields(s, target), s.IsBelowLevel3()
+		request.eventCompletions = append(request.eventCompletions, func() {
+			event.Changes = listChanges(listOldFields(), listNewFields(), isBelowLevel3)
+		})
 	}
 	return nil
 }

@@ -145,7 +145,7 @@ func readOffer(file *io.SectionReader) (*snapshotInfo, error) {
 
 // decodeState returns the state of a snapshot if it has the certified hashes.
 func decodeState(application consensus.OpaqueApplication, info *snapshotInfo, content io.Reader) (consensus.OpaqueState, error) {
-	execution, err := application.ReadSnapshot(content)
+	execution, err := application.ReadSnapshot(content, info.checkpoint.AssignmentsRoot)
 	if err != nil {
 		return nil, fmt.Errorf("snapshot at height %d: %w", info.checkpoint.Height, err)
 	}

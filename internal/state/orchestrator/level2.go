@@ -16,6 +16,7 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 		// The migration to level 4 starts from the records of level 3.
 		o.RaiseFeatureLevel(3)
 		o.store.FeatureLevel = level
+		o.store.RepublishDirectory()
 		o.migrateLevel3Volumes()
 		if reachesLevel2 {
 			o.restoreLevel1Completions()

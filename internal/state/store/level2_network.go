@@ -31,6 +31,10 @@ func (st *Store) MigrateLevel2Directory() {
 			st.publishEndpoint(st.EditServiceOf(t), t, t)
 		}
 	}
+	st.republishNames()
+}
+
+func (st *Store) republishNames() {
 	for _, index := range st.ServicesByName.All() {
 		if len(st.Services.Get(index).publication.names) > 0 {
 			s := st.EditService(index)

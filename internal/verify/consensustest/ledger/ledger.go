@@ -214,7 +214,7 @@ func (l *Ledger) WriteSnapshot(state *State, w io.Writer) error {
 }
 
 // ReadSnapshot implements consensus.Application.
-func (l *Ledger) ReadSnapshot(r io.Reader) (Execution, error) {
+func (l *Ledger) ReadSnapshot(r io.Reader, _ certificate.Hash) (Execution, error) {
 	state := &State{}
 	if err := binary.Read(r, binary.BigEndian, state); err != nil {
 		return Execution{}, err

@@ -159,7 +159,7 @@ func (*application) WriteSnapshot(written state, writer io.Writer) error {
 	return binary.Write(writer, binary.BigEndian, written)
 }
 
-func (*application) ReadSnapshot(reader io.Reader) (execution, error) {
+func (*application) ReadSnapshot(reader io.Reader, _ certificate.Hash) (execution, error) {
 	var read state
 	err := binary.Read(reader, binary.BigEndian, &read)
 	return execution{State: read, StateHash: read.Chain}, err

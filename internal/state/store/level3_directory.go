@@ -1,0 +1,101 @@
+package store
+
+import (
+	"cmp"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/parallel"
+)
+
+// The raise to feature level 3 skips the tasks of a worker that has another runtime by then. They keep their endpoints of
+// level 2 until they change, and no record says so, whereas the load of a snapshot publishes every task at its level.
+
+// maxCombinedCandidates limits the subsets that MatchLevel3Directory tries to 4,096.
+const maxCombinedCandidates = 12
+
+// RepublishDirectory publishes every task, service and route as the load of a snapshot would. It follows the raise to
+// feature level 4.
+func (st *Store) RepublishDirectory() {
+	nextGroup := uint32(0)
+	for _, w := range st.Workers.Ascend(0) {
+		for _, t := range w.Tasks {
+			if t.Template.hasEndpoint {
+				st.publishEndpoint(st.EditServiceOf(t), t, t)
+			}
+		}
+		if group := w.Index / routesPerLeaf; group >= nextGroup && runsContainers(w.Spec) {
+			st.publishRouteGroup(group)
+			nextGroup = group + 1
+		}
+	}
+	st.republishNames()
+}
+
+// MatchLevel3Directory returns a copy of st, which was loaded from a snapshot, with the assignments root expectedRoot. It
+// searches for the tasks that the raise to feature level 3 has skipped, and returns nil if no choice leads to that root.
+func (st *Store) MatchLevel3Directory(expectedRoot certificate.Hash) *Store {
+	if st.FeatureLevel != 3 {
+		return nil
+	}
+	for skipped := range st.listSkippedTaskSets() {
+		trial := st.Fork()
+		for _, t := range skipped {
+			s := trial.EditServiceOf(t)
+			trial.publishEndpoint(s, t, nil)
+			trial.FeatureLevel = 2
+			trial.publishEndpoint(s, t, t)
+			trial.FeatureLevel = st.FeatureLevel
+		}
+		var jobs parallel.Group
+		trial.SealBlock(&jobs, io.Discard)
+		jobs.Wait()
+		if trial.Trees.AssignmentsRoot() == expectedRoot {
+			return trial
+		}
+	}
+	return nil
+}
+
+// listSkippedTaskSets iterates over the sets of tasks that the raise may have skipped, the likeliest first: those that
+// have been unchanged for longest on workers without the container runtime. A worker that has returned to that runtime
+// may still have stopping ones.
+func (st *Store) listSkippedTaskSets() iter.Seq[[]*Task] {
+	var stranded, stopping []*Task
+	for _, w := range st.Workers.Ascend(0) {
+		for _, t := range w.Tasks {
+			switch {
+			case !t.Template.hasEndpoint || t.Address == 0:
+			case !runsContainers(w.Spec):
+				stranded = append(stranded, t)
+			case t.IsStopping():
+				stopping = append(stopping, t)
+			}
+		}
+	}
+	for _, tasks := range [][]*Task{stranded, stopping} {
+		slices.SortStableFunc(tasks, func(left, right *Task) int { return cmp.Compare(left.UpdatedAtMs, right.UpdatedAtMs) })
+	}
+	return func(yield func([]*Task) bool) {
+		for count := len(stranded); count > 0; count-- {
+			if !yield(stranded[:count]) {
+				return
+			}
+		}
+		candidates := slices.Concat(stranded, stopping)
+		candidates = candidates[:min(len(candidates), maxCombinedCandidates)]
+		for mask := 1; mask < 1<<len(candidates); mask++ {
+			var subset []*Task
+			for index, t := range candidates {
+				if mask>>index&1 == 1 {
+					subset = append(subset, t)
+				}
+			}
+			if !yield(subset) {
+				return
+			}
+		}
+	}
+}
