@@ -24,6 +24,9 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the key of worker %q already belongs to worker %q",
 			workerSpec.GetName(), o.store.Workers.Get(other).Spec.GetName())
 	}
+	if err := o.store.CheckKeyPrefix(workerSpec); err != nil {
+		return 0, err
+	}
 	if o.store.Workers.Len() >= store.MaxWorkers {
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has reached its quota of %d workers", store.MaxWorkers)
 	}

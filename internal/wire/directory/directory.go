@@ -43,6 +43,8 @@ const (
 	HostsID = 0
 	// KeyPrefixLength is the length of workerpb.DirectoryRoute.KeyPrefix.
 	KeyPrefixLength = 12
+	// MACPrefixLength is the number of bytes of a worker's key in the MAC address of its VXLAN device.
+	MACPrefixLength = 4
 )
 
 // Selection is a part of the directory: one name of a scope or, if Name is empty, all of them.

@@ -102,6 +102,7 @@ func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *director
 	}
 	previousOwn, previousCount := ps.own, len(ps.ordered)
 	ps.routesHash, ps.own, ps.ordered, ps.bySubnet, ps.needsRefresh = groups.GetHash(), nil, nil, map[netip.Prefix]*peer{}, true
+	byPrefix := map[string]*workerpb.DirectoryRoute{}
 	for leaf := range groups.ListLeaves() {
 		var group workerpb.DirectoryRoutes
 		if group.UnmarshalVT(leaf.Value) != nil {
@@ -109,11 +110,17 @@ func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *director
 		}
 		ps.settings = group.Settings
 		for _, route := range group.Routes {
-			if bytes.Equal(route.KeyPrefix, workerKey[:directory.KeyPrefixLength]) {
-				ps.own = route
-			} else if len(route.KeyPrefix) == directory.KeyPrefixLength && route.Subnet != 0 {
-				ps.addPeer(cmp.Or(previousPeers[string(route.KeyPrefix)], &peer{}), route)
+			// Below feature level 4, a key with a copied prefix can enrol. It gets no tunnel, which needs its private key.
+			if other := byPrefix[string(route.KeyPrefix)]; other == nil || (other.Tunnel == nil && route.Tunnel != nil) {
+				byPrefix[string(route.KeyPrefix)] = route
 			}
+		}
+	}
+	for prefix, route := range byPrefix {
+		if bytes.Equal(route.KeyPrefix, workerKey[:directory.KeyPrefixLength]) {
+			ps.own = route
+		} else if len(prefix) == directory.KeyPrefixLength && route.Subnet != 0 {
+			ps.addPeer(cmp.Or(previousPeers[prefix], &peer{}), route)
 		}
 	}
 	ownSubnet := ps.own.GetSubnet()

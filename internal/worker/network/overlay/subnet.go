@@ -52,5 +52,5 @@ const (
 // makeMAC returns a locally administered address. Fixed addresses allow permanent neighbor entries, which do not count
 // toward the kernel's limit of about 1,000 entries for all namespaces together.
 func makeMAC(kind byte, identifier []byte) net.HardwareAddr {
-	return append(net.HardwareAddr{0x02, kind}, identifier[:4]...)
+	return append(net.HardwareAddr{0x02, kind}, identifier[:directory.MACPrefixLength]...)
 }

@@ -1,0 +1,30 @@
+package overlay
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+func TestRouteWithoutATunnelDoesNotReplaceOneWithItsKeyPrefix(t *testing.T) {
+	key := certificate.PublicKey{1}
+	genuine := &workerpb.DirectoryRoute{
+		Subnet: getTaskAddress(0, 0), KeyPrefix: key[:directory.KeyPrefixLength], Tunnel: &api.WorkerTunnel{Port: 7406},
+	}
+	forged := &workerpb.DirectoryRoute{Subnet: getTaskAddress(1, 0), KeyPrefix: genuine.KeyPrefix}
+	for _, routes := range [][]*workerpb.DirectoryRoute{{genuine, forged}, {forged, genuine}} {
+		groups := (*directory.Node)(nil).Set(directory.EncodeID(0), api.Encode(&workerpb.DirectoryRoutes{Routes: routes}), nil)
+		groups.Seal(0)
+		own, other := &peerSet{}, &peerSet{}
+		own.applyRoutes(key, groups)
+		require.Equal(t, genuine.Subnet, own.own.Subnet)
+		other.applyRoutes(certificate.PublicKey{2}, groups)
+		require.Len(t, other.ordered, 1)
+		require.Equal(t, genuine.Subnet, other.ordered[0].route.Subnet)
+	}
+}
