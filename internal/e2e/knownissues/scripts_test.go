@@ -1,0 +1,199 @@
+package knownissues
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorate/quorate/internal/verify/prerequisite"
+	"github.com/quorate/quorate/internal/verify/release"
+)
+
+var (
+	runsScripts  = flag.Bool("scripts", false, "run the scripts of the known issues, which need root")
+	runsExtended = flag.Bool("extended", false, "with -scripts, also run those that take over 100 s or need QEMU or a loop device")
+)
+
+const (
+	repositoryRoot = "../../.."
+	// totalTimeout bounds all scripts together, with their retries, on referenceCoreCount cores or more.
+	totalTimeout       = 200 * time.Second
+	referenceCoreCount = 32
+	// scriptTimeout bounds one attempt.
+	scriptTimeout = 130 * time.Second
+	// extendedTimeoutFactor multiplies both timeouts under -extended.
+	extendedTimeoutFactor = 5
+	coresPerScript        = 2
+	maxAttemptCount       = 2
+)
+
+type outcome int
+
+const (
+	inconclusive outcome = iota
+	bugPresent
+	bugAbsent
+)
+
+// faultLine matches a script's report of its bug.
+var faultLine = regexp.MustCompile(`(?m)^FAULT: `)
+
+// classifyExit requires a faultLine beside exit code 1, which an interpreter also returns for a broken script.
+func classifyExit(exitCode int, output []byte) outcome {
+	switch {
+	case exitCode == 0:
+		return bugAbsent
+	case exitCode == 1 && faultLine.Match(output):
+		return bugPresent
+	default:
+		return inconclusive
+	}
+}
+
+// runner holds what all scripts share.
+type runner struct {
+	binaryDirectory      string
+	oldBinaryDirectories map[string]string // By commit.
+	attemptTimeout       time.Duration
+}
+
+func buildPrograms(t *testing.T) *runner {
+	r := &runner{binaryDirectory: t.TempDir(), oldBinaryDirectories: map[string]string{}, attemptTimeout: scriptTimeout}
+	output, err := exec.Command("go", "build", "-C", repositoryRoot, "-buildvcs=false", "-o", r.binaryDirectory, "./cmd/...").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, issue := range knownIssues {
+		for _, script := range issue.scripts {
+			if commit := script.oldCommit; commit != "" && script.isEnabled() && r.oldBinaryDirectories[commit] == "" {
+				r.oldBinaryDirectories[commit] = filepath.Dir(release.BuildProgram(t, release.ExtractCommit(t, commit), "./cmd/quorate"))
+			}
+		}
+	}
+	return r
+}
+
+func (s script) isEnabled() bool { return !s.isExtended || *runsExtended }
+
+// runAttempt runs script once. The script creates its own network namespace. The PID namespace around it ends all of
+// its processes at a timeout, with the shell as process 1 to reap orphans.
+func (r *runner) runAttempt(ctx context.Context, script script) (outcome, string) {
+	// The paths of t.TempDir are too long for the engine's sockets.
+	temporaryDirectory, err := os.MkdirTemp("", "k")
+	if err != nil {
+		return inconclusive, err.Error()
+	}
+	defer func() { _ = os.RemoveAll(temporaryDirectory) }()
+	ctx, cancel := context.WithTimeout(ctx, r.attemptTimeout)
+	defer cancel()
+
+	command := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", `"$@"; exit $?`, "-",
+		filepath.Join("internal/e2e/knownissues/testdata", script.path), r.binaryDirectory)
+	command.Dir, command.WaitDelay = repositoryRoot, 5*time.Second
+	command.Env = append(command.Environ(), "TMPDIR="+temporaryDirectory, "PYTHONDONTWRITEBYTECODE=1", "CONTROL=0")
+	if script.oldCommit != "" {
+		command.Env = append(command.Env, "OLD_BIN_DIR="+r.oldBinaryDirectories[script.oldCommit])
+	}
+	if script.variable != "" {
+		command.Env = append(command.Env, script.variable)
+	}
+	output, err := command.CombinedOutput()
+	result := classifyExit(command.ProcessState.ExitCode(), output)
+	if result == inconclusive {
+		return result, fmt.Sprintf("%s(%v; context error: %v)", output, err, ctx.Err())
+	}
+	return result, string(output)
+}
+
+// runScript repeats an inconclusive attempt, and returns the outcome and the output of the last one.
+func (r *runner) runScript(ctx context.Context, script script) (result outcome, output string) {
+	for range maxAttemptCount {
+		if result, output = r.runAttempt(ctx, script); result != inconclusive || ctx.Err() != nil {
+			break
+		}
+	}
+	return result, output
+}
+
+// TestKnownIssues skips the subtest of each script that shows its bug, and fails that of a script that no longer does.
+func TestKnownIssues(t *testing.T) {
+	if !*runsScripts {
+		t.Skip("needs the flag -scripts")
+	}
+	for _, program := range []string{"unshare", "nsenter", "ip", "nft", "iptables", "dockerd", "docker", "python3", "jq", "curl", "strace", "promtool", "pgrep", "readelf"} {
+		prerequisite.RequireProgram(t, program)
+	}
+	if output, err := exec.Command("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "true").CombinedOutput(); err != nil {
+		prerequisite.SkipMissing(t, "cannot create namespaces: %v: %s", err, output)
+	}
+	r := buildPrograms(t)
+	coreCount := min(max(runtime.NumCPU(), coresPerScript), referenceCoreCount)
+	timeout := totalTimeout * referenceCoreCount / time.Duration(coreCount)
+	if *runsExtended {
+		timeout *= extendedTimeoutFactor
+		r.attemptTimeout *= extendedTimeoutFactor
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+
+	// Concurrent calls of t.Run, unlike t.Parallel, start in the table's order and with a limit of their own.
+	var group errgroup.Group
+	group.SetLimit(coreCount / coresPerScript)
+	var scriptCount, reproducedCount atomic.Int32
+	for _, issue := range knownIssues {
+		if len(issue.scripts) == 0 {
+			t.Run(issue.id, func(t *testing.T) { t.Skipf("%s has no script: %s", issue.id, issue.noScriptReason) })
+		}
+		for _, script := range issue.scripts {
+			group.Go(func() error {
+				t.Run(issue.id+"/"+filepath.Base(script.path), func(t *testing.T) {
+					if !script.isEnabled() {
+						t.Skipf("%s needs the flag -extended", issue.id)
+					}
+					scriptCount.Add(1)
+					switch result, output := r.runScript(ctx, script); {
+					case result == bugPresent:
+						reproducedCount.Add(1)
+						t.Skipf("expected failure, %s: %s", issue.id, output)
+					case result == inconclusive:
+						t.Skipf("inconclusive, %s: %s", issue.id, output)
+					case script.dependsOnTiming:
+						t.Skipf("%s depends on timing, and did not show: %s", issue.id, output)
+					default:
+						t.Errorf("%s is fixed: remove it from the known issues: %s", issue.id, output)
+					}
+				})
+				return nil
+			})
+		}
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("%d of %d scripts showed their bug", reproducedCount.Load(), scriptCount.Load())
+	assert.GreaterOrEqual(t, 2*reproducedCount.Load(), scriptCount.Load(), "fewer than half of the scripts showed their bug")
+}
+
+func TestOnlyAReportedFaultIsAnExpectedFailure(t *testing.T) {
+	for _, test := range []struct {
+		exitCode int
+		output   string
+		expected outcome
+	}{
+		{0, "OK: no request failed\n", bugAbsent},
+		{1, "starting\nFAULT: 3 requests failed\n", bugPresent},
+		{1, "ModuleNotFoundError: No module named 'cluster'\n", inconclusive},
+		{2, "SETUP ERROR: no worker is ready\n", inconclusive},
+		{-1, "", inconclusive},
+	} {
+		assert.Equal(t, test.expected, classifyExit(test.exitCode, []byte(test.output)), "exit code %d, output %q", test.exitCode, test.output)
+	}
+}

@@ -1,0 +1,14 @@
+# HALT-17: commits stall on very slow or lossy links (open)
+
+Found by a developer (a model).
+
+**Trigger.** A block outlasts the view timeout on a slow link, or links lose 30% of packets.
+
+**Effect.** The block is sent again at each timeout, and almost nothing commits.
+
+**Cause.** See [order-pacing.md](order-pacing.md) and [catch-up-under-attack-and-loss.md](catch-up-under-attack-and-loss.md). One commit gap of 3.3 s
+is unexplained. The verification in `internal/manager/admission.go` also runs without `panics.Recover`.
+
+**Not fixed yet.** No fix was attempted.
+
+**Test.** No script shows it: recorded earlier, and not tried again.

@@ -1,0 +1,14 @@
+# TOOL-3: the upgrade from 0.2.0 takes a host-mode port down (open)
+
+Found by an independent tester of operations (a model).
+
+**Trigger.** A container of 0.2.0 with a host-mode port is replaced.
+
+**Effect.** The port is down for 30 s while the task counts as ready, so on all workers at once.
+
+**Cause.** The agent ignores the engine's own listener only while the old container exists. It then takes it for a process of the machine for
+`listenerHoldTime`.
+
+**Not fixed yet.** No fix was attempted.
+
+**Test.** `TestKnownIssues` expects `operations/upgrade-host-port-outage.py` in `internal/e2e/knownissues/testdata` to fail.
