@@ -1,0 +1,26 @@
+package architecture
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The script runs with a fake go command, whose `go test` prints the seed that the library rapid would read.
+func TestTestScriptFixesTheSeedOfPropertyTests(t *testing.T) {
+	const fakeGo = "#!/bin/sh\nif [ \"$1\" = test ]; then echo \"seed=$RAPID_SEED\"; else echo package; fi\n"
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "go"), []byte(fakeGo), 0o700))
+	for callerSeed, expected := range map[string]string{"": "seed=1", "0": "seed=0"} {
+		command := exec.CommandContext(t.Context(), "../../../scripts/test")
+		command.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"), "RAPID_SEED="+callerSeed)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Equal(t, []string{expected}, slices.Compact(strings.Fields(string(output))), "RAPID_SEED=%q", callerSeed)
+	}
+}
