@@ -190,10 +190,13 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-19-moved-events](client-19-moved-events.md): `events verify` accepted moved events (partly fixed).
 - [client-20-dry-run](client-20-dry-run.md): `DryRun` and `Execute` disagreed.
 - [client-21-applied-without-receipt](client-21-applied-without-receipt.md): an outcome can be `applied` without a receipt (open).
+- [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): one unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
 - [halt-4-inherited-throttle](halt-4-inherited-throttle.md): a replacement inherited the throttle of the faulty manager.
+- [halt-5-dry-runs-stall-commits](halt-5-dry-runs-stall-commits.md): dry runs of one deployer stopped all commits.
 - [halt-6-host-ports](halt-6-host-ports.md): a scale with many host ports stopped all commands.
+- [halt-7-snapshot-after-raise](halt-7-snapshot-after-raise.md): no manager could restart from its snapshot after the raise to level 3.
 - [halt-8-first-name-server-down](halt-8-first-name-server-down.md): nothing connected by name while the first name server was down.
 - [halt-9-rejoin-tie](halt-9-rejoin-tie.md): one equivocation during one rejoin stopped the cluster for good.
 - [halt-10-rolled-back-image](halt-10-rolled-back-image.md): a manager with a rolled-back disk signed conflicting votes.
@@ -214,6 +217,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-8-upstream-outage](net-8-upstream-outage.md): an outage of the upstream DNS server made service names fail.
 - [net-9-stored-endpoints](net-9-stored-endpoints.md): the disk decided which endpoints a worker used.
 - [net-14-hostname-hides-names](net-14-hostname-hides-names.md): the hostname `tasks.db` hid the tasks of `db`.
+- [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
 - [sec-4-stated-runtime](sec-4-stated-runtime.md): one worker key turned every update of a stand-in fleet into containers.
@@ -244,6 +248,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): a pinned task loses its reservation in the restart delay.
 - [task-26-false-causes](task-26-false-causes.md): the task history named a false cause.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
+- [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
+- [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
 - [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
 - [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.

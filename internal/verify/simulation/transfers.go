@@ -15,7 +15,7 @@ const (
 	// Each message pays for allocatedBytesPerMessage, and allocatedBytesPerByte for each of its bytes. A peer may cause
 	// allocatedBurstBytes more than it has paid for.
 	allocatedBytesPerMessage = 1 << 10
-	allocatedBytesPerByte    = 12
+	allocatedBytesPerByte    = 8
 	allocatedBurstBytes      = 64 << 10
 )
 

@@ -86,6 +86,18 @@ func (d *demonstration) isFaultyManagerLeading() bool {
 	return peerpb.GetLeader(d.Managers[faultyIndex].GetStatus().View) == faultyIndex
 }
 
+var errDeposedBeforeAttack = errors.New("the faulty manager was deposed before it could attack")
+
+// retryAttack calls attempt until its result is not errDeposedBeforeAttack, at most maxAttackAttempts times.
+func retryAttack(attempt func() error) error {
+	for range maxAttackAttempts {
+		if err := attempt(); !errors.Is(err, errDeposedBeforeAttack) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w in each of %d attempts", errDeposedBeforeAttack, maxAttackAttempts)
+}
+
 // runAttack runs one attack for the configured duration, and longer if the faulty manager has not had its turn by then.
 func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 	if err := d.prepareAttack(ctx, current); err != nil {
@@ -110,7 +122,7 @@ func (d *demonstration) runAttack(ctx context.Context, current attack) error {
 		if err := d.faulty.SetBehavior(byzantine.Behavior{}); err != nil {
 			return err
 		}
-		return d.runAttack(ctx, current)
+		return errDeposedBeforeAttack
 	}
 	d.printField("attacker", "%s", describeCounts(countsBefore, d.faulty.GetCounts()))
 	d.printField("observed", "%s", seen)

@@ -99,7 +99,9 @@ func runWithTimeout(parent context.Context, run func(context.Context) error) err
 func (d *demonstration) listSteps() []step {
 	steps := []step{{"read-secret", "read the secret from its own disk", d.stealSecret}}
 	for _, current := range attacks {
-		steps = append(steps, step{current.behavior, current.goal, func(ctx context.Context) error { return d.runAttack(ctx, current) }})
+		steps = append(steps, step{current.behavior, current.goal, func(ctx context.Context) error {
+			return retryAttack(func() error { return d.runAttack(ctx, current) })
+		}})
 	}
 	return append(steps, step{"stay", "remain a manager while the administrator replaces it", d.replaceFaulty})
 }

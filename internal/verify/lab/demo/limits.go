@@ -7,6 +7,8 @@ const (
 	DefaultAttackDuration = 1500 * time.Millisecond
 	// stepTimeout bounds the start, each attack and the replacement.
 	stepTimeout = time.Minute
+	// maxAttackAttempts bounds the runs of an attack whose faulty manager is deposed before it acts.
+	maxAttackAttempts = 5
 	// commandInterval is the pause between two commands, and between two polls.
 	commandInterval = 20 * time.Millisecond
 
