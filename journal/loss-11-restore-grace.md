@@ -7,6 +7,7 @@ mount.
 
 **Fix,** from feature level 4. The check of every placement refuses a writer of a shared volume during the grace period. An update keeps its running
 task meanwhile.
+A writer whose start the backup has not confirmed is stopped, because its worker would start it without a placement.
 
 **Test.** `TestNoCommandEndsTheGraceOfARestore` and `TestUpdateKeepsItsTaskInTheGraceOfARestore`.
 

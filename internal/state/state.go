@@ -105,8 +105,8 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 	}
 	s.orchestrator.BeginBlock(0, s.header.TimeMs)
 	if len(genesis.RestoredSnapshotDigest) > 0 {
-		s.orchestrator.PrepareRestore()
 		s.protectRestoredVolumes(genesis)
+		s.orchestrator.PrepareRestore()
 		s.orchestrator.SeparateTaskIDs(clusterID)
 	}
 	// The chain of state hashes starts at the cluster ID, which covers the digest of a restored snapshot.

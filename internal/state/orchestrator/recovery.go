@@ -23,6 +23,26 @@ func (c *workerController) beginRestoreRecovery() {
 			StartClockMs: c.store.ClockMs + store.RecoveryGraceMs, EndClockMs: c.store.ClockMs + restoreGraceMs, GraceMs: restoreGraceMs,
 		}
 	}
+	if !c.store.IsBelowLevel4() {
+		c.stopUnstartedWriters()
+	}
+}
+
+// stopUnstartedWriters makes the slots wait for the grace period whose task writes a shared volume, and had not started at the
+// time of the backup. The old cluster may have replaced such a task, and its worker would start it beside the replacement.
+func (c *workerController) stopUnstartedWriters() {
+	var writers []*store.Task
+	for _, w := range c.store.Workers.Ascend(0) {
+		for _, t := range w.Tasks {
+			if t.Template.Data.WritesShared && !t.Started && !t.Held && !t.IsStopping() {
+				writers = append(writers, t)
+			}
+		}
+	}
+	for _, t := range writers {
+		cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: c.store.GetWorkerOf(t.ID).Spec.GetName()}
+		c.tasks.stopTaskImmediately(t, cause, reasonCanceled)
+	}
 }
 
 // recordReturn begins or extends the recovery of the workers that failed together with returning, which is still down.

@@ -509,3 +509,15 @@ func TestNoOtherServiceCreatesAMissingVolumeAgain(t *testing.T) {
 	s.moveService("db", "worker-0")
 	s.require(s.requireWorker("db", "worker-0").RequiredVolumeMask == 0, "db may not create its volume after a move")
 }
+
+func TestWriterThatHadNotStartedInTheBackupWaitsForTheGrace(t *testing.T) {
+	for _, service := range []*api.ServiceSpec{makeNamedSpec("db", sharedMount), makeGlobalSpec("db", "worker-0", sharedMount)} {
+		s := newContainerSimulation(t, 2)
+		s.deployService(service)
+		s.runBlock((*Orchestrator).PrepareRestore)
+		s.runFor(restoreGraceMs/1000 - 1)
+		s.requirePending("db", "before the restore may still write volume archive")
+		s.runFor(1)
+		s.requireWorker("db", "worker-0")
+	}
+}
