@@ -67,14 +67,19 @@ func (o *Orchestrator) migrateLevel3EmptySlot(s *store.Service, number uint32, s
 			o.addMissingClaims(template, number, w)
 		}
 	}
-	// Only delaySuccessor delays a slot that has had no exit.
-	if sl.Phase != store.PhaseDelayed || sl.Restart.ConsecutiveExits > 0 {
-		return
-	}
-	removed := &store.Worker{WorkerStatus: store.WorkerStatus{Spec: &api.WorkerSpec{Name: lastWorker}}}
+	// The claim on a shared volume keeps the slot's number, and needs only the name of a worker, which may have been removed.
+	last := &store.Worker{WorkerStatus: store.WorkerStatus{Spec: &api.WorkerSpec{Name: lastWorker}}}
 	for index := range template.Data.Mounts {
-		if mount := &template.Data.Mounts[index]; mount.IsShared {
-			o.store.FenceVolume(template, number, mount, removed, sl.Restart.DueClockMs)
+		mount := &template.Data.Mounts[index]
+		if !mount.IsShared || lastWorker == "" {
+			continue
+		}
+		if o.store.FindClaim(mount.GetID(number), template.GetOwner(), number) == nil {
+			o.store.WriteClaim(o.store.DraftClaim(template, number, mount, last))
+		}
+		// Only delaySuccessor delays a slot that has had no exit.
+		if sl.Phase == store.PhaseDelayed && sl.Restart.ConsecutiveExits == 0 {
+			o.store.FenceVolume(template, number, mount, last, sl.Restart.DueClockMs)
 		}
 	}
 }

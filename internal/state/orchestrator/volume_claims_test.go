@@ -398,6 +398,18 @@ func TestRaiseKeepsTheVolumesOfRemovedAndGlobalServices(t *testing.T) {
 	}
 }
 
+func TestRaiseKeepsTheNumberOfASharedSlotBetweenTwoTasks(t *testing.T) {
+	mount := &api.Mount{Source: "data-{{.Task.Slot}}", Target: "/data", VolumeDriver: "nfs"}
+	s := newDatabaseSimulation(level3Reporter{t}, mount)
+	s.exitTask(s.requireWorker("db", "worker-0"), 1)
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+	s.scaleService("db", 2)
+	s.replaceService("db", makeNamedSpec("postgres", mount))
+	s.runUntilSettled()
+	slot := s.listAssignedTasks("postgres")[0].GetSlot()
+	s.require(slot == 1, "postgres has slot %d, expected 1", slot)
+}
+
 func TestOneTenantEvictsOnlyItsOwnClaims(t *testing.T) {
 	s := newDatabaseSimulation(t, localMount)
 	s.checked = false
