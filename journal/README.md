@@ -169,6 +169,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-21-copy-displaces-agent](loss-21-copy-displaces-agent.md): a copied directory displaced the real agent.
 - [loss-22-clone-holds-lease](loss-22-clone-holds-lease.md): a clone with the same boot ID held a lease beside the original.
 - [loss-23-claim-limit](loss-23-claim-limit.md): volume locations grow past their limit.
+- [loss-24-lost-worker-directory](loss-24-lost-worker-directory.md): the steps for a lost worker directory start a second writer (open).
+- [loss-25-rename-without-prune](loss-25-rename-without-prune.md): a rename without `--prune` can start on an empty volume (open).
+- [loss-26-damaged-event-segment](loss-26-damaged-event-segment.md): a damaged event segment passes the check before a wipe (open).
+- [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (open).
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
@@ -190,6 +194,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-19-moved-events](client-19-moved-events.md): `events verify` accepted moved events (partly fixed).
 - [client-20-dry-run](client-20-dry-run.md): `DryRun` and `Execute` disagreed.
 - [client-21-applied-without-receipt](client-21-applied-without-receipt.md): an outcome can be `applied` without a receipt (open).
+- [client-22-removal-waits-by-name](client-22-removal-waits-by-name.md): `service rm` waits for whichever service has the name (open).
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): one unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -201,28 +206,53 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-9-rejoin-tie](halt-9-rejoin-tie.md): one equivocation during one rejoin stopped the cluster for good.
 - [halt-10-rolled-back-image](halt-10-rolled-back-image.md): a manager with a rolled-back disk signed conflicting votes.
 - [halt-11-slow-link](halt-11-slow-link.md): a manager behind a slow link filled it with duplicates.
+- [halt-12-clocks-ahead](halt-12-clocks-ahead.md): two clocks that were ahead stop the cluster (open).
+- [halt-13-offered-keys](halt-13-offered-keys.md): offered keys that are enrolled as workers block replacements (open).
 - [halt-14-raised-limits](halt-14-raised-limits.md): raised limits sheltered a slow leader.
 - [halt-15-forwarding-search](halt-15-forwarding-search.md): the search for commands to forward scanned the whole backlog.
 - [halt-16-closed-or-stalled-log](halt-16-closed-or-stalled-log.md): a closed or stalled log stopped a daemon.
+- [halt-17-slow-and-lossy-links](halt-17-slow-and-lossy-links.md): commits stall on very slow or lossy links (open).
 - [halt-18-charge-of-later-fields](halt-18-charge-of-later-fields.md): two releases charged a command with fields of a later level differently.
 - [halt-19-field-count-of-a-block](halt-19-field-count-of-a-block.md): a leader and its followers counted the fields of a block differently.
 - [halt-20-large-certificates](halt-20-large-certificates.md): large TLS certificates of unknown keys exhausted the managers' memory.
 - [halt-21-pooled-buffers](halt-21-pooled-buffers.md): a fragment of one byte held a pooled buffer of 6 MiB.
+- [halt-22-backup-fills-disks](halt-22-backup-fills-disks.md): a finished backup fills the managers' disks (open).
+- [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (open).
+- [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
 - [net-4-kernel-wireguard-endpoints](net-4-kernel-wireguard-endpoints.md): a partition erased the endpoints of the kernel's WireGuard.
 - [net-5-unready-tasks-displace-ready-ones](net-5-unready-tasks-displace-ready-ones.md): a scale-up beyond 64 tasks refused connections.
+- [net-6-old-tasks-get-new-networks](net-6-old-tasks-get-new-networks.md): a change of networks or ports applies to the old tasks at once (open).
 - [net-7-new-task-misses-service](net-7-new-task-misses-service.md): a new task could not resolve a service of its own deploy.
 - [net-8-upstream-outage](net-8-upstream-outage.md): an outage of the upstream DNS server made service names fail.
 - [net-9-stored-endpoints](net-9-stored-endpoints.md): the disk decided which endpoints a worker used.
+- [net-10-task-addresses-on-large-networks](net-10-task-addresses-on-large-networks.md): task names and addresses fail on a large network (open).
+- [net-11-resolved-names-leak](net-11-resolved-names-leak.md): resolved names leak until no name of a large network resolves (open).
+- [net-12-copied-tunnel-key](net-12-copied-tunnel-key.md): a copied tunnel key gives a ready worker without a tunnel (open).
+- [net-13-vxlan-after-flush](net-13-vxlan-after-flush.md): any host can inject VXLAN packets after a flush of the ruleset (open).
 - [net-14-hostname-hides-names](net-14-hostname-hides-names.md): the hostname `tasks.db` hid the tasks of `db`.
+- [net-15-closed-listener](net-15-closed-listener.md): a deploy captures a port that a process has just closed (open).
+- [net-16-address-range-change](net-16-address-range-change.md): a change of the address range is incomplete (open).
+- [net-17-vxlan-source-address](net-17-vxlan-source-address.md): a VXLAN device keeps an old source address (open).
+- [net-18-virtual-address-reuse](net-18-virtual-address-reuse.md): a removed service's virtual address is reused at once (open).
+- [net-19-blocked-tunnel-of-two](net-19-blocked-tunnel-of-two.md): a blocked tunnel does not impair one of two workers (open).
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
 - [sec-4-stated-runtime](sec-4-stated-runtime.md): one worker key turned every update of a stand-in fleet into containers.
 - [sec-5-key-constraints](sec-5-key-constraints.md): a move, a rebalance or an automatic rollback left a key's constraints.
+- [sec-6-quota-gaps](sec-6-quota-gaps.md): a key can exceed its quotas (open).
+- [sec-7-rights-of-a-removed-key](sec-7-rights-of-a-removed-key.md): rights outlast a removed key (open).
 - [sec-8-earlier-token](sec-8-earlier-token.md): an earlier token enrolled a removed worker again.
+- [sec-9-variable-in-rejection](sec-9-variable-in-rejection.md): a rejection event holds an environment variable's value (open).
+- [sec-10-events-follow-name](sec-10-events-follow-name.md): a new key reads the events of a removed operator (open).
+- [sec-11-rejections-name-services](sec-11-rejections-name-services.md): rejections name other teams' services (open).
+- [sec-12-unspecified-dns-address](sec-12-unspecified-dns-address.md): `--dns 0.0.0.0` reaches the worker's loopback (open).
+- [sec-13-removal-needs-budget](sec-13-removal-needs-budget.md): an administrator without event budget cannot approve a removal (open).
+- [sec-14-streams-without-budget](sec-14-streams-without-budget.md): a deployer can flush three event streams (open).
+- [sec-15-orders-of-a-replaced-set](sec-15-orders-of-a-replaced-set.md): orders of a replaced manager set stay valid for one lease (open).
 - [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
 - [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
 - [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
@@ -246,22 +276,38 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-22-health-after-agent-restart](task-22-health-after-agent-restart.md): a restarted agent forgot that a task was healthy.
 - [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed.
 - [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): a pinned task loses its reservation in the restart delay.
+- [task-25-worker-without-lease](task-25-worker-without-lease.md): a worker without a lease gets tasks while a manager is down (open).
 - [task-26-false-causes](task-26-false-causes.md): the task history named a false cause.
+- [task-27-hung-disk-hides-exit](task-27-hung-disk-hides-exit.md): a hung disk of a process worker hides a task's exit (open).
+- [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks drops the fallback (open).
+- [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials do not reach retained revisions (open).
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
+- [test-3-nondeterministic-tests](test-3-nondeterministic-tests.md): some tests draw new seeds or depend on wall time (open).
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
+- [test-4-generator-gaps](test-4-generator-gaps.md): the generators lack the operations that broke (open).
 - [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
 - [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
+- [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (open).
 - [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
+- [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down (open).
 - [tool-4-upgrade-forgets-pulls](tool-4-upgrade-forgets-pulls.md): after an upgrade, a service could not restart from its own image.
+- [tool-5-unconfigured-interface](tool-5-unconfigured-interface.md): an agent's crash leaves a container without a network (open).
 - [tool-6-two-unreadable-secrets](tool-6-two-unreadable-secrets.md): the procedure for a new recovery key took a service down.
 - [tool-7-unreadable-secret](tool-7-unreadable-secret.md): `stack deploy` called an unreadable secret unchanged.
 - [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed.
 - [tool-9-restored-task-ids](tool-9-restored-task-ids.md): two restores of one backup used the same task IDs.
+- [tool-10-failed-manager-init](tool-10-failed-manager-init.md): a failed `manager init` cannot be repeated (open).
+- [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fires for a global service that is down (open).
 - [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
 - [tool-13-interrupted-join](tool-13-interrupted-join.md): an interrupted join lost the enrolment.
+- [tool-14-downgrade-after-drain](tool-14-downgrade-after-drain.md): a drained worker that returns to 0.2.0 starts no container (open).
+- [tool-15-raise-narrows-prefix](tool-15-raise-narrows-prefix.md): the raise narrows a prefix without an event (open).
 - [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): a manager with a hung disk stayed ready and `voting`.
+- [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage is refused if one survivor had been offline (open).
+- [tool-18-killed-restore](tool-18-killed-restore.md): a restore that is killed between its files does not resume (open).
+- [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage fails before a new epoch has a certificate (open).
 - [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
 - [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
 - [client-targets-of-removed-service](client-targets-of-removed-service.md): Prometheus kept the targets of a removed service.
