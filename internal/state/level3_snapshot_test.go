@@ -53,9 +53,22 @@ func TestSnapshotOpensAfterTheRaiseToLevel3HasSkippedTasks(t *testing.T) {
 	}
 }
 
+// The migration of volumes rewrites unready tasks only, so most tasks here are ready.
 func TestRaiseToLevel4PublishesWhatASnapshotLoads(t *testing.T) {
 	for _, stopsAtLevel3 := range []bool{false, true} {
-		c := newClusterWithStrandedTasks(t, 3)
+		c := newClusterAtLevel(t, 2)
+		deploy := buildContainerDeploy("web", 3, nil)
+		task := deploy.GetDeployService().Spec.Task
+		task.Networks, task.Container = []*api.NetworkAttachment{{Name: "back"}}, &api.ContainerSpec{Hostname: "db"}
+		c.applyOperations(buildAddContainerWorker("w0"), deploy)
+		assignment, _, _ := c.state.Fleet().GetAssignment(0)
+		report := &statepb.Report{FeatureLevel: 2}
+		for _, assigned := range assignment.Tasks {
+			report.StatusUpdates = append(report.StatusUpdates, &statepb.TaskStatusUpdate{TaskId: assigned.Id, Started: true, Healthy: true})
+		}
+		require.Len(t, report.StatusUpdates, 3)
+		c.executeReports(report, 0, 1, 2, 3)
+		c.reportRuntime("w0", api.Runtime_RUNTIME_STAND_IN)
 		if stopsAtLevel3 {
 			c.raiseToLevel3()
 		}
