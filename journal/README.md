@@ -142,6 +142,25 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [runs-of-release-0.2.0](runs-of-release-0.2.0.md): each case of the fault matrix, and the lab's runs on lossy links.
 - [retired-measurements](retired-measurements.md): costs of single components that once stood in the manual.
 
+## Not in the product
+
+These entries describe the unreleased commit `caa1d95`.
+
+- [bulk-work](bulk-work.md): Small commands beside bulk work, and what a manager's CPU time buys.
+- [concentrators](concentrators.md): Concentrators.
+- [early-blocks](early-blocks.md): Early blocks: a handover without a gap.
+- [execution-queues](execution-queues.md): Queues of blocks, and managers of unequal speed.
+- [false-depositions](false-depositions.md): False depositions, and what bulk data costs an honest leader.
+- [level-1-rules](level-1-rules.md): Level 1 outside the current logic.
+- [long-runs-and-1000-machines](long-runs-and-1000-machines.md): Two hours and 1,000 machines.
+- [outdated-lease-reports](outdated-lease-reports.md): Outdated reports of a missing lease.
+- [policy-review](policy-review.md): A review of the leader policy, concentrators and the restore.
+- [resource-rules-review](resource-rules-review.md): An independent review of the resource rules.
+- [schedule-search](schedule-search.md): Searching the simulator's schedules.
+- [shared-buffers](shared-buffers.md): Tasks and slots in shared buffers.
+- [unsafe-defaults](unsafe-defaults.md): Defaults that lost or exposed data.
+- [worker-channel-review](worker-channel-review.md): A review of the workers' channel, trunks, the client channel and recoveries.
+
 ## Bugs
 
 Each entry records one bug: who found it, how it showed, its cause, its fix and its test. It also says if the bug, or a part of it, is still open.
@@ -285,6 +304,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [test-3-nondeterministic-tests](test-3-nondeterministic-tests.md): some tests draw new seeds or depend on wall time (open).
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
 - [test-4-generator-gaps](test-4-generator-gaps.md): the generators lack the operations that broke (open).
+- [test-4-richer-histories](test-4-richer-histories.md): the generated histories lacked what broke.
 - [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
 - [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
 - [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (open).
