@@ -10,3 +10,6 @@ files of `extends`, and is matched with the loaded mounts.
 **Test.** `TestUnknownMountOptionIsAnError`.
 
 **Cost.** A stack file with such an option no longer deploys.
+
+**Correction.** A second tester (a model) found that `PYTHONPATH: /lib:/app:.` was refused beside a bind mount at `/app`. A string that a loaded service
+still has is no longer taken for a mount. Test: `TestSearchPathIsNotTakenForAMount`.

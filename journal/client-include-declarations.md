@@ -13,3 +13,8 @@ included side by side must define a shared name alike, and a file that was inclu
 
 **Cost.** Stacks with such contradictions no longer deploy. A stack that repeats a named volume returns to that name at its next deploy, so check it
 with `--dry-run`.
+
+**Correction.** A second tester (a model) found that the first fix took every less deeply included file for an includer, so a later `-c` file no longer
+replaced an included volume, and a database started on another one. It also refused valid stacks: includes of different `-c` files, two includers that
+repeat one volume, and three equal definitions. A layer now records the files that include it, only entries of one `include` count as side by side, and
+the comparison uses the values from before the merge. Test: `TestOverridesAndRepetitionsOfIncludedFiles`.

@@ -37,7 +37,7 @@ type layerReader struct {
 	// origins has an entry for each of layers.
 	origins []layerOrigin
 	// scope identifies the entries of include through which the current file is read, outermost first.
-	scope []int
+	scope []includeEntry
 	// included holds the files that an include has read.
 	included  []includedFile
 	fileCount int
@@ -73,7 +73,7 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 	if err != nil {
 		return err
 	}
-	var mountOptions mountOptionChecker
+	mountOptions := mountOptionChecker{loadedTexts: map[string]bool{}}
 	layer, err := loader.LoadModelWithContext(ctx, types.ConfigDetails{
 		WorkingDir: directory, Environment: environment.Clone(),
 		// The first entry makes the library accept a file that has only a version.
@@ -97,12 +97,16 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 		return fmt.Errorf("include: %w", err)
 	}
 	delete(layer, "include")
-	for _, include := range includes {
+	outerScope, fileNumber := r.scope, r.fileCount
+	for index, include := range includes {
+		r.scope = append(slices.Clip(outerScope), includeEntry{fileNumber, index})
 		if err := r.readInclude(ctx, include, directory, environment, append(slices.Clip(includers), file.Path)); err != nil {
 			return fmt.Errorf("include: %w", err)
 		}
 	}
+	r.scope = outerScope
 	services := getMapping(layer, "services")
+	mountOptions.omitLoadedTexts(services)
 	for _, name := range slices.Sorted(maps.Keys(services)) {
 		service := getMapping(services, name)
 		expandPortRanges(service)
@@ -110,7 +114,7 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 			return fmt.Errorf("services.%s.%w", name, err)
 		}
 	}
-	return r.appendLayer(layer, file.Path, resetPaths)
+	return r.appendLayer(layer, file.Path, includers, resetPaths)
 }
 
 func (r *layerReader) readInclude(ctx context.Context, include types.IncludeConfig, directory string, environment types.Mapping, includers []string) error {
@@ -147,11 +151,7 @@ func (r *layerReader) readInclude(ctx context.Context, include types.IncludeConf
 		maps.Copy(defaults, variables)
 	}
 	directory, environment = resolvePath(cmp.Or(include.ProjectDirectory, filepath.Dir(files[0].Path))), environment.Clone().Merge(defaults)
-	files = r.omitIncludedFiles(files, directory, environment)
-	// fileCount differs for each entry that reads a file.
-	outerScope := r.scope
-	r.scope = append(slices.Clip(outerScope), r.fileCount)
-	defer func() { r.scope = outerScope }()
+	files = r.omitIncludedFiles(files, directory, environment, includers)
 	return r.readFiles(ctx, files, directory, environment, includers)
 }
 
