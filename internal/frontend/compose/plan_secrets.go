@@ -66,8 +66,16 @@ func getNewestVersion(info *api.SecretInfo) *api.SecretVersionInfo {
 	return nil
 }
 
+// isReleased reports whether a stack deploy wrote the secret, and no stack owns it any more.
+func isReleased(info *api.SecretInfo) bool {
+	return GetOwningStack(info) == "" && api.GetLabel(info.GetLabels(), ownFingerprintLabel) != ""
+}
+
 // isUnchanged reports whether existing, which may be nil, has the labels and the value of declared.
 func (s Sealer) isUnchanged(stackName string, declared Secret, existing *api.SecretInfo) (bool, error) {
+	if isReleased(existing) {
+		stackName = ""
+	}
 	expectedLabels, err := buildLabels(stackName, declared)
 	storedLabels := slices.DeleteFunc(slices.Clone(existing.GetLabels()), func(label *api.Label) bool {
 		return label.Key == ownFingerprintLabel || label.Key == api.FingerprintLabel
@@ -133,6 +141,8 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 				plan.Changes = append(plan.Changes, Change{Kind: KindSecret, Name: declared.Name, Action: ActionRelease})
 			}
 			continue
+		case isReleased(existing) && isUnchanged[index]:
+			// Nothing is written, so the secret stays without an owner.
 		case existing != nil && GetOwningStack(existing) != s.Name:
 			return nil, fmt.Errorf("secret %q exists and does not belong to stack %q: declare it with `external: true`, or remove it", declared.Name, s.Name)
 		}
