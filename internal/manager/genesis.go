@@ -20,16 +20,15 @@ import (
 // so it is in the key directory and survives the loss of the data directory.
 const restoredSnapshotName = "restored-snapshot"
 
-// Init prepares a manager of a new cluster, whose keys and trust chain are already in keyDirectory.
+// Init prepares a manager of the new cluster of trust, and binds keys to that cluster in the last step.
 // restoredSnapshotPath is the state snapshot that the genesis names, or empty if it names none.
 // The learner of a replacement needs no Init: it starts with an empty data directory.
-func Init(keyDirectory, dataDirectory, restoredSnapshotPath string) error {
-	keys, err := keystore.Open(keyDirectory)
-	if err != nil {
+func Init(keys *keystore.Store, trust *certificate.Trust, dataDirectory, restoredSnapshotPath string) error {
+	// This precedes StageTrust, which would let UndoInit remove a journal with votes.
+	if err := replica.CheckUninitialized(keys); err != nil {
 		return err
 	}
-	trust, err := keys.LoadTrust()
-	if err != nil {
+	if err := keys.StageTrust(trust); err != nil {
 		return err
 	}
 	if restoredSnapshotPath != "" {
@@ -40,13 +39,24 @@ func Init(keyDirectory, dataDirectory, restoredSnapshotPath string) error {
 		if _, err := restoreState(trust, snapshot); err != nil {
 			return fmt.Errorf("%s: %w", restoredSnapshotPath, err)
 		}
-		if err := storage.WriteFile(vfs.Default, filepath.Join(keyDirectory, restoredSnapshotName), snapshot); err != nil {
+		if err := storage.WriteFile(vfs.Default, filepath.Join(keys.Directory(), restoredSnapshotName), snapshot); err != nil {
 			return err
 		}
 	} else if len(trust.Genesis().RestoredSnapshotDigest) > 0 {
 		return fmt.Errorf("cluster %s is restored from a backup, but no backup was given", trust.ClusterID())
 	}
-	return replica.Init(keys, dataDirectory)
+	if err := replica.Init(keys, dataDirectory); err != nil {
+		return err
+	}
+	return keys.CommitTrust()
+}
+
+// UndoInit removes the files of an Init whose trust chain was never committed, so that keys have signed nothing.
+func UndoInit(keys *keystore.Store, dataDirectory string) error {
+	if err := storage.RemoveFile(vfs.Default, filepath.Join(keys.Directory(), restoredSnapshotName)); err != nil {
+		return err
+	}
+	return replica.UndoInit(keys, dataDirectory)
 }
 
 func restoreState(trust *certificate.Trust, snapshot []byte) (*state.State, error) {

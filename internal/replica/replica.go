@@ -103,6 +103,16 @@ func Init(keys *keystore.Store, dataDirectory string) error {
 	return node.Init(vfs.Default, keyDirectory{keys}, dataDirectory)
 }
 
+// CheckUninitialized fails if Init has run for keys.
+func CheckUninitialized(keys *keystore.Store) error {
+	return node.CheckUninitialized(vfs.Default, keys.Directory())
+}
+
+// UndoInit removes the files of Init. keys must have signed nothing.
+func UndoInit(keys *keystore.Store, dataDirectory string) error {
+	return node.UndoInit(vfs.Default, keys.Directory(), dataDirectory)
+}
+
 // New returns a replica of application that does nothing before Run.
 func New[State, Effects any](config Config, application Application[State, Effects]) (*Replica, error) {
 	trust, err := config.Keys.LoadTrust()

@@ -24,8 +24,8 @@ func CreateManagerKeys(keyDirectory, name, address string) (*api.Manager, error)
 // InitializeManager binds one of the four first managers to the cluster of trust and creates its signing journal.
 // backupPath is empty unless the cluster is restored from a backup.
 //
-// It works once for a key directory. A second, empty journal would let the manager vote again in views in which it has
-// voted.
+// It succeeds once for a key directory. A second, empty journal would let the manager vote again in views in which it has
+// voted. The keys are bound in the last step, so a call that fails or is killed can be repeated.
 func InitializeManager(keyDirectory, dataDirectory string, trust *certificate.Trust, backupPath string) error {
 	keys, err := openUnboundKeys(keyDirectory, dataDirectory)
 	if err != nil {
@@ -43,10 +43,7 @@ func InitializeManager(keyDirectory, dataDirectory string, trust *certificate.Tr
 	if err := extractSnapshot(backupPath, snapshotPath, trust); err != nil {
 		return err
 	}
-	if err := keys.SaveTrust(trust); err != nil {
-		return err
-	}
-	return manager.Init(keyDirectory, dataDirectory, snapshotPath)
+	return manager.Init(keys, trust, dataDirectory, snapshotPath)
 }
 
 // InitializeLearner binds a manager that will replace another one to the cluster of trust.
@@ -71,6 +68,9 @@ func openUnboundKeys(keyDirectory, dataDirectory string) (*keystore.Store, error
 		return nil, fmt.Errorf("the keys in %s already belong to cluster %s; start the manager, which catches up by itself if its data is lost",
 			keyDirectory, bound.ClusterID())
 	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := keys.DiscardStagedTrust(func() error { return manager.UndoInit(keys, dataDirectory) }); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(dataDirectory)

@@ -33,12 +33,8 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) error {
 	if index < 0 || trust.Current().Epoch() != 1 {
 		return errors.New("only a manager of the genesis is initialized; any other starts with an empty data directory")
 	}
-	for _, path := range [...]string{storage.ListJournalFiles(GetJournalPath(fs, keys.Directory()))[0], getMarkPath(fs, keys.Directory())} {
-		if _, err := fs.Stat(path); err == nil {
-			return fmt.Errorf("these keys were initialized before; with an empty data directory the manager catches up by itself: %w", os.ErrExist)
-		} else if !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
+	if err := CheckUninitialized(fs, keys.Directory()); err != nil {
+		return err
 	}
 	log, err := storage.CreateLog(fs, GetLogDirectory(fs, dataDirectory))
 	if err != nil {
@@ -50,6 +46,18 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) error {
 		return err
 	}
 	return errors.Join(retireMark(fs, keys.Directory()), journal.file.Close())
+}
+
+// CheckUninitialized returns an error that matches os.ErrExist if keyDirectory has a signing journal or a mark.
+func CheckUninitialized(fs vfs.FS, keyDirectory string) error {
+	for _, path := range [...]string{storage.ListJournalFiles(GetJournalPath(fs, keyDirectory))[0], getMarkPath(fs, keyDirectory)} {
+		if _, err := fs.Stat(path); err == nil {
+			return fmt.Errorf("these keys were initialized before; with an empty data directory the manager catches up by itself: %w", os.ErrExist)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Open restores a Node from its directories, and passes the committed state to the application. Lost or damaged data

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,6 +45,8 @@ type Store struct {
 	mutex sync.Mutex
 	// keys is never empty, and ordered from oldest to newest.
 	keys []*Keys
+	// stagedTrust is set between StageTrust and CommitTrust.
+	stagedTrust atomic.Pointer[certificate.Trust]
 }
 
 // Create generates a manager's first keys in directory, and returns its public identity.
@@ -134,6 +137,9 @@ func (s *Store) Directory() string { return s.directory }
 
 // LoadTrust reads and verifies the trust chain. Before the first SaveTrust, the error matches os.ErrNotExist.
 func (s *Store) LoadTrust() (*certificate.Trust, error) {
+	if staged := s.stagedTrust.Load(); staged != nil {
+		return staged, nil
+	}
 	path := s.getPath(trustFileName)
 	encoded, err := storage.ReadFile(s.fs, path)
 	if err != nil {
