@@ -34,7 +34,7 @@ func VerifyBackup(path string, snapshot io.Writer) (*client.BackupInfo, error) {
 
 // CreateRestoredCluster defines a new cluster of managers that starts from backup, with admin as an administrator. It
 // writes the administrator's files to directory and returns the new configuration. If directory already holds that
-// cluster, it returns the existing configuration.
+// cluster, it writes the missing files and returns that cluster's configuration.
 //
 // With replacesRecoveryKey it generates a recovery key, which opens none of the backup's secrets. Otherwise the old
 // cluster's key stays.
@@ -51,28 +51,53 @@ func CreateRestoredCluster(
 func defineRestoredCluster(
 	directory string, admin client.Config, backup *client.BackupInfo, managers []*api.Manager, replacesRecoveryKey bool,
 ) (client.Config, error) {
-	configPath, recoveryKey := filepath.Join(directory, AdminConfigFile), backup.Trust.Genesis().RecoveryKey
-	existing, err := client.LoadConfig(configPath)
-	if err == nil {
-		genesis := existing.Trust.Genesis()
+	configPath, trustPath := filepath.Join(directory, AdminConfigFile), filepath.Join(directory, TrustFile)
+	recoveryKey := backup.Trust.Genesis().RecoveryKey
+	checkGenesis := func(path string, genesis *api.Genesis) error {
 		if !bytes.Equal(genesis.RestoredSnapshotDigest, backup.Digest[:]) || !slices.EqualFunc(genesis.Managers.Managers, managers, (*api.Manager).EqualVT) {
-			return client.Config{}, fmt.Errorf("%s belongs to another cluster and is not overwritten", configPath)
+			return fmt.Errorf("%s belongs to another cluster and is not overwritten", path)
 		}
 		if bytes.Equal(genesis.RecoveryKey, recoveryKey) == replacesRecoveryKey {
-			return client.Config{}, fmt.Errorf("%s belongs to a restore with another choice of recovery key and is not overwritten", configPath)
+			return fmt.Errorf("%s belongs to a restore with another choice of recovery key and is not overwritten", path)
 		}
-		return existing, nil
+		return nil
+	}
+	existing, err := client.LoadConfig(configPath)
+	if err == nil {
+		return existing, checkGenesis(configPath, existing.Trust.Genesis())
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return client.Config{}, err
 	}
-	if replacesRecoveryKey {
-		recoveryKey = nil
+	trust, err := LoadTrust(trustPath)
+	if err == nil {
+		if err = checkGenesis(trustPath, trust.Genesis()); err == nil {
+			err = completeAdminDirectory(directory, admin, trust, replacesRecoveryKey)
+		}
+	} else if errors.Is(err, fs.ErrNotExist) {
+		if replacesRecoveryKey {
+			recoveryKey = nil
+		}
+		_, err = createAdminDirectory(directory, admin.Name, admin.Key, managers, recoveryKey, backup.Digest[:])
 	}
-	if _, err := createAdminDirectory(directory, admin.Name, admin.Key, managers, recoveryKey, backup.Digest[:]); err != nil {
+	if err != nil {
 		return client.Config{}, err
 	}
 	return client.LoadConfig(configPath)
+}
+
+// completeAdminDirectory writes the files that createAdminDirectory writes after TrustFile, which holds trust.
+func completeAdminDirectory(directory string, admin client.Config, trust *certificate.Trust, hasNewRecoveryKey bool) error {
+	publicKey := admin.Key.Public()
+	if !slices.ContainsFunc(trust.Genesis().Administrators, (&api.Administrator{Name: admin.Name, Key: publicKey[:]}).EqualVT) {
+		return fmt.Errorf("%s belongs to a restore by another administrator and is not overwritten", filepath.Join(directory, TrustFile))
+	}
+	if hasNewRecoveryKey {
+		if err := commitRecoveryKey(directory, trust); err != nil {
+			return err
+		}
+	}
+	return saveAdminFiles(directory, admin.Name, admin.Key, trust)
 }
 
 // extractSnapshot checks that backupPath is the backup that the genesis of trust names, or empty if it names none,
