@@ -22,6 +22,9 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	}
 	next, err := normalize(operation.GetSpec())
 	if err != nil {
+		if !o.store.IsBelowLevel4() {
+			err = spec.HideVariableValues(operation.GetSpec(), err)
+		}
 		return 0, rejection.WrapInvalid(err)
 	}
 	existing, _ := o.store.FindServiceByName(next.GetName())
