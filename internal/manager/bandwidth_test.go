@@ -54,15 +54,21 @@ func countDownWorkers(cluster *testcluster.Cluster) (count uint64) {
 // idle timeout of a stream and the heartbeat timeout.
 func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	t.Parallel()
+	runVirtualSubtest(t, "virtual time", checkLargeDeployOnSlowLinks)
+}
+
+func checkLargeDeployOnSlowLinks(t *testing.T, start testcluster.StartFunc) {
 	const workerCount, specBytes, linkBytesPerSecond = 96, 64 << 10, 384 << 10
 	var uplinks [certificate.ManagerCount]netem.Uplink
 	var lostLeaseCount atomic.Int64
-	cluster := testcluster.Start(t, testcluster.Options{
+	// The virtual clock stops when the test ends, so the uplinks must have sent their queues by then.
+	t.Cleanup(func() { time.Sleep(time.Minute) })
+	cluster := start(testcluster.Options{
 		Workers: workerCount, Logger: slog.New(leaseLossCounter{&lostLeaseCount}),
 		ConfigureManager: func(index int, config *manager.Config) {
 			config.Listener = uplinks[index].WrapListener(config.Listener)
-			config.Network = transport.NewNetwork(uplinks[index].Dial)
 		},
+		WrapDial: func(index int, dial transport.DialFunc) transport.DialFunc { return uplinks[index].WrapDial(dial) },
 	})
 	// The spec commits first, so that the blocks stay small and only assignment updates load the links.
 	operation := newDeployOperation(0)

@@ -41,6 +41,8 @@ type Options struct {
 	AllowCommands bool
 	// WrapNetwork, if set, wraps a manager's network at each of its starts.
 	WrapNetwork func(index int, network transport.Network) transport.Network
+	// WrapDial may wrap the function with which a manager opens its connections.
+	WrapDial func(index int, dial transport.DialFunc) transport.DialFunc
 	// ConfigureManager, if set, may change a manager's configuration at each of its starts.
 	ConfigureManager func(index int, config *manager.Config)
 	// Logger receives all logs. By default they go to a file whose end is printed if the test fails.
@@ -50,7 +52,11 @@ type Options struct {
 	inMemory bool
 }
 
-func (o Options) configureManager(index int, config *manager.Config) {
+func (c *Cluster) configureManager(index int, config *manager.Config) {
+	o := c.options
+	if o.WrapDial != nil {
+		config.Network = transport.NewNetwork(o.WrapDial(index, c.nodes.DialSocket))
+	}
 	if o.WrapNetwork != nil {
 		config.Network = o.WrapNetwork(index, config.Network)
 	}
@@ -84,7 +90,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	var err error
 	c.nodes, err = inprocess.Create(inprocess.Config{
-		Directory: c.directory, Version: "test", Logger: c.options.Logger, ConfigureManager: options.configureManager,
+		Directory: c.directory, Version: "test", Logger: c.options.Logger, ConfigureManager: c.configureManager,
 		InMemory: options.inMemory, OnFailure: func(err error) { t.Error(err) },
 	})
 	require.NoError(t, err)

@@ -38,6 +38,13 @@ func (u *Uplink) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return u.wrapConnection((&net.Dialer{}).DialContext(ctx, "tcp", address))
 }
 
+// WrapDial returns a function that calls dial, and whose connections send through u.
+func (u *Uplink) WrapDial(dial func(context.Context, string) (net.Conn, error)) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return u.wrapConnection(dial(ctx, address))
+	}
+}
+
 // WrapListener returns a listener whose connections send through u.
 func (u *Uplink) WrapListener(listener net.Listener) net.Listener { return uplinkListener{listener, u} }
 
