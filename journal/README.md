@@ -265,6 +265,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [sec-6-quota-gaps](sec-6-quota-gaps.md): a key can exceed its quotas (open).
 - [sec-7-rights-of-a-removed-key](sec-7-rights-of-a-removed-key.md): rights outlast a removed key (open).
 - [sec-8-earlier-token](sec-8-earlier-token.md): an earlier token enrolled a removed worker again.
+- [sec-9-rejection-hides-value](sec-9-rejection-hides-value.md): a rejection event holds no value of an environment variable.
 - [sec-9-variable-in-rejection](sec-9-variable-in-rejection.md): a rejection event holds an environment variable's value (open).
 - [sec-10-events-follow-name](sec-10-events-follow-name.md): a new key reads the events of a removed operator (open).
 - [sec-11-rejections-name-services](sec-11-rejections-name-services.md): rejections name other teams' services (open).
@@ -303,6 +304,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-nondeterministic-tests](test-3-nondeterministic-tests.md): some tests draw new seeds or depend on wall time (open).
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
+- [test-3-slow-links-on-wall-time](test-3-slow-links-on-wall-time.md): the test of a deploy on slow links depended on the machine's load.
 - [test-4-generator-gaps](test-4-generator-gaps.md): the generators lack the operations that broke (open).
 - [test-4-richer-histories](test-4-richer-histories.md): the generated histories lacked what broke.
 - [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
@@ -319,6 +321,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed.
 - [tool-9-restored-task-ids](tool-9-restored-task-ids.md): two restores of one backup used the same task IDs.
 - [tool-10-failed-manager-init](tool-10-failed-manager-init.md): a failed `manager init` cannot be repeated (open).
+- [tool-10-keys-bound-last](tool-10-keys-bound-last.md): a failed `manager init` can be repeated.
 - [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fires for a global service that is down (open).
 - [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
 - [tool-13-interrupted-join](tool-13-interrupted-join.md): an interrupted join lost the enrolment.
@@ -327,6 +330,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): a manager with a hung disk stayed ready and `voting`.
 - [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage is refused if one survivor had been offline (open).
 - [tool-18-killed-restore](tool-18-killed-restore.md): a restore that is killed between its files does not resume (open).
+- [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.
 - [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage fails before a new epoch has a certificate (open).
 - [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
 - [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
