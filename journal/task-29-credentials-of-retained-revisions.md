@@ -2,11 +2,12 @@
 
 Found by a developer (a model), by reading the code.
 
-**Trigger.** A rollback after a rotation of registry credentials.
+**Trigger.** A rollback after a rotation of registry credentials, or `service update` after their rollback.
 
-**Effect.** The older revision pulls with the old credentials.
+**Effect.** The older revision pulls with the old credentials, or the update with the newest.
 
-**Cause.** Retained revisions and the fallback keep their version of the credentials.
+**Cause.** Retained revisions and the fallback keep their version of the credentials. `applyImageOptions` can rebuild an inherited reference without
+its version.
 
 **Not fixed yet.** No fix was attempted.
 

@@ -1,13 +1,15 @@
 # TOOL-19: a salvage fails before a new epoch has a certificate (open)
 
-Found by a developer (a model), by reading the code.
+Found by an independent tester of consensus (a model).
 
-**Trigger.** A salvage before a new epoch's first certificate.
+**Trigger.** Two managers are lost between a replacement and the new epoch's first commit.
 
-**Effect.** The salvage fails.
+**Effect.** Every salvage fails.
 
-**Cause.** The proof of the salvage's header must be of the current epoch.
+**Cause.** The proof is verified against the current manager set, but the highest certificate ended the previous epoch. Without votes, the salvage
+also names a block of the old epoch, which the new core does not know.
 
 **Not fixed yet.** No fix was attempted.
 
-**Test.** No script shows it: found by reading the code, and not reproduced.
+**Test.** `TestKnownIssues` expects `operations/salvage-after-reconfiguration.py`, `operations/salvage-after-reconfiguration-with-vote.py` in
+`internal/e2e/knownissues/testdata` to fail.

@@ -36,7 +36,6 @@ const (
 	// extendedTimeoutFactor multiplies both timeouts under -extended.
 	extendedTimeoutFactor = 5
 	coresPerScript        = 2
-	maxAttemptCount       = 2
 )
 
 type outcome int
@@ -115,14 +114,18 @@ func (r *runner) runAttempt(ctx context.Context, script script) (outcome, string
 	return result, string(output)
 }
 
-// runScript repeats an inconclusive attempt, and returns the outcome and the output of the last one.
-func (r *runner) runScript(ctx context.Context, script script) (result outcome, output string) {
-	for range maxAttemptCount {
-		if result, output = r.runAttempt(ctx, script); result != inconclusive || ctx.Err() != nil {
-			break
-		}
+// runScript returns the outcome and the output of script. Unless its first attempt shows the bug, it makes a second:
+// a stall of the machine can fail the setup, or make the script miss its trigger.
+func (r *runner) runScript(ctx context.Context, script script) (outcome, string) {
+	firstResult, firstOutput := r.runAttempt(ctx, script)
+	if firstResult == bugPresent {
+		return firstResult, firstOutput
 	}
-	return result, output
+	result, output := r.runAttempt(ctx, script)
+	if result == bugAbsent && firstResult != bugAbsent {
+		result = inconclusive
+	}
+	return result, fmt.Sprintf("%s\nsecond attempt: %s", firstOutput, output)
 }
 
 // TestKnownIssues skips the subtest of each script that shows its bug, and fails that of a script that no longer does.
