@@ -121,6 +121,7 @@ func TestCrashLoopShowsInCountsAndInFewEvents(t *testing.T) {
 }
 
 func TestWorkerWithoutALeaseBlocksNoScaleOrUpdate(t *testing.T) {
+	checkConditionBlocksNoScaleOrUpdate(level3Reporter{t}, &statepb.WorkerCondition{LacksLease: true})
 	checkConditionBlocksNoScaleOrUpdate(t, &statepb.WorkerCondition{LacksLease: true})
 }
 
@@ -128,7 +129,7 @@ func TestWorkerWithoutAnEngineBlocksNoScaleOrUpdate(t *testing.T) {
 	checkConditionBlocksNoScaleOrUpdate(t, &statepb.WorkerCondition{LacksEngine: true})
 }
 
-func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *statepb.WorkerCondition) {
+func checkConditionBlocksNoScaleOrUpdate(t reporter, fault *statepb.WorkerCondition) {
 	for _, isGlobal := range []bool{false, true} {
 		for _, hasStarted := range []bool{false, true} {
 			s, service := newRegionalSimulation(t, 3), makeServiceSpec("web", "v1", 3)
@@ -138,8 +139,9 @@ func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *statepb.WorkerCond
 			if s.deployService(service); hasStarted {
 				s.runUntilSettled()
 			}
-			if s.setCondition(fault); fault.LacksLease {
-				// The managers report a worker as unresponsive if its lease stays missing.
+			// From level 4 a missing lease acts only once the managers report the worker as unresponsive, as they do if it lasts.
+			goesDown := fault.LacksLease && getFeatureLevel(t) >= 4
+			if s.setCondition(fault); goesDown {
 				s.setWorkersDown(true, 0)
 			}
 			for _, image := range []string{"v1", "v2"} {
@@ -151,7 +153,7 @@ func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *statepb.WorkerCond
 					})...)
 				}
 				// A global service has no replica on an evicted worker.
-				info, expectedCount := s.getService("web"), uint32(3-store.CountIf(isGlobal && fault.LacksLease))
+				info, expectedCount := s.getService("web"), uint32(3-store.CountIf(isGlobal && goesDown))
 				s.require(info.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_UPDATING && info.GetStoppingTasks() == 0 &&
 					info.GetUpdatedTasks()+info.GetPendingTasks() == expectedCount && info.GetPendingTasks() <= uint32(store.CountIf(isGlobal)), "service: %v", info)
 			}

@@ -24,12 +24,22 @@ func TestWorkerWithoutALeaseKeepsItsTasksAndGetsNoNewOnes(t *testing.T) {
 	s.requireChanges(s.setCondition(&statepb.WorkerCondition{}), 2, 0, continuation)
 }
 
+// From level 4, a missing lease alone stops no task.
+func TestStopForAMissingLeaseIsNotAttributedToACommandOfTheSameBlock(t *testing.T) {
+	checkStopIsNotAttributedToACommand(level3Reporter{t}, &statepb.WorkerCondition{LacksLease: true})
+}
+
 func TestStopForAMissingEngineIsNotAttributedToACommandOfTheSameBlock(t *testing.T) {
+	checkStopIsNotAttributedToACommand(t, &statepb.WorkerCondition{LacksEngine: true})
+}
+
+func checkStopIsNotAttributedToACommand(t reporter, condition *statepb.WorkerCondition) {
 	s := newRegionalSimulation(t, 1)
 	s.deployService(makeServiceSpec("web", "v1", 1))
 	s.setAvailability("worker-0", pause)
 	s.requireChanges(s.runBlock(func(o *Orchestrator) {
-		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: newReader(o).GetWorkerSpec(0).GetKey(), LacksEngine: true})
+		condition.WorkerKey = newReader(o).GetWorkerSpec(0).GetKey()
+		o.SetWorkerCondition(condition)
 		s.submitAvailability(o, "worker-0", active)
 	}).TaskChanges, 0, 1, api.CauseKind_CAUSE_KIND_WORKER_UP)
 }
