@@ -126,10 +126,13 @@ func (e *Engine) Stop() error {
 	return nil
 }
 
-// Signal sends a signal to dockerd, such as SIGSTOP.
+// Signal sends a signal to dockerd. After SIGSTOP, it waits until every thread has stopped.
 func (e *Engine) Signal(signal syscall.Signal) error {
 	if !e.process.IsRunning() {
 		return os.ErrProcessDone
+	}
+	if signal == syscall.SIGSTOP {
+		return child.Pause(e.process)
 	}
 	e.process.Signal(signal)
 	return nil
