@@ -192,6 +192,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-25-rename-without-prune](loss-25-rename-without-prune.md): a rename without `--prune` can start on an empty volume (open).
 - [loss-26-damaged-event-segment](loss-26-damaged-event-segment.md): a damaged event segment passes the check before a wipe (open).
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (open).
+- [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (open).
+- [loss-29-override-of-included-volume](loss-29-override-of-included-volume.md): an override file does not replace an included volume (open).
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
@@ -214,6 +216,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-20-dry-run](client-20-dry-run.md): `DryRun` and `Execute` disagreed.
 - [client-21-applied-without-receipt](client-21-applied-without-receipt.md): an outcome can be `applied` without a receipt (open).
 - [client-22-removal-waits-by-name](client-22-removal-waits-by-name.md): `service rm` waits for whichever service has the name (open).
+- [client-23-external-reference-disowns-secret](client-23-external-reference-disowns-secret.md): an external reference takes a secret from its stack (open).
+- [client-24-valid-stacks-refused](client-24-valid-stacks-refused.md): four kinds of valid stack files are refused (open).
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): one unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -257,6 +261,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-17-vxlan-source-address](net-17-vxlan-source-address.md): a VXLAN device keeps an old source address (open).
 - [net-18-virtual-address-reuse](net-18-virtual-address-reuse.md): a removed service's virtual address is reused at once (open).
 - [net-19-blocked-tunnel-of-two](net-19-blocked-tunnel-of-two.md): a blocked tunnel does not impair one of two workers (open).
+- [net-20-vxlan-on-one-machine](net-20-vxlan-on-one-machine.md): VXLAN between two workers of one machine carries no traffic (open).
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
@@ -301,11 +306,15 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-27-hung-disk-hides-exit](task-27-hung-disk-hides-exit.md): a hung disk of a process worker hides a task's exit (open).
 - [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks drops the fallback (open).
 - [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials do not reach retained revisions (open).
+- [task-30-backup-service-stays-behind](task-30-backup-service-stays-behind.md): a backup service stays with its copy when its database is moved (open).
+- [task-31-down-worker-blocks-shared-volume](task-31-down-worker-blocks-shared-volume.md): one down worker blocks every new writer of a shared volume (open).
+- [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange volumes deadlock (open).
+- [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services (open).
+- [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever (open).
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
-- [test-3-nondeterministic-tests](test-3-nondeterministic-tests.md): some tests draw new seeds or depend on wall time (open).
+- [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
 - [test-3-slow-links-on-wall-time](test-3-slow-links-on-wall-time.md): the test of a deploy on slow links depended on the machine's load.
-- [test-4-generator-gaps](test-4-generator-gaps.md): the generators lack the operations that broke (open).
 - [test-4-richer-histories](test-4-richer-histories.md): the generated histories lacked what broke.
 - [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
 - [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
@@ -332,6 +341,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-18-killed-restore](tool-18-killed-restore.md): a restore that is killed between its files does not resume (open).
 - [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.
 - [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage fails before a new epoch has a certificate (open).
+- [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0 (open).
 - [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
 - [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
 - [client-targets-of-removed-service](client-targets-of-removed-service.md): Prometheus kept the targets of a removed service.
