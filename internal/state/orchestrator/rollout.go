@@ -154,11 +154,14 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 	c.effects.emitEvent("rollout.rollback", s.GetName(), message)
 }
 
-// checkFallback applies the checks of a manual rollback to an automatic one. They can fail only for an update that began
-// below feature level 4, which did not reserve the ports of fallback.
+// checkFallback refuses an automatic rollback during the transfer of a volume, and applies the checks of a manual rollback.
+// Those can fail only for an update that began below feature level 4, which did not reserve the ports of fallback.
 func (c *rolloutController) checkFallback(s *store.Service, fallback *api.Revision) error {
 	if c.store.IsBelowLevel4() {
 		return nil
+	}
+	if err := c.store.CheckVolumeTransfers(s, fallback.GetSpec()); err != nil {
+		return err
 	}
 	return c.store.CheckPortsAndNames(s, fallback.GetSpec())
 }
