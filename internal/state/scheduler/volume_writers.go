@@ -96,6 +96,7 @@ func (u *volumeUse) findLeavingWriter() *store.Task {
 	for t := range u.store.ListWriters(u.volume, u.worker, !isPassedOn) {
 		switch {
 		case u.isSibling(t):
+		case u.mount.IsShared && !isPassedOn && u.isOfRunningGlobalWriter(t):
 		case isAnyWorker && !u.mayStartOn(u.store.GetWorkerOf(t.ID)):
 		case isAnyWorker && isShared && !u.store.FindService(t.Template.ServiceID).Removed:
 		default:
@@ -103,6 +104,17 @@ func (u *volumeUse) findLeavingWriter() *store.Task {
 		}
 	}
 	return nil
+}
+
+// isOfRunningGlobalWriter reports whether t belongs to a global service that still has slots and writes the volume. Such a
+// service passes nothing on when it loses the slot of one worker.
+func (u *volumeUse) isOfRunningGlobalWriter(t *store.Task) bool {
+	s := u.store.FindService(t.Template.ServiceID)
+	if s.Removed || !s.IsGlobal() || s.Slots.Len() == 0 {
+		return false
+	}
+	mount := s.Config.Template.Data.FindMount(u.volume, t.Slot)
+	return mount != nil && mount.IsWritable
 }
 
 // isSibling reports whether t has the slot's service name, and is no reason to wait here. FindAffinity and the worker order
