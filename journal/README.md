@@ -194,6 +194,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (open).
 - [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (open).
 - [loss-29-override-of-included-volume](loss-29-override-of-included-volume.md): an override file does not replace an included volume (open).
+- [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
@@ -311,6 +312,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange volumes deadlock (open).
 - [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services (open).
 - [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever (open).
+- [task-35-down-worker-blocks-shared-volume](task-35-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
+- [task-36-volume-exchange-deadlock](task-36-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.

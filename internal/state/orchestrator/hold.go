@@ -25,7 +25,7 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 		return true
 	}
 	if t.IsServing() && c.scheduler.FindAffinity(r, t.Slot).AwaitsOthers() {
-		return true
+		return !c.isInWaitCycle(t)
 	}
 	if !t.IsServing() || !r.Template.IsContainer {
 		return false
@@ -43,6 +43,29 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 	}
 	needsPull := hasNewImage || !c.store.IsBelowLevel3()
 	return needsPull && !hasUnplacedReplicas(s) && c.findWorkerForUpdate(s, t.Slot) != nil
+}
+
+// maxWaitCycleLength bounds the number of slots that isInWaitCycle visits.
+const maxWaitCycleLength = 16
+
+// isInWaitCycle reports whether the successor of t waits, through other slots, for the exit of t itself, as when two
+// services exchange their volumes. Only the stop of t ends that wait.
+func (c *rolloutController) isInWaitCycle(t *store.Task) bool {
+	current := t
+	for range maxWaitCycleLength {
+		s := c.store.FindService(current.Template.ServiceID)
+		if s.Removed || s.GetSlot(current.Slot) == nil || current.IsStopping() {
+			return false
+		}
+		affinity := c.scheduler.FindAffinity(s.Config.ParsedRevision, current.Slot)
+		if current = affinity.Blocker; current == nil || !affinity.AwaitsOthers() {
+			return false
+		}
+		if current.ID == t.ID {
+			return true
+		}
+	}
+	return false
 }
 
 // gainsNothingByStop reports whether the stop of t, whose worker does not take its successor, would leave that successor
