@@ -193,7 +193,6 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-26-damaged-event-segment](loss-26-damaged-event-segment.md): a damaged event segment passes the check before a wipe (open).
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (open).
 - [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (open).
-- [loss-29-override-of-included-volume](loss-29-override-of-included-volume.md): an override file does not replace an included volume (open).
 - [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
@@ -217,8 +216,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-20-dry-run](client-20-dry-run.md): `DryRun` and `Execute` disagreed.
 - [client-21-applied-without-receipt](client-21-applied-without-receipt.md): an outcome can be `applied` without a receipt (open).
 - [client-22-removal-waits-by-name](client-22-removal-waits-by-name.md): `service rm` waits for whichever service has the name (open).
-- [client-23-external-reference-disowns-secret](client-23-external-reference-disowns-secret.md): an external reference takes a secret from its stack (open).
-- [client-24-valid-stacks-refused](client-24-valid-stacks-refused.md): four kinds of valid stack files are refused (open).
+- [client-25-override-keeps-env-file](client-25-override-keeps-env-file.md): `environment: !override` keeps the variables of an earlier `env_file` (open).
+- [client-26-preconditions-under-contention](client-26-preconditions-under-contention.md): simultaneous commands exhaust their attempts (open).
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): one unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -263,6 +262,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-18-virtual-address-reuse](net-18-virtual-address-reuse.md): a removed service's virtual address is reused at once (open).
 - [net-19-blocked-tunnel-of-two](net-19-blocked-tunnel-of-two.md): a blocked tunnel does not impair one of two workers (open).
 - [net-20-vxlan-on-one-machine](net-20-vxlan-on-one-machine.md): VXLAN between two workers of one machine carries no traffic (open).
+- [net-21-runtime-copy-after-downgrade](net-21-runtime-copy-after-downgrade.md): the runtime copy of the endpoints outlives a downgrade (open).
+- [net-22-ttl-during-upgrade](net-22-ttl-during-upgrade.md): a TTL in the range of the tags is refused during an upgrade (open).
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
@@ -272,7 +273,6 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [sec-7-rights-of-a-removed-key](sec-7-rights-of-a-removed-key.md): rights outlast a removed key (open).
 - [sec-8-earlier-token](sec-8-earlier-token.md): an earlier token enrolled a removed worker again.
 - [sec-9-rejection-hides-value](sec-9-rejection-hides-value.md): a rejection event holds no value of an environment variable.
-- [sec-9-variable-in-rejection](sec-9-variable-in-rejection.md): a rejection event holds an environment variable's value (open).
 - [sec-10-events-follow-name](sec-10-events-follow-name.md): a new key reads the events of a removed operator (open).
 - [sec-11-rejections-name-services](sec-11-rejections-name-services.md): rejections name other teams' services (open).
 - [sec-12-unspecified-dns-address](sec-12-unspecified-dns-address.md): `--dns 0.0.0.0` reaches the worker's loopback (open).
@@ -313,6 +313,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services (open).
 - [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever (open).
 - [task-35-down-worker-blocks-shared-volume](task-35-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
+- [task-35-global-task-after-reboot](task-35-global-task-after-reboot.md): a global task without restarts stays down after a long reboot (open).
 - [task-36-volume-exchange-deadlock](task-36-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
@@ -332,7 +333,6 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-7-unreadable-secret](tool-7-unreadable-secret.md): `stack deploy` called an unreadable secret unchanged.
 - [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed.
 - [tool-9-restored-task-ids](tool-9-restored-task-ids.md): two restores of one backup used the same task IDs.
-- [tool-10-failed-manager-init](tool-10-failed-manager-init.md): a failed `manager init` cannot be repeated (open).
 - [tool-10-keys-bound-last](tool-10-keys-bound-last.md): a failed `manager init` can be repeated.
 - [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fires for a global service that is down (open).
 - [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
@@ -341,10 +341,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-15-raise-narrows-prefix](tool-15-raise-narrows-prefix.md): the raise narrows a prefix without an event (open).
 - [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): a manager with a hung disk stayed ready and `voting`.
 - [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage is refused if one survivor had been offline (open).
-- [tool-18-killed-restore](tool-18-killed-restore.md): a restore that is killed between its files does not resume (open).
 - [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.
 - [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage fails before a new epoch has a certificate (open).
 - [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0 (open).
+- [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` does not resume (open).
 - [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
 - [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
 - [client-targets-of-removed-service](client-targets-of-removed-service.md): Prometheus kept the targets of a removed service.
