@@ -308,13 +308,11 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks drops the fallback (open).
 - [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials do not reach retained revisions (open).
 - [task-30-backup-service-stays-behind](task-30-backup-service-stays-behind.md): a backup service stays with its copy when its database is moved (open).
-- [task-31-down-worker-blocks-shared-volume](task-31-down-worker-blocks-shared-volume.md): one down worker blocks every new writer of a shared volume (open).
-- [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange volumes deadlock (open).
+- [task-31-down-worker-blocks-shared-volume](task-31-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
+- [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
 - [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services (open).
 - [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever (open).
-- [task-35-down-worker-blocks-shared-volume](task-35-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
 - [task-35-global-task-after-reboot](task-35-global-task-after-reboot.md): a global task without restarts stays down after a long reboot (open).
-- [task-36-volume-exchange-deadlock](task-36-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.

@@ -9,6 +9,6 @@ Found by an independent tester of the volumes (a model).
 **Cause.** The rollback gives the volume back to the old service, so both count as running writers, which are not drawn to one worker and do not wait
 for each other.
 
-**Not fixed yet.** No fix was attempted.
+**Partly fixed.** [LOSS-30](loss-30-rollback-during-volume-transfer.md) fixes the automatic rollback. By reading, a manual rollback and a scale-up of the old service remain.
 
-**Test.** `TestKnownIssues` expects `volumes/rollback-during-volume-transfer.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** The remainder has no reproduction yet.

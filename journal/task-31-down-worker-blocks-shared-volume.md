@@ -1,13 +1,14 @@
-# TASK-31: one down worker blocks every new writer of a shared volume (open)
+# TASK-31: a down worker of a global service blocks new writers of its shared volume
 
 Found by an independent tester of the volumes (a model).
 
-**Trigger.** A worker of a global service with a shared volume is down.
+**Effect.** A new service with the same shared mount stayed pending until the worker returned or was removed.
 
-**Effect.** No new writer of that volume starts.
+**Cause.** The eviction deletes the global slot, so its lost task counted as leaving the volume.
 
-**Cause.** The eviction deletes the global slot, so `HasLeftVolume` takes the lost task for a leaving writer. Release 0.3.0 does not have this bug.
+**Fix.** A global service that still has slots and writes the volume is no reason to wait. A replicated service that is scaled down while the
+worker is down still is.
 
-**Not fixed yet.** No fix was attempted.
+**Test.** `TestLostTaskOfAGlobalServiceDoesNotBlockItsSharedVolume`.
 
-**Test.** `TestKnownIssues` expects `volumes/down-worker-blocks-shared-volume.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Still open.** By reading, a scale-down or the next run of a job still waits for a writer on a down worker. That has no reproduction yet.

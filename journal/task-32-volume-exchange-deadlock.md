@@ -1,14 +1,11 @@
-# TASK-32: two services that exchange volumes deadlock (open)
+# TASK-32: two services that exchange their volumes deadlock
 
 Found by an independent tester of the volumes (a model).
 
-**Trigger.** Two services exchange their volumes in one deploy.
+**Effect.** Each service waited for the other's old task, and no task was told to stop.
 
-**Effect.** Each waits for the other's old task for ever.
+**Cause.** `pullsBeforeStop` kept an old task while its successor waited for another slot.
 
-**Cause.** `pullsBeforeStop` keeps the old task while the slot awaits others, and that task blocks the other slot. Release 0.3.0 does not have this
-bug.
+**Fix.** An old task stops first if its successor waits for it through a cycle of up to 16 slots. The cost is that this replica is down during the pull.
 
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `volumes/volume-exchange-deadlocks.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestServicesExchangeTheirVolumes`.

@@ -32,7 +32,7 @@ const (
 
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
-	{id: "LOSS-28", scripts: []script{{path: "volumes/rollback-during-volume-transfer.sh", dependsOnTiming: true}}},
+	{id: "LOSS-28", noScriptReason: "the remainder of a fix, found by reading"},
 	{id: "LOSS-24", scripts: []script{{path: "operations/lost-worker-directory-two-writers.py", dependsOnTiming: true}}},
 	{id: "LOSS-25", noScriptReason: remainderOfFix},
 	{id: "LOSS-13", noScriptReason: remainderOfFix},
@@ -52,8 +52,7 @@ var knownIssues = []knownIssue{
 	{id: "HALT-23", noScriptReason: "reported by a review, and not reproduced on this code"},
 	{id: "HALT-24", noScriptReason: "each was measured once, and no script was written"},
 	{id: "HALT-17", noScriptReason: "recorded earlier, and not tried again"},
-	{id: "TASK-31", scripts: []script{{path: "volumes/down-worker-blocks-shared-volume.sh", isExtended: true}}},
-	{id: "TASK-32", scripts: []script{{path: "volumes/volume-exchange-deadlocks.sh"}}},
+	{id: "TASK-31", noScriptReason: "the remainder of a fix, found by reading"},
 	{id: "TASK-33", scripts: []script{{path: "volumes/removed-service-blocks-host-path.sh"}}},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
 	{id: "TASK-27", scripts: []script{{path: "operations/hung-worker-disk-hides-exit.py", isExtended: true}}},
