@@ -1,6 +1,7 @@
 package api
 
 import (
+	"path"
 	"slices"
 	"strings"
 )
@@ -36,6 +37,15 @@ func (m *Mount) ResolveScope() MountScope {
 		return MountScope_MOUNT_SCOPE_DISPOSABLE
 	}
 	return MountScope_MOUNT_SCOPE_LOCAL
+}
+
+// NamesSockets reports whether m binds a host path that is mounted for its sockets: one that ends in .sock or .socket,
+// /dev/log, or one in /run. A read-only mount of any other path has its sockets hidden.
+func (m *Mount) NamesSockets() bool {
+	source := path.Clean(m.GetSource())
+	isRuntimePath := strings.HasPrefix(source+"/", "/run/") || strings.HasPrefix(source+"/", "/var/run/")
+	isSocket := path.Ext(source) == ".sock" || path.Ext(source) == ".socket" || source == "/dev/log"
+	return m.GetType() == MountType_MOUNT_TYPE_BIND && (isRuntimePath || isSocket)
 }
 
 // UsesPlugin reports whether m has another volume driver than the engine's own.

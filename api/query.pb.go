@@ -471,6 +471,9 @@ const (
 	EventStream_EVENT_STREAM_TASKS EventStream = 5
 	// The ends of the tasks that scaling has stopped. They are apart so that a scaler cannot displace those of other tasks.
 	EventStream_EVENT_STREAM_SCALE_DOWNS EventStream = 6
+	// From feature level 3: the applied operations that exceed their key's share of the first two streams. They are apart so
+	// that no key can displace another's events. A cluster lists this stream only once it has an event.
+	EventStream_EVENT_STREAM_OVERFLOW EventStream = 7
 )
 
 // Enum value maps for EventStream.
@@ -483,6 +486,7 @@ var (
 		4: "EVENT_STREAM_CLUSTER",
 		5: "EVENT_STREAM_TASKS",
 		6: "EVENT_STREAM_SCALE_DOWNS",
+		7: "EVENT_STREAM_OVERFLOW",
 	}
 	EventStream_value = map[string]int32{
 		"EVENT_STREAM_UNSPECIFIED": 0,
@@ -492,6 +496,7 @@ var (
 		"EVENT_STREAM_CLUSTER":     4,
 		"EVENT_STREAM_TASKS":       5,
 		"EVENT_STREAM_SCALE_DOWNS": 6,
+		"EVENT_STREAM_OVERFLOW":    7,
 	}
 )
 
@@ -3347,7 +3352,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x1dEND_REASON_WORKER_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10END_REASON_MOVED\x10\n" +
 	"\x12\x17\n" +
-	"\x13END_REASON_CANCELED\x10\v*\xcc\x01\n" +
+	"\x13END_REASON_CANCELED\x10\v*\xe7\x01\n" +
 	"\vEventStream\x12\x1c\n" +
 	"\x18EVENT_STREAM_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EVENT_STREAM_ACCESS\x10\x01\x12\x19\n" +
@@ -3355,7 +3360,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x17EVENT_STREAM_REJECTIONS\x10\x03\x12\x18\n" +
 	"\x14EVENT_STREAM_CLUSTER\x10\x04\x12\x16\n" +
 	"\x12EVENT_STREAM_TASKS\x10\x05\x12\x1c\n" +
-	"\x18EVENT_STREAM_SCALE_DOWNS\x10\x06B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x18EVENT_STREAM_SCALE_DOWNS\x10\x06\x12\x19\n" +
+	"\x15EVENT_STREAM_OVERFLOW\x10\aB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_api_query_proto_rawDescOnce sync.Once

@@ -1390,7 +1390,7 @@ func (x *NetworkAttachment) GetInternal() bool {
 type Grant struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	// Sorted. Each is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH,
+	// Sorted. Each is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH, socket:PATH,
 	// external-volume:NAME or volume-driver:NAME, or from feature level 3 sysctl:NAME, ulimit:NAME, port:NUMBER/PROTOCOL
 	// or long-stop.
 	Permissions   []string `protobuf:"bytes,2,rep,name=permissions,proto3" json:"permissions,omitempty"`

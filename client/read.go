@@ -69,7 +69,7 @@ func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query
 		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
 			return nil, page.height, &RejectedError{Code: result.Code, Message: result.Message}
 		}
-		if err := checkEventFilters(query, result.Events); err != nil {
+		if err := checkLevel1EventFilters(query, result.Events); err != nil {
 			return nil, page.height, err
 		}
 		itemCount := countItems(query.Kind, result)

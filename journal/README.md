@@ -14,6 +14,10 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [design-review](design-review.md): a review for duplicated logic and for pages that lagged the code.
 - [protocol-and-security-review](protocol-and-security-review.md): a review of the protocol and of security, and its findings.
 - [guards-review](guards-review.md): a review of operator bounds, approvals, the event history, the byte budget and four changed fault tests.
+- [policy-review](policy-review.md): three more reviews, of early blocks, the leader policy, concentrators and the restore.
+- [execution-queues](execution-queues.md): queues of blocks at followers, and managers of unequal speed.
+- [resource-rules-review](resource-rules-review.md): a review of the resource rules, its five faults, and why reads are refused under loss.
+- [worker-channel-review](worker-channel-review.md): a review of the workers' channel, trunks, the client channel and recoveries, and the halt that it found.
 - [wrong-results-review](wrong-results-review.md): a review of the remaining wrong results, and of the docker driver.
 
 ## Consensus and leaders
@@ -26,6 +30,8 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [pipelined-views-review](pipelined-views-review.md): an independent review of that protocol.
 - [leader-policy](leader-policy.md): who leads, and when a leader is skipped.
 - [certified-round-trips](certified-round-trips.md): the third leader policy, its first review, and what one manager can still falsify.
+- [early-blocks](early-blocks.md): the successor proposes before the lock, and why not longer terms.
+- [false-depositions](false-depositions.md): limits that follow the jitter, slow leaders that finish their term, and room for small commands.
 - [expensive-blocks](expensive-blocks.md): a leader that delays commands by keeping its followers busy.
 - [block-budgets](block-budgets.md): who pays for a block that waits for execution, and an adversary that fills such limits.
 
@@ -54,12 +60,14 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [orchestrator-invariants](orchestrator-invariants.md): the invariants that exposed wrong decisions of the orchestrator.
 - [eviction-delay](eviction-delay.md): why an eviction waits 3 s.
 - [eviction-after-outages](eviction-after-outages.md): evictions after shared outages, and workers without a lease.
+- [outdated-lease-reports](outdated-lease-reports.md): why the setup of a large fleet moved healthy tasks.
 - [status-signatures](status-signatures.md): two witnesses or workers' signatures.
 - [witness-reports](witness-reports.md): reports that a leader can delay or replay.
 - [sessions-and-unknown-outcomes](sessions-and-unknown-outcomes.md): applying each command exactly once and in order.
 - [result-eviction-and-cancellation](result-eviction-and-cancellation.md): the results of exited clients, and commands that apply late.
 - [replacement-in-the-state](replacement-in-the-state.md): replacing a manager in several commands.
 - [feature-level-2](feature-level-2.md): keeping level 1 exact, and every level deterministic.
+- [level-1-rules](level-1-rules.md): moving the checks for level 1 out of the current logic.
 - [event-history](event-history.md): an event history that a stolen key cannot flush.
 - [task-history](task-history.md): recording why each task ended.
 
@@ -68,6 +76,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [manager](manager.md): valid blocks, reports, leases and the manager's costs.
 - [signature-verification](signature-verification.md): verifying commands singly or in batches.
 - [order-push](order-push.md): assignment updates from all four managers, or from the nearest.
+- [concentrators](concentrators.md): the workers' connections in other processes, and what then limits ten times the fleet.
 - [order-pacing](order-pacing.md): assignment updates on a saturated link.
 - [pushed-shares](pushed-shares.md): sending secret shares with the assignment update.
 
@@ -90,6 +99,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [task-supervisor](task-supervisor.md): a supervisor process that outlives the agent.
 - [docker-driver](docker-driver.md): running real containers.
 - [container-outcomes](container-outcomes.md): jobs, unhealthy tasks, cached private images, queued pulls and the default driver.
+- [unsafe-defaults](unsafe-defaults.md): an image's volumes, shared volume names, late crashes, sockets and cached layers.
 - [pull-before-stop](pull-before-stop.md): pulling the new image before an update stops the old task.
 - [stop-delay](stop-delay.md): the delay before the stop signal.
 - [service-data-path](service-data-path.md): an overlay network, or translation to host ports.
@@ -113,6 +123,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 - [consensus-model](consensus-model.md): checking the voting rules exhaustively.
 - [simulator](simulator.md): the deterministic simulator.
+- [schedule-search](schedule-search.md): a forking adversary, a search from rare states, and what they find in release 0.2.0.
 - [adaptive-adversary](adaptive-adversary.md): a simulated adversary that reacts to what it sees.
 - [strategy-search](strategy-search.md): searching for the faulty manager that causes the most delay.
 - [lab](lab.md): the lab's network delay, its effect latency, and what its checker trusts.
@@ -128,12 +139,15 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [baseline](baseline.md): the first commit that could be measured.
 - [manager-cpu](manager-cpu.md): a manager's CPU time, idle and at peak load.
 - [manager-wakeups](manager-wakeups.md): reports that wait for a block of commands, direct writes, and the lab's share of a manager's CPU time.
+- [bulk-work](bulk-work.md): large services, dense workers and a full fleet beside small commands, and why fewer blocks do not pay.
 - [bulk-load](bulk-load.md): small commands beside a drain, a large deploy and a flood.
 - [execution-at-scale](execution-at-scale.md): execution at ten times the fleet.
 - [state-store](state-store.md): sealing on other processors, flat indexes, writing in place, and storms of crashes.
+- [shared-buffers](shared-buffers.md): tasks and slots in append-only buffers, and the bounds of records without pointers and of writing in place.
 - [fleet-at-ten-times](fleet-at-ten-times.md): the tail latency, the setup and the restart at that size.
 - [separate-machines](separate-machines.md): what runs on separate machines exposed.
 - [separate-machines-at-mtu-1500](separate-machines-at-mtu-1500.md): BBR deposed leaders, and forwarding starved execution.
+- [long-runs-and-1000-machines](long-runs-and-1000-machines.md): an hour with faults, an hour without, and 1,000 machines.
 - [feature-timings](feature-timings.md): the features whose time grew faster than their job.
 - [peer-comparison](peer-comparison.md): comparing fairly with SwarmKit, CometBFT and etcd.
 - [release-0.1.0-figures](release-0.1.0-figures.md): the figures of release 0.1.0 on separate machines, on lossy links and for each feature.

@@ -65,3 +65,28 @@ The audit's effect is 3 ms later. It includes the wait for the next poll of `/pr
 A full round passed all 17 checks at `f926890` (seed 310) and at `03ebdb4` (seed 505), after the changes to orders, reports and shares.
 At `1206a0a` (seed 1307), a round with all 27 behaviors passed too: 38,072 commands, 7,929 reads, and a longest gap of 1.4 s. In it, `censor-large`,
 `fill-peer-budgets` and both slow behaviors counted none of their main action, so it says little about those four.
+
+## Partitions, upgrades and containers
+
+The audit had no partition and no upgrade, those four behaviors had passed without acting, and its scenario on containers was a script outside the repository.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which manager dialed a proxy | The kernel's list of sockets, or the descriptors of the five manager processes | The descriptors. The list took 40% of the audit's CPU time on a machine with 23,000 sockets. A lookup of the one socket with `netlink.SocketGet` refused every connection of one run; probably it matched other processes' bound sockets, which I did not confirm. |
+| How the faulty manager comes to lead | Certify false round trips, or give it the shortest real ones | The real ones, since a false matrix would depose every leader of the later steps. If its main action is still missing, the honest managers restart to clear their exclusions. |
+| Where the containers run | In the audit's program, or beside the tests that have private engines | Beside those tests, behind `-release-check`: they take over two minutes, which CI does not have. |
+
+The causes of the idle behaviors were plain. No command of the workload had 8 KiB, the faulty manager rarely led, and it writes its counters only every 2 s.
+Once every step had to show its action, `slow-serving` turned out to have served nothing in one round too. Its fault now repeats until it has.
+
+**The observers on containers can fail.** A drain before the raise, where volumes do not hold tasks yet, failed with "a second machine has the volume".
+With both tenants deployed on one network, the requests and the DNS queries both failed their checks.
+
+**A manager that has rejoined shows `voting` before it votes.** In the round with seed 2903, one cast no vote for 7 s after its rejoin, during which it was restarted twice. The next step cut
+the outbound links of a second manager. That one still received every vote, so it committed alone and served the receipts, while the other two could not commit, and all reads were refused
+for the 3 s of the partition. This is within the bound of P5. In 13 partitions of a cluster without rejoins, no read was refused.
+
+**The audit failed on `9756366`, and the fault was the audit's.** Evidence had just begun to bar a manager from leading for its epoch, so the step `equivocate` waited in vain for
+conflicting proposals. The behaviors of a leader now run first, and `equivocate` must count conflicting votes, which is less than before. A leader's step that evidence has made idle
+is printed and does not fail. With the same seed, 2905, and the same programs, the round then passed all 17 checks with no such step: 66,511 commands, 13,761 reads, and a longest gap of 1.5 s.
+On containers, 51,724 volume writes and 4,546 probes between networks showed no violation.

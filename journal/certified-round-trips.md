@@ -66,7 +66,7 @@ The backoff was first reset by any completed term. Among managers that each stal
 planned. It now falls by one for each full term, which gives 27 at most. The test's bound is 39, from the argument that each full term allows one failed and one
 short term. I had first guessed twice the planned number, before the short terms came back.
 
-**Not fixed.** At 0.1% loss, one retransmission on a link of 50 ms exceeds the 45 ms, so a faulty manager that seconds every complaint got an honest leader deposed
+**Not fixed at first** ([later](false-depositions.md)). At 0.1% loss, one retransmission on a link of 50 ms exceeds the 45 ms, so a faulty manager that seconds every complaint got an honest leader deposed
 three times in two minutes, at a p99 of 93 ms. A timeout above the round trip would miss the goal of 150 ms for a failed leader.
 
 The 20 constants do not count a few ratios in the code, such as the half second as half of the short term, nor the pool's limits for large commands.
@@ -81,7 +81,7 @@ round trips drawn from 20 to 60 ms, and in six of them one region is at 200 ms. 
 | 24 within 60 ms | at most 12 ms | at most 22 ms | none |
 | 6 with a region at 200 ms | 55 to 86 ms | 56 to 94 ms | in all six |
 
-**The distant region misses the goal of 25 ms, and this is not fixed.** Each of the six strategies that depose an honest leader has a client that sends commands of
+**The distant region missed the goal of 25 ms,** until [bulk data was limited](false-depositions.md#bulk-data) and [the handover lost its gap](early-blocks.md). Each of the six strategies that depose an honest leader has a client that sends commands of
 0.8 to 2 MB to only some managers. I traced two. The new leader proposes that backlog, which fills its window of 8 MiB, and must then wait for a commit. The faulty manager
 withholds its votes, so that commit needs the distant region. Since the first review, a late block causes a complaint whatever the window.
 

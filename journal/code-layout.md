@@ -112,3 +112,11 @@ the field reached a running container from the flag, from `service update` and f
 
 Two overloaded words remain. A `slot` is a replica of a service in the state and a height of a view in consensus, but those packages cannot import each
 other. `grant` is a service's permission, a permission to read logs, and privately in the client its clock and credits.
+
+## The four adversaries
+
+The simulator has one adversary that rewrites a real node's messages and one that composes its own. The lab has one that follows a strategy file,
+and named behaviors on real processes. They differ in what they know and in their clocks, so their decisions stay apart. What they shared by copy
+was the building of messages, which changes with the wire format: a header with a raw signature, a complaint, a skip certificate, a vote that joins
+an honest one, a completed commit certificate and the leader of a view. Each is now one function of `consensustest/forge`. The totals of 240 seeds
+of the simulator were the same before and after.

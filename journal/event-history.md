@@ -119,3 +119,20 @@ command named the signer of the scale to zero and its 17 replicas in 149 ms, amo
 
 The largest is the wiped manager from minute 30 on, and it exceeds the target of 400 MiB. **The checker's verdict on this run is void:** a build cache filled the disk after 53 minutes, so the
 lab's histories end there, and it reported the last commands as missing from them. One manager stopped voting on the full disk and recovered by itself.
+
+## A share for each key
+
+The budget protected the history for only 14 to 26 hours, and a lower one refuses honest keys: 15 commands a second for a key with a prefix was tried and reverted.
+
+| Option | Verdict |
+| --- | --- |
+| A lower budget once a key has written half of the stream | An honest key at 400 commands/s is refused after 17 hours (calculated). |
+| Count, rather than record, the events beyond a share | An applied command would have no event. |
+| Expire the heaviest key's events first | A segment holds all keys' events, and the chain covers them. |
+| **A seventh stream for the events beyond a share** | Chosen. No key is refused sooner, and one needs 85 days to displace another's event. |
+
+The stream is absent from hashes and checkpoints until it has an event, so release 0.2.0 exports until then. An export's header never names it: `access` and
+`commands` imply it, so an existing file follows a key into it, and a file without its events fails verification. It takes its size from `commands`, so the disk needs no more.
+
+A busy key can still displace its own events, and those of other busy keys. The streams of tasks have no shares. A crash has no signer, and a share for each service
+would be multiplied by new names.

@@ -54,3 +54,30 @@ syncs files) to 6.8 million (the JSON form). A snapshot is fuzzed for decoding o
 
 Fixtures with random keys differ between the fuzzer's processes, so a valid seed would be invalid in the worker. Those targets mutate an XOR mask instead.
 Some runs ended after their full time with "context deadline exceeded" and no input. `scripts/fuzz` does not count that as a failure.
+
+## Refusing a rolling upgrade from level 1
+
+Level 3 dropped the sequential views and the frame format of 0.1.0, and nothing said so at run time. The first upgraded manager migrated its files,
+could reach no peer, and could not go back. The second one stopped the cluster.
+
+| option | verdict |
+| --- | --- |
+| Refuse every start at level 1 without a flag | No. The supported upgrade of all four would need the flag, and a script would pass it in a rolling upgrade too. |
+| Refuse if the manager's own state has level 1 and a peer is older | No. One faulty peer could keep a manager from starting, and a wiped manager starts from the genesis, whose level may be 1 for good. |
+| Probe the peers, and refuse if two are older and the cluster is at level 1 | Chosen. The probe is a handshake with frame format 1, which both releases accept and authenticate. |
+
+The files of 0.1.0 prove the level, so that refusal precedes the migration. With other files the manager first catches up, and 0.2.0 opens what it
+writes meanwhile. An operator who ignores the error and continues has upgraded all four together once the third starts. The first run of the test
+showed that the error's advice was incomplete: workers of 0.1.0 must reach 0.2.0 too, or they lose each upgraded manager.
+
+## The level-1 checks outside the state machine
+
+Fourteen places outside `internal/state` knew of level 1. None of them serves a program of 0.1.0 any more. They serve its files, or a cluster between
+its upgrade and the raise of the level, where removing one would give a wrong answer or change which blocks get a snapshot.
+
+| place | before | after |
+| --- | ---: | --- |
+| Calls into `level1.go` from consensus and the replica | 7 | 7 |
+| The client's check of event filters | 1 | 1, moved to `client/level1.go` |
+| The dashboard's copy of that check | 1 | Deleted, since the dashboard shows the client's rejection. |
+| One condition each: the replay weight, a report's conditions, `operator self`, the past tasks, the wait for a job | 5 | 5. A function for each would be longer than the condition. |

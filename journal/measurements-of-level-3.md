@@ -3,7 +3,73 @@
 These are the runs behind [Performance](../docs/performance.md). Each is `scripts/measure --seed SEED --duration DURATION SCENARIO` on a virtual machine with
 32 AMD EPYC vCPUs that ran nothing else. `4e8f58e` is release 0.2.0, measured with its own lab. Times are in ms, and "effect" is p50/p99/maximum.
 "Operator" is the effect p99 of the worst operator with 2,000 commands, and "gap" is the longest commit gap. Cores are those of the busiest manager, and MiB
-those of the largest honest one. Every run in the tables converged, applied all of its commands, and violated no promise. No run was discarded.
+those of the largest honest one. Every run in the tables converged, applied all of its commands unless stated, and violated no promise. No run was discarded.
+
+## The final runs
+
+Commit `9756366`, and `4e8f58e` with its own lab. The two alternated, but for the rows marked †, which ran up to 90 minutes earlier on another machine of the same kind.
+"Stolen" is the vCPU seconds that the host withheld. The scenarios `bursts`, `closed loop` and `failures` are those of [the other targets](#the-other-targets).
+`five` is `five-times,byzantine:manager:2:slow@2s`, `open loop` is `byzantine:manager:1:flood-all@0s`, and `silent` is `lossy,byzantine:manager:2:silent@5s`. The three
+mixes had no added delay. `4e8f58e` ran `full-fleet` and `dense-workers` through `--parts`. The runs of `rate=30000` refused some commands.
+
+| scenario | commit | seed | s | effect | operator | read p99 | gap | cores | MiB | stolen | other |
+| --- | --- | --- | ---: | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| manager-1-stall | `9756366` | 2901 | 60 | 72.9/104.7/227 | 112 | 92.9 | 88 | 1.11 | 432 | 2 | a complaint about an honest leader |
+| manager-1-stall | `9756366` | 2902 | 60 | 71.2/103.6/215 | 107 | 92.8 | 55 | 1.17 | 403 | 3 |  |
+| manager-1-stall | `9756366` | 2903 | 60 | 73.2/106.3/212 | 108 | 89.8 | 73 | 1.10 | 408 | 1 | two complaints about an honest leader |
+| manager-1-large-blocks | `4e8f58e` | 2904 | 45 | 66.8/129.0/244 | 140 | 92.3 | 145 | 1.28 | 462 | 2 |  |
+| manager-1-large-blocks | `9756366` | 2904 | 45 | 66.2/99.1/197 | 90 | 93.0 | 64 | 1.09 | 316 | 2 |  |
+| manager-2-large-commands | `9756366` | 2905 | 40 | 64.1/98.3/209 | 98 | 103.2 | 68 | 1.06 | 409 | 1 |  |
+| manager-2-first-block | `9756366` | 2906 | 40 | 68.8/100.5/173 | 105 | 103.5 | 79 | 1.07 | 397 | 1 |  |
+| manager-0 | `9756366` | 2907 | 40 | 64.2/92.0/120 | 94 | 102.6 | 34 | 1.06 | 387 | 1 |  |
+| peak | `4e8f58e` | 2901 | 30 | 49.7/69.4/100 | 61 | 87.3 | 45 | 1.30 | 356 | 1 | setup 1.1 s |
+| peak | `9756366` | 2901 | 60 | 50.3/68.5/87 | 76 | 87.4 | 36 | 1.10 | 315 | 1 | setup 0.9 s |
+| peak | `4e8f58e` | 2902 | 30 | 51.3/69.7/103 | 65 | 87.3 | 35 | 1.33 | 369 | 1 | setup 0.9 s |
+| peak | `9756366` | 2902 | 30 | 52.4/70.3/87 | 66 | 87.9 | 36 | 1.18 | 340 | 8 | setup 0.8 s |
+| peak | `4e8f58e` | 2903 | 30 | 57.9/68.8/99 | 73 | 88.1 | 38 | 1.39 | 358 | 2 | setup 0.8 s |
+| peak | `9756366` | 2903 | 30 | 57.8/69.5/84 | 74 | 87.8 | 35 | 1.11 | 323 | 1 | setup 0.7 s |
+| closed loop | `4e8f58e` | 2901 | 10 | 72.7/105.5/139 |  | 124.3 | 83 | 1.62 | 357 | 1 | 993/s |
+| closed loop | `9756366` | 2901 | 10 | 73.4/105.0/155 |  | 101.6 | 81 | 1.31 | 277 | 1 | 979/s |
+| closed loop | `4e8f58e` | 2902 | 10 | 73.2/113.4/163 |  | 118.5 | 102 | 1.64 | 366 | 1 | 983/s |
+| closed loop | `9756366` | 2902 | 10 | 74.6/108.2/150 |  | 102.4 | 81 | 1.41 | 284 | 6 | 952/s |
+| closed loop | `4e8f58e` | 2903 | 10 | 72.9/106.3/161 |  | 120.0 | 68 | 1.64 | 347 | 0 | 986/s |
+| closed loop | `9756366` | 2903 | 10 | 73.8/105.9/143 |  | 123.2 | 70 | 1.34 | 284 | 1 | 965/s |
+| open loop | `4e8f58e` † | 2902 | 10 | 64.1/92.5/150 |  | 114.2 | 82 | 1.95 | 378 | 36 |  |
+| open loop | `9756366` | 2902 | 10 | 62.8/86.5/103 |  | 93.1 | 65 | 1.83 | 340 | 2 |  |
+| bursts | `4e8f58e` | 2901 | 22 | 75.4/150.1/193 | 147 | 103.1 | 48 | 1.49 | 388 | 13 |  |
+| bursts | `9756366` | 2901 | 22 | 76.8/151.6/201 | 138 | 96.3 | 74 | 1.16 | 336 | 0 |  |
+| failures | `4e8f58e` | 2901 | 60 | 55.1/99.2/274 | 125 | 142.1 | 119 | 1.36 | 410 | 7 | restart 990, rejoin 1,149, workers 1,501 |
+| failures | `9756366` | 2901 | 60 | 58.9/95.7/212 | 100 | 121.5 | 115 | 1.17 | 333 | 4 | restart 806, rejoin 1,063, workers 1,414 |
+| lossy | `4e8f58e` | 2901 | 15 | 60.5/87.4/161 |  | 133.4 | 77 | 1.40 | 363 | 20 |  |
+| lossy | `9756366` | 2901 | 15 | 59.4/85.2/105 |  | 138.3 | 52 | 1.43 | 284 | 29 | five complaints about honest leaders |
+| silent | `4e8f58e` | 2901 | 20 | 71.8/126.8/207 | 133 | 242.1 | 80 | 1.26 | 361 | 13 |  |
+| silent | `9756366` | 2901 | 20 | 76.1/107.4/162 | 92 | 224.6 | 74 | 1.25 | 318 | 5 | seven complaints about honest leaders |
+| replacement | `4e8f58e` | 2902 | 25 | 53.7/340.2/679 | 372 | 332.7 | 299 | 1.47 | 363 | 8 |  |
+| replacement | `9756366` | 2902 | 25 | 55.7/500.9/832 | 545 | 411.9 | 346 | 1.36 | 284 | 98 |  |
+| no-delay | `4e8f58e` | 2901 | 6 | 3.0/5.7/10 |  | 3.5 | 8 | 1.30 | 345 | 7 | idle 0.16 |
+| no-delay | `9756366` | 2901 | 6 | 3.8/8.4/14 |  | 5.2 | 8 | 1.18 | 283 | 32 | idle 0.17 |
+| no-delay | `4e8f58e` | 2902 | 6 | 3.2/7.4/13 |  | 4.7 | 9 | 1.34 | 349 | 11 | idle 0.18 |
+| no-delay | `9756366` | 2902 | 6 | 3.5/7.9/14 |  | 5.6 | 12 | 1.21 | 299 | 6 | idle 0.17 |
+| full-fleet | `4e8f58e` † | 2901 | 11 | 3.0/211.8/259 |  | 16.6 | 248 | 1.26 | 384 | 0 |  |
+| full-fleet | `9756366` | 2901 | 11 | 2.9/10.6/18 |  | 5.9 | 18 | 1.23 | 377 | 0 |  |
+| large-services | `4e8f58e` † | 2901 | 6 | 52.5/150.2/194 |  | 116.4 | 58 | 3.05 | 804 | 8 |  |
+| large-services | `9756366` | 2901 | 6 | 23.3/91.5/184 |  | 73.3 | 37 | 3.10 | 834 | 0 |  |
+| dense-workers | `4e8f58e` † | 2801 | 5 | 19.4/67.4/205 |  | 33.4 | 55 | 2.42 | 380 | 0 | drains 205 |
+| dense-workers | `9756366` | 2901 | 5 | 7.7/26.6/330 |  | 9.5 | 11 | 2.24 | 333 | 1 | drains 330 |
+| rate=30000 | `4e8f58e` † | 2901 | 5 | p50 126 |  | 146.2 | 111 | 3.31 | 886 | 0 | applied 147,624 of 150,000 |
+| rate=30000 | `9756366` | 2901 | 5 | p50 352 |  | 427.8 | 210 | 2.86 | 732 | 64 | applied 129,797 of 150,000 |
+| five | `4e8f58e` † | 2903 | 15 | 95.4/168.1/336 | 179 | 144.7 | 58 | 2.38 | 976 | 105 |  |
+| five | `9756366` | 2903 | 15 | 85.8/133.0/258 | 139 | 130.0 | 49 | 2.55 | 1109 | 51 |  |
+| five-times,full-fleet | `4e8f58e` † | 2903 | 11 | 83.0/561.9/653 | 569 | 293.5 | 385 | 2.62 | 1101 | 3 |  |
+| large-secrets | `4e8f58e` † | 2801 | 15 | 68.6/136.0/1830 |  | 125.9 | 65 | 1.36 | 435 | 0 | others 133.3 |
+| large-secrets | `9756366` | 2902 | 15 | 61.1/130.4/1606 |  | 128.5 | 50 | 1.34 | 339 | 19 | others 129.3; seven complaints about honest leaders |
+| cli | `4e8f58e` † | 2801 | 30 | 50.1/74.8/138 | 72 | 102.7 | 36 | 1.05 | 376 | 0 | medians 205, 281 and 235; rollout 7,004; drain 828 |
+| cli | `9756366` | 2902 | 30 | 58.6/80.3/141 | 74 | 103.4 | 39 | 1.16 | 316 | 39 | my script cut off the CLI's times |
+
+`quorate-lab core --duration 3s` ordered 734, 659 and 733 thousand payloads a second, and `4e8f58e` 797, 766 and 702. The full fleet at five times the size ran
+only on an [earlier commit](bulk-work.md). Memory at peak load is 315 to 340 MiB, where `1206a0a` had 279. I did not look for the cause.
+
+The remaining sections are of earlier commits.
 
 ## Stored strategies
 

@@ -168,3 +168,10 @@ go on speaking for it. Dialers therefore renew a kept connection after 1 to 2 mi
 
 With all of these, one minute at peak load had an effect p99 of 84 ms, a worst command of 428 ms, a commit gap of 205 ms and a read p99
 of 93 ms. That is one run. Its host had much less CPU steal, so it does not isolate the gain of the two delays.
+
+## The first view of an epoch
+
+View 1 belongs to manager 1. If that one was replaced, the new epoch waited for the learner, which follows the commits at a distance and connects last. The others then deposed and excluded it.
+They now skip that view at once. In the simulator, with 5 ms links and a learner that is cut off, the first commit took 479 ms and now takes 35. After any other replacement it takes 23.
+
+The rest of T18's gap is three round trips for the managers' new connections, and one commit. Keeping those connections would need a key binding in both directions, and is not built.

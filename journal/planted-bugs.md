@@ -74,3 +74,13 @@ that all processes see, and that ends with the process.
 After the [overload rule](order-pacing.md) was added, the cluster test of manager outages passed without the grace period. The likely reason is that
 the workers report late replies after a hang, which postpones claims of silence too. The planted bug now names the witness's own test, which
 fails every time. The cluster test is unchanged.
+
+## Two guards that other rules had come to hide
+
+**A restarted leader's second proposal.** Removing the rule in `findProposalParent` failed no test, because such a leader resigns before it proposes.
+It does not resign while it is far behind. The signer allows an identical first block, and has lost the later ones, so without the rule the leader then
+signs two blocks at one height. A test now restarts a leader in that state.
+
+**The echoed branch of a fork.** The test in virtual time passed without that rule, and 143 combinations of successor, starved peers and
+delays had the same commit gap with and without it. The rule once avoided a refused request of 200 ms, and now saves one round trip, if the echo precedes the
+closing votes. A scripted test fixes that order, and requires the successor's proposal within three delays.

@@ -73,3 +73,79 @@ In these runs the forwarder moved up to 87,000 packets a second, and was late by
 0.66 ms at p99.
 
 All 105 cases of `matrix --preset small --duration 12s --packets --loss 1 --jitter 5ms` pass.
+
+## The result of the fault matrix
+
+Each case ran once, with one 8-core virtual machine for the **whole lab**: four managers, 2,000 agents and the clients.
+That is a quarter of the processors of [Performance](../docs/performance.md), so the run shows correctness, and its latencies
+are much higher.
+
+**In release 0.2.0, all 129 cases passed on both networks.** None violated a promise, and all converged. At peak load:
+
+- No task moved without cause.
+- Every case applied all 8,000 commands, unless it cut off or killed a region's clients.
+- The commit gap of a manager's replacement is 0.4 to 1.8 s, because all agents reconnect on the managers' processors. In
+  all other cases it is under 0.6 s.
+
+## Timings of four features
+
+The [benchmark](../docs/internals/feature-timings.md) defines the sizes. The times below are of release 0.2.0, in ms, for the **usual size / ten times that size**, and each is the mean of three calls. They are
+indications, because the machine, a 32-core AMD EPYC virtual machine, was shared with other work at a load average of 20
+to 60.
+
+| feature | Go client | CLI | gateway |
+| --- | ---: | ---: | ---: |
+| Add one replica | 4.6 / 2.7 | 15 / 13 | 4.8 / 4.0 |
+| The same, until a watch of the service returns | 7.3 / 5.4 | | 17 / 5.1 |
+| The same, until a watch of all tasks returns | 492 / 2,581 | | 414 / 2,958 |
+| Drain 1% of the workers | | 111 / 779 | |
+
+The other features were last timed on release 0.1.0, and
+[the journal](release-0.1.0-figures.md#feature-timings) has those figures.
+
+## Lossy and slow links on separate machines
+
+These figures are of release 0.2.0. Each run is 60 s of [peak load](../docs/internals/lab.md#generating-traces) on eight [separate virtual machines](../docs/internals/lab.md#separate-machines)
+of 4 cores. Each region has one machine for its manager, and one for its workers and clients. The links have the
+reference round trips, MTU 1,500 and CUBIC, and the stated loss in each direction, also within a region. Packets pass
+through tunnels on the machines' own cores, and processor speeds differ between machines by up to a factor of 2. The
+tables give effect p99 in milliseconds for each run. No run had a
+violation. A `silent` manager keeps its connections open and sends nothing. The plot also shows release 0.1.0, whose
+figures are in [the journal](release-0.1.0-figures.md#lossy-and-slow-links-beside-its-successor).
+
+![Effect p99 against packet loss](../docs/images/latency-by-loss.svg)
+
+These runs have 5 ms of jitter.
+
+| loss | effect p99 |
+| --- | --- |
+| 0% | 96, 87, 95 |
+| 1% | 110, 105, 104 |
+| 2% | 115, 106, 113 |
+| 5% | 164, 162, 140 |
+| 1%, north `silent` from second 5 | 142, 128, 120 |
+| 1%, east `silent` | 142, 147, 130 |
+| 1%, south `silent` | 142, 149, 157 |
+| 1%, west `silent` | 131, 126, 121 |
+| 1%, 40 Mbit/s for each manager | 251 |
+
+The busiest manager uses 1.24 to 1.32 cores without loss, and 1.33 to 1.39 at 1%.
+
+In the next runs (`generate --bulk-secrets 12`), one operator writes twelve secrets of 500 KiB every
+10 s. The latency is that of the other operators.
+
+| network | effect p99 |
+| --- | --- |
+| 80 Mbit/s for each manager | 198, 145, 125 |
+| The same, south or east `silent` | 252, 240 |
+| 1% loss and 5 ms of jitter | 121, 105, 107 |
+
+## The error of the emulated delay
+
+`go test -run '^$' -bench DelayError -benchtime 100x ./internal/verify/lab/netem` measures by how much a round trip of
+40 ms is exceeded from application to application. These are microseconds, p50 / p99, on one machine of 4 cores:
+
+| emulator | 1 connection | 500 busy connections |
+| --- | --- | --- |
+| user space | 546 / 677 | 380 / 1,421 |
+| packets | 1,088 / 1,432 | 547 / 2,942 |

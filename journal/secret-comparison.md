@@ -35,3 +35,17 @@ its own script with the label of the original one, and every later deploy by an 
 
 The responses are a static Diffie-Hellman oracle, whose cost in security is half of the logarithm of their number: 15 of 126 bits after a year at that rate.
 The operator's own HMAC stays: it saves the round trip, and it is all that secrets from before level 3 have. Another key rewrites those once.
+
+## A second reading
+
+The reading covered the composition, CIRCL's checks of elements and scalars, and the callers. It found no way to learn a value or to make a false match. It found three
+wrong outcomes:
+
+| Fault | Fix |
+| --- | --- |
+| A writer could seal shares that open to zero, or to no scalar. Every manager then returned an error, so every deploy of the stack was refused. | Such a share gives an empty response, and the secret is written again. |
+| During a replacement, a manager could respond with its share of the next epoch. With a faulty manager, an equal value then looked different. This has no test. | A manager responds only in the client's epoch. |
+| After a restore with a new recovery key, the operator's own HMAC still matched, so the deploy left a secret that no task could read. | A version without shares counts as changed. |
+
+The limit is each manager's, so a deployer with a faulty manager gets 60 guesses a second, and a manager's restart renews its burst.
+`TestGuessesOfOneKeyAreLimitedAcrossItsConnections` fails at twice the rate.

@@ -77,7 +77,9 @@ so the slow manager can then lead unnoticed. At peak load a start deposes one to
 Three shorter runs of each gave 447, 730 and 464 ms with the changes, and 1,056, 330 and 589 without. The depositions fall, but the gain in p99 is within the noise.
 Neither change was measured by itself after the fix above, nor against the search for strategies. This is the first thing to try next.
 
-## Open: tasks move in the setup
+## Tasks moved in the setup
+
+The guess below was [confirmed, and the fault fixed](outdated-lease-reports.md).
 
 Six of 27 runs of new builds at this size, and one of 8 of `4e8f58e`, moved 2 to 28 tasks "for the return or the lost lease" of a few workers. Where I looked, the
 first moves were at heights 301 to 334, at the start of the setup. A lease must be missing for 3 s, so those workers probably lost it while all 19,600
@@ -104,9 +106,24 @@ Frontends would lift the limits on packets and open files, but not the one on ex
 
 ## Builds and earlier figures
 
-The manual's runs at ten times the fleet are of `de2a48f`, and the commit gaps of `a93d428`. The lossy runs and the long run are of `b179d92` with the change for BBR.
+The [earlier runs](concentrators.md#earlier-figures-by-fleet-size) at ten times the fleet are of `de2a48f`, and the commit gaps of `a93d428`. The lossy runs and the long run are of `b179d92` with the change for BBR.
 A fault hit the leader of a status sample up to 1 s old. In one run of `4e8f58e`, two of the three faults probably missed the leader.
 In a first attempt each manager decided for itself, and two failed at once; I discarded that run of each release.
 
 At an MTU of 60,000, release 0.2.0 had an effect p99 of 464, 632 and 521 ms, a setup of 10.4 to 12.7 s, and a restart of 5.4 to 6.4 s that refused about 16,000 commands.
 Its p99 at one, two and five times peak load was 149, 117 and 151 ms, and 172 ms for the mix `large-services`.
+
+## Seeds
+
+| runs in [the manual](../docs/internals/machines.md) at commit 5f91c20 | seeds |
+| --- | --- |
+| The leader fails; 1% loss; 40 minutes without faults | 2501 to 2503; 1401 to 1403; 2702 |
+| Ten times the fleet with a slow manager; with a restart of all four | 2614 to 2616; 2621 to 2623, of which the last moved three tasks |
+| 2,000, 4,000 and 10,000 workers; a million tasks | 2641, 2642 and 2645; 2631 |
+
+## Runs that only release 0.1.0 has had
+
+Some runs on separate machines were made with release 0.1.0, and have not been repeated: 1,000 machines with a faulty
+manager and a lost region, twenty minutes of power losses beside a faulty manager, full and slow disks, clock jumps, and
+links of 80 Mbit/s at ten times the fleet. None had a violation. [Another entry](release-0.1.0-figures.md) has
+their methods and figures.

@@ -7,6 +7,7 @@ prototype with pointer-free records, written in place, took 18 µs for the commo
 crashes was far slower than the default mix.
 
 **The aim of 25 µs is missed.** A command now costs 0.66 to 0.82 of what it did. The store is still copied on write.
+[shared-buffers.md](shared-buffers.md) continues from here.
 
 ## Method
 

@@ -57,14 +57,70 @@ other through `peers.NAME`.
 - The kernel does not restore a link's prefix route after `ip route flush`.
 - Swarm's virtual addresses need IPVS, which the test kernel lacks, so the benchmark gives it DNS round-robin.
 
+## The kernel's WireGuard and firewalld
+
+The test kernel has no WireGuard, so both ran in two QEMU guests under software emulation: Debian 12 (Linux 6.1, Docker 20.10, firewalld 1.3) and
+Debian 13 (Linux 6.12, Docker 26, firewalld 2.3), with the packaged unit, cgroup v2 and AppArmor. A third worker used wireguard-go. Transfers of 2 MB
+passed between every pair and through every published port, also after a reboot. With the first guest and the third worker, they passed during an
+upgrade from 0.2.0, and after restarts of `nftables`, `firewalld` and `docker`. In the second guest, the tests of removals (143 objects), dead machines,
+fragments and leftovers passed. Emulation says nothing about speed.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| Under firewalld, tasks reached nothing outside, and the worker showed `ready`. | The host translated the destination of the uplink's test packet, and firewalld forwards every such flow. | The host routes that packet like a task's, and the router translates it. |
+| The guide's `firewall-cmd` had no effect. | It changed only the permanent configuration. | It reloads, and opens the tunnel's port. Two workers that probe each other had passed the closed port by accident. |
+| From reading: a removed key, port or peer of the device was not written again. | The agent compared the peers with its own copy. | It reads the device. Every second, that took an idle router with 2,000 peers from 51 to 117 ms of CPU time a second, so the interval grows with the peers (48 and 52 ms). |
+
+## A repair at 30,000 endpoints
+
+The 3.9 s that were taken for a repair were the agent's first write, which also plans 98,000 elements and writes the resolver's records. The benchmark
+now times the repairs themselves. These are alternated runs on an idle machine with 4 cores, and a repair starts up to 0.4 s after the removal.
+
+| | Repair of the table, ms | First write, ms |
+| --- | --- | --- |
+| Before | 1,721, 1,712, 1,511 | 2,682, 3,899, 2,509 |
+| The three large sets have a size, and each command is built in one buffer | 1,025, 1,213, 1,014 | 2,720, 2,386, 2,542 |
+
+Later runs of the second took 1,447, 1,226 and 1,061 ms. The size by itself takes the kernel's time in `nft -f` from 0.8 to 0.4 s: without it, the kernel
+resizes a hash table while it fills it. What remains is mostly the parser of `nft`. Sending the elements through netlink would avoid that, but would put
+rules and elements into separate transactions, and the replacement of a working table must be atomic. It was not built.
+
+The stored copy of the directory was written whole for each change: 45 ms and 1.5 MB at that size, up to twice a second. A change now appends the proof
+that the worker received, and the file is replaced when it has doubled, or after 128 records.
+
+## Sixty replicas on Docker 29
+
+On 4 cores, Quorate needs 0.53 to 0.70 of Swarm's time, against a goal of 0.5. The machine is then over 90% busy. In a profile, runc, its shim, containerd
+and dockerd had 72% of the samples, the four managers 13%, the agent 5%, the resolver 2% and `nft` 1%. The engine alone, starting 56 containers without a
+network, took 0.36, 0.61 and 0.46 of Swarm's time. These variants ran in a random order within each of five rounds:
+
+| Variant | ms | Median |
+| --- | --- | ---: |
+| The engine alone | 4,068, 4,166, 3,161, 4,427, 5,311 | 4,166 |
+| Unchanged: 8 creations and 16 starts at a time | 5,288, 4,614, 4,674, 5,225, 6,444 | 5,225 |
+| Concurrent tasks share one inspection of their image | 5,306, 5,270, 4,517, 5,189, 5,028 | 5,189 |
+| 3 creations and 6 starts | 5,985, 5,181, 5,527, 5,802, 6,886 | 5,802 |
+| 24 creations and 56 starts | 5,524, 5,572, 6,018, 5,919, 6,431 | 5,919 |
+| The directory is polled every 0.1 s | 5,624, 4,597, 5,394, 5,678, 5,732 | 5,624 |
+
+None gains measurably, so none was kept. With 8 cores, the unchanged code needs 0.39 to 0.43 of Swarm's time.
+
+## Other checks
+
+- The stack of Debian's programs ran again on three machines after these changes, and none of 1,762 requests failed.
+- In the Debian 12 guest, with its default kernel settings, the benchmark connected 1,000 network namespaces to a router with 1,999 peers on the kernel's
+  WireGuard. After its repairs, each of 980 reached another, and the kernel logged no overflow. They were not containers.
+- Four idle workers with host names send no DNS query in a minute. If the names lead to no machine, each worker asks once for each peer.
+- `tasks.NAME` stays empty while no task is ready, as in Swarm. Replicas whose health check looks up `peers.NAME` become healthy.
+
 ## What is left
 
-- **The kernel's WireGuard has never run:** the test kernel lacks it. It shares all code with wireguard-go except for one `LinkAdd`. The arm64 gate
-  has run only under QEMU, and firewalld not at all.
-- **The stored copy of the directory is still written whole.** With 30,000 endpoints both behind ingress ports and on local networks, a change takes
-  about 45 ms to encode 1.5 MB of proofs, and 10 ms to verify. A change of the workers reads all routes again, in 45 to 90 ms.
-- **At that size the first write takes 3.3 to 3.9 s,** and a repair of the router's whole table repeats a part of it, so it may exceed 2 s.
+- The speed of the kernel's WireGuard is unknown, and the arm64 gate has run only under QEMU.
+- Verifying a change reads the worker's whole copy of that network or of the ingress ports, in 10 ms at 30,000 endpoints. A change of the workers reads all
+  routes and WireGuard peers again, in about 90 ms of CPU time at 2,000 workers.
 - An upgrade does not copy the host's tracked flows, so open connections survive only if the router translates them alike.
 - If the agent dies between a container's start and the release of its gate, the task fails with status 125 and has run nothing.
-- With `no-new-privileges`, the gate's `execve` should cost a non-root program its file capabilities. That has not been tested.
+- With `no-new-privileges`, a non-root program gets no file capabilities, because the execution of the gate has dropped the permitted set. A plain
+  container behaves alike on Docker 20.10, but keeps them on Docker 29. File capabilities on the gate should close that gap. They need `CAP_SETFCAP` and a
+  mount without `nosuid`, and the kernel would then limit the task's stack to 8 MiB, so this was not built.
 - With VXLAN, the filter of source addresses is in the host's table, so it is missing between a flush and its repair.

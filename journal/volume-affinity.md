@@ -65,6 +65,8 @@ keep the databases of that worker from restarting.
 - That this list of events was complete. 12 of about 39,000 further histories still failed. Among the causes were the pause of a rollback, which changes the
   update order, and the stop of a predecessor on another worker than the awaited one. A change of the rollout policy, and any write of a task or a
   location of an unplaced slot, now set the flag too.
+- That only the awaited worker's condition matters. In seed 22,119,805 a slot had tasks on two workers, and the other one regained its lease. The
+  reconciliation of any worker with a stateful task now sets the flag.
 - That only a stop or an exit frees a worker. A new task takes the stopping ones of its slot out of the replica count (seed 5,039,002,485).
 - That a removal ends all rollouts of a service. Seed 9,007,034,453 looked like a missed wakeup, but the service was removed. During a removal of
   several blocks, the reconciliation of a worker started a new rollout, whose failure restored the earlier replica count. The remaining tasks then
@@ -72,6 +74,11 @@ keep the databases of that worker from restarting.
 - That vacant slots always go before missing replicas. In seed 4,009,000,406, the exit of a canceled held task freed capacity, so the missing replicas
   counted as unready, which canceled the next hold, without end. Excusing those replicas in `canStopPredecessor` ended the livelock, but exceeded the
   availability budget in seed 118 of the operator histories. Missing replicas now go before a hold on another worker, whose predecessor still serves.
+- That a blocked service has a replica without a task. In seed 34,000,585,903, seven holds competed for room for six on another worker. The seventh blocked
+  the service, which discarded the other six, without end. A slot whose predecessor still serves no longer counts as unplaced.
+- That the missing replicas have the hold's revision. In seed 45,009,320,403 they had the stable one, which was placed last, so the livelock of seed 4,009,000,406
+  returned. Only that seed shows it.
+- That a rollout sees every task that its constraints exclude. It passes over a slot in its batch, whose worker lost a label in seed 43,009,208,486.
 
 At `1206a0a`, 100,000 new histories keep the data invariants, and the two convergence properties with volumes pass 50,000 each. Their failures
 had been as rare as one in 26,000, so the few hundred histories of a normal test run say little about wakeups.

@@ -232,3 +232,24 @@ func TestEveryEditOfAnExportFailsVerification(t *testing.T) {
 		t.Errorf("error of a second writer is %v", err)
 	}
 }
+
+func TestExportFollowsAKeyIntoTheOverflowStream(t *testing.T) {
+	const batchSize, batchCount = 4000, 10
+	f, name, key := newFixture(t), strings.Repeat("x", 128), certificate.GenerateKey().Public()
+	f.expectExport(1)
+	require.NotContains(t, string(f.readFile()), "overflow", "release 0.2.0 cannot parse that name")
+	f.cluster.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: name, Key: key[:], Role: api.Role_ROLE_VIEWER}}})
+	update := &api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: &api.UpdateOperator{Name: name, Bounds: &api.OperatorBounds{}}}}
+	for range batchCount {
+		f.cluster.Apply(slices.Repeat([]*api.Operation{update}, batchSize)...)
+	}
+	f.expectExport(1)
+	content := f.readFile()
+	require.Equal(t, batchSize*batchCount, bytes.Count(content, []byte(`"action":"operator.update"`)))
+
+	withoutOverflow := slices.DeleteFunc(slices.Collect(bytes.Lines(content)), func(line []byte) bool {
+		return bytes.HasPrefix(line, []byte(`{"event"`)) && bytes.Contains(line, []byte(`"stream":"overflow"`))
+	})
+	_, err := export.Verify(bytes.NewReader(bytes.Join(withoutOverflow, nil)), f.cluster.Trust)
+	require.ErrorContains(t, err, "the stream overflow ends at sequence 0")
+}

@@ -105,10 +105,20 @@ func (v *verifier) addHeader(header *api.ExportHeader) error {
 		return errors.New("the header lists no stream")
 	}
 	v.chains, v.summary.Streams = map[api.EventStream]*chain{}, header.Streams
-	for _, stream := range header.Streams {
+	for _, stream := range v.listStreams() {
 		v.chains[stream] = &chain{}
 	}
 	return nil
+}
+
+// listStreams returns the streams of the header, and the overflow stream if that can hold events of one of them.
+func (v *verifier) listStreams() []api.EventStream {
+	streams := v.summary.Streams
+	mayOverflow := slices.Contains(streams, api.EventStream_EVENT_STREAM_ACCESS) || slices.Contains(streams, api.EventStream_EVENT_STREAM_COMMANDS)
+	if mayOverflow && !slices.Contains(streams, api.EventStream_EVENT_STREAM_OVERFLOW) {
+		return append(slices.Clip(streams), api.EventStream_EVENT_STREAM_OVERFLOW)
+	}
+	return streams
 }
 
 func (c *chain) moveTo(position *api.StreamPosition) {
@@ -158,18 +168,18 @@ func (v *verifier) addCheckpoint(certified *api.ExportCheckpoint) error {
 	if err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	for _, stream := range v.summary.Streams {
+	for _, stream := range v.listStreams() {
 		target, info := v.chains[stream], findStream(certified.History, stream)
 		switch head := info.GetHead(); {
-		case info == nil:
+		case info == nil && stream != api.EventStream_EVENT_STREAM_OVERFLOW:
 			return fmt.Errorf("the cluster has no stream %s", apijson.FormatEnum(stream))
 		case head.GetSequence() != target.sequence:
 			return fmt.Errorf("the stream %s ends at sequence %d, and the checkpoint at %d", apijson.FormatEnum(stream), target.sequence, head.GetSequence())
 		case certificate.GetChainHash(head) != target.hash:
 			return fmt.Errorf("the stream %s differs from what the managers signed: a record since the previous checkpoint was changed", apijson.FormatEnum(stream))
 		}
-		v.closeGap(target, info.Head.GetTimeMs())
-		target.moveTo(info.Head)
+		v.closeGap(target, info.GetHead().GetTimeMs())
+		target.moveTo(info.GetHead())
 		target.hasUncertifiedEvents = false
 	}
 	v.summary.Height, v.summary.TimeMs, v.uncertifiedCount = checkpoint.Height, certified.History.TimeMs, 0
@@ -240,9 +250,12 @@ func Verify(input io.Reader, trust *certificate.Trust, streams ...api.EventStrea
 	return &v.summary, nil
 }
 
+// defaultToAllStreams omits the overflow stream, which the others imply, and which release 0.2.0 cannot read in a header.
 func defaultToAllStreams(streams []api.EventStream) []api.EventStream {
 	if len(streams) == 0 {
-		return api.ListEventStreams()
+		return slices.DeleteFunc(api.ListEventStreams(), func(stream api.EventStream) bool {
+			return stream == api.EventStream_EVENT_STREAM_OVERFLOW
+		})
 	}
 	return streams
 }

@@ -6,8 +6,6 @@ package images
 import (
 	"context"
 	"fmt"
-	"net/http"
-	"net/netip"
 	"strings"
 
 	"github.com/distribution/reference"
@@ -18,12 +16,6 @@ import (
 	"github.com/quorate/quorate/internal/spec/registry"
 )
 
-// retriedStatuses omits the library's default 429. A pull limit lasts for hours, and each retry counts against it.
-var retriedStatuses = []int{
-	http.StatusRequestTimeout, http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable,
-	http.StatusGatewayTimeout,
-}
-
 // ResolveDigest returns image followed by the digest that its tag names now. For an image with several platforms, that
 // is the digest of their index. An image that has a digest is returned without a request.
 func ResolveDigest(ctx context.Context, image string) (string, error) {
@@ -31,10 +23,7 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 	if err != nil || strings.Contains(image, "@") {
 		return image, err
 	}
-	options := []remote.Option{
-		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(tlsOnlyTransport{remote.DefaultTransport}),
-		remote.WithRetryStatusCodes(retriedStatuses...),
-	}
+	options := registry.ListOptions(ctx, remote.WithAuthFromKeychain(authn.DefaultKeychain))
 	// HEAD does not count against pull limits, but its errors have no text, and a registry may omit the digest.
 	descriptor, err := remote.Head(location, options...)
 	if err != nil {
@@ -80,16 +69,4 @@ func parseImage(image string) (reference.Named, name.Reference, error) {
 	}
 	location, err := name.ParseReference(parsed.String())
 	return parsed, location, err
-}
-
-// tlsOnlyTransport refuses the library's fallback to HTTP for private addresses, through which anyone on the path could
-// choose the digest that the operator signs. As in Docker, loopback is exempt.
-type tlsOnlyTransport struct{ http.RoundTripper }
-
-func (t tlsOnlyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	host := request.URL.Hostname()
-	if address, _ := netip.ParseAddr(host); request.URL.Scheme != "https" && host != "localhost" && !address.IsLoopback() {
-		return nil, fmt.Errorf("registry %s is not on loopback, so it must use HTTPS", request.URL.Host)
-	}
-	return t.RoundTripper.RoundTrip(request)
 }

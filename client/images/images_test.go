@@ -1,7 +1,6 @@
 package images
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -64,25 +63,6 @@ func TestImageWithSeveralPlatformsResolvesToItsIndex(t *testing.T) {
 	require.NoError(t, remote.WriteIndex(lo.Must(name.NewTag(image+":latest")), index))
 	if actual, err := ResolveDigest(t.Context(), image); actual != image+"@"+lo.Must(index.Digest()).String() {
 		t.Errorf("the image is %s with the error %v", actual, err)
-	}
-}
-
-var errSent = errors.New("the request was sent")
-
-// refusingTransport opens no connection.
-type refusingTransport struct{}
-
-func (refusingTransport) RoundTrip(*http.Request) (*http.Response, error) { return nil, errSent }
-
-func TestOnlyLoopbackMayUsePlainHTTP(t *testing.T) {
-	for url, isSent := range map[string]bool{
-		"http://127.0.0.1:5000": true, "http://[::1]:5000": true, "http://localhost": true, "https://registry.test": true,
-		"http://registry.test": false, "http://127.0.0.1.registry.test": false,
-	} {
-		_, err := tlsOnlyTransport{refusingTransport{}}.RoundTrip(lo.Must(http.NewRequest(http.MethodGet, url, nil))) //nolint:bodyclose // There is no response.
-		if errors.Is(err, errSent) != isSent || !isSent && !strings.Contains(err.Error(), "HTTPS") {
-			t.Errorf("%s gives %v", url, err)
-		}
 	}
 }
 

@@ -27,6 +27,8 @@ type Pinner struct {
 	Policy Policy
 	// resolvers maps an image to a func() (string, error).
 	resolvers sync.Map
+	// volumeReaders maps an image with a digest to a func() ([]string, error).
+	volumeReaders sync.Map
 }
 
 // PinImage sets the digest or UnresolvedImage in task, which must describe containers: see api.TaskSpec.SelectsContainers.
@@ -38,7 +40,7 @@ func (p *Pinner) PinImage(ctx context.Context, task, current *api.TaskSpec) erro
 	if p.Policy != ResolveAlways && strings.HasPrefix(current.GetImage(), task.Image+"@") {
 		task.Image = current.Image
 	}
-	if task.UnresolvedImage = p.Policy == ResolveNever && !task.HasImageDigest(); task.UnresolvedImage {
+	if task.UnresolvedImage = p.Policy == ResolveNever && !task.HasImageDigest(); task.UnresolvedImage || task.HasImageDigest() {
 		return nil
 	}
 	image := task.Image

@@ -49,14 +49,16 @@ type Committed[State, Effects any] struct {
 // Application is the replicated state machine with its pool of pending work. State is its immutable state after a
 // block, and Effects is what Execute passes on to Commit. All methods must be safe for concurrent use.
 type Application[State, Effects any] interface {
-	// BuildPayload returns everything pending that applies on parent. An empty payload is always valid.
-	BuildPayload(parent State) []byte
+	// BuildPayload returns everything pending that applies on parent. It adds bulk data, which is whatever could fill the
+	// window, only while that is below bulkBudget bytes. An empty payload is always valid.
+	BuildPayload(parent State, bulkBudget int) []byte
 	// HasWork reports whether a leader should propose on top of parent. It is called after most events.
-	HasWork(parent State) bool
+	HasWork(parent State, bulkBudget int) bool
 	// ForwardWork returns gossip for the leader of view, with pending work on top of parent that it has not been sent
 	// yet, or nil. oldest is when the leader was sent the oldest work that parent still lacks, and zero for work that
 	// parent itself holds. The leader is timed from then, so a client cannot frame it by withholding a command.
-	ForwardWork(parent State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool)
+	// Bulk data counts as sent no earlier than bulkTimedFrom.
+	ForwardWork(parent State, view uint64, now, bulkTimedFrom time.Time) (gossip []byte, oldest time.Time, found bool)
 	// GetRoundTrips returns the round trips between the managers that state certifies.
 	GetRoundTrips(state State) roundtrip.Matrix
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.

@@ -19,13 +19,16 @@ const (
 	blockInvalid
 )
 
-// block is a block whose payload has arrived. It is final, or not the first of its view, or has a parentLock.
+// block is a block whose payload has arrived. It is final, or not the first of its view, or has a parentLock,
+// or is this manager's early proposal.
 type block struct {
 	// verifiedHeader has only the reference for a root that comes from a snapshot or starts the epoch.
 	verifiedHeader
 	payload []byte
 	// parentLock justifies the first block of a view, together with the skip certificates of the views between.
 	parentLock *lock
+	// earlyAncestor is this manager's early first block, if that was unjustified when this descendant was executed.
+	earlyAncestor *block
 	// isLast means that the block is known to have no child in its view.
 	isLast bool
 	// source is the peer that has delivered the block.
@@ -48,8 +51,9 @@ type block struct {
 	// uncommittedBytes is the payload size of a valid block and its ancestors above the root.
 	uncommittedBytes int
 
-	timing leadership.Block
-	served [certificate.ManagerCount]serveRecord
+	timing   leadership.Block
+	served   [certificate.ManagerCount]serveRecord
+	pushedTo PeerSet
 }
 
 func (b *block) isValid() bool { return b != nil && b.status == blockValid }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/consensustest"
@@ -293,4 +294,26 @@ func TestFollowerKeepsTheEchoedBranchOfAFork(t *testing.T) {
 	if _, blockCount, _ := c.members[2].CountHeld(); blockCount != initialCount+1 {
 		t.Errorf("the follower holds %d more blocks, expected only the echoed one", blockCount-initialCount)
 	}
+}
+
+// The successor has voted for one branch of a fork, and its peers for another, which they echo before it is the base.
+func TestSuccessorExtendsTheRelayedBranchOfAForkWithoutAFetch(t *testing.T) {
+	const successor = 2
+	c := newCluster(t)
+	ownBranch, base := c.proposeFirst(1), c.proposeFirst(2)
+	// The successor's complaint makes the peers echo the block for which they vote.
+	c.members[successor].ComplainAbout(1)
+	c.runLoad(latency + tick)
+	c.deliverNow(faulty, successor, &peerpb.PeerMessage{Block: ownBranch.Block})
+	c.deliverNow(faulty, 0, &peerpb.PeerMessage{Block: base.Block})
+	c.deliverNow(faulty, 3, &peerpb.PeerMessage{Block: base.Block})
+	// The votes expose the fork after one delay, and end the view after two. A fetch would take two more.
+	c.runUntil("the successor has proposed", 3*latency, func() bool { return c.members[successor].History().LastProposalView == 2 })
+	for _, sent := range c.members[successor].sent {
+		require.Nil(t, sent.BlockRequest, "the successor has requested a block")
+		if header, err := certificate.DecodeHeader(sent.Block.GetHeader().GetHeader()); err == nil && header.View == 2 && header.IsFirst() {
+			require.Equal(t, base.checkpoint.BlockHash, header.ParentHash)
+		}
+	}
+	c.requireCommit(time.Second, honest...)
 }

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -367,4 +368,45 @@ func TestRepeatedBlockRequestsAreNotAmplified(t *testing.T) {
 	if servedCount < 2 || servedCount > 16 {
 		t.Errorf("10,000 requests in 10 s got responses with %d blocks, expected 2 to 16", servedCount)
 	}
+}
+
+// A restarted leader resigns, unless it is far behind. Its signer knows only the first proposal, and allows an identical
+// copy. So only findProposalParent keeps it from continuing that copy with other blocks than it has sent before.
+func TestRestartedLeaderThatIsFarBehindDoesNotContinueItsView(t *testing.T) {
+	const leaderIndex = 1
+	c := newCluster(t)
+	c.dropFaultyMessages()
+	leader := c.members[leaderIndex]
+	proposeCommand := func(body byte) {
+		leader.ledger.Submit(c.GetTime(), ledger.Command{Number: 1, Body: []byte{body}})
+		for range 10 {
+			c.runTick()
+		}
+	}
+	c.stepMember(leaderIndex)
+	proposeCommand('a')
+	// Only the record of the first, empty proposal survives the power loss, and the pool then has another command.
+	leader.syncedCount, leader.ledger = 1, &ledger.Ledger{}
+	leader.ledger.Install(&ledger.State{}, nil, certificate.Checkpoint{})
+	leader.application = consensus.EraseTypes(leader.ledger)
+	c.restartMember(leaderIndex)
+	distant := proposal{leader.journal[0].Blocks[0], certificate.Checkpoint{
+		ClusterID: leader.Managers().ClusterID(), Epoch: 1, View: 1, Index: 10_000, Height: 10_001, BlockHash: certificate.Hash{1},
+	}}
+	commit := forge.BuildCommit(c.signVote(0, distant), c.signVote(2, distant), c.signVote(3, distant))
+	c.deliverNow(0, leaderIndex, &peerpb.PeerMessage{Commit: commit})
+	require.True(t, leader.IsFarBehind())
+	proposeCommand('b')
+
+	hashes := map[uint64]certificate.Hash{}
+	for _, message := range leader.sent {
+		header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader())
+		if err != nil {
+			continue
+		}
+		hash := forge.HashBlock(message.Block)
+		require.Equal(t, cmp.Or(hashes[header.Height], hash), hash, "the leader has proposed two blocks at height %d", header.Height)
+		hashes[header.Height] = hash
+	}
+	require.Len(t, hashes, 2)
 }

@@ -21,10 +21,13 @@ func (c *Core) complainEarly() {
 	}
 	current := c.addRound(c.view)
 	hasRestarted := c.journal.history.LastProposalView >= c.view && current.own.lastProposal.signed == nil
-	mustResign := c.getLeader() == c.self && (hasRestarted || c.isSkipForced(c.view))
-	if mustResign || current.hasFaultyLeader || c.policy.HasLeaderFailed() {
+	mustResign := c.getLeader() == c.self && (hasRestarted || c.hasLostProposals(current) || c.isSkipForced(c.view))
+	// By voiding its successor's early blocks, a leader could get the next view too.
+	isLeaderFaulty := current.hasFaultyLeader || c.policy.IsProvenFaulty(c.getLeader())
+	if mustResign || isLeaderFaulty || c.policy.HasLeaderFailed() {
 		c.sendComplaint(current)
 	}
+	c.withdrawEarlyBlock()
 	// Once the view is ending, other managers may be in the next one, where a complaint deposes its leader.
 	isEnding := current.lastHeader.signed != nil || current.hasEnoughComplaints() || c.highestCommit.View > c.view
 	if c.policy.MayChooseSuccessor(c.now) && !isEnding {

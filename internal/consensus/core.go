@@ -151,6 +151,7 @@ func (c *Core) advanceProtocol() bool {
 		return true
 	}
 	c.enterView()
+	c.justifyEarlyBlocks()
 	hasProposed := false
 	if c.maySign() {
 		c.castBlockVotes()
@@ -168,6 +169,10 @@ func (c *Core) advanceProtocol() bool {
 	c.isExecutionPostponed = c.isExecutionPostponed && next != nil
 	if isTiming && !c.isExecutionPostponed {
 		c.forwardWork()
+	}
+	if next != nil && !c.isExecutionDue() {
+		c.isExecutionPostponed = false
+		return false
 	}
 	if next != nil {
 		// Queued messages and writes leave before an execution can delay them.

@@ -23,14 +23,30 @@ func (c *Core) listStarvedPeers(current *round, isSmall bool) (starved PeerSet) 
 
 // echoBlock passes on target, for which this manager is voting, to the starved peers that have not voted for it.
 func (c *Core) echoBlock(current *round, target *block) {
-	recipients := c.listStarvedPeers(current, len(target.payload) <= maxEchoBytes)
 	voted := current.findSlot(target.Height)
+	c.pushToNonVoters(c.listStarvedPeers(current, len(target.payload) <= maxEchoBytes), voted, target)
+	c.echoLeaderVote(current, voted)
+}
+
+// echoVotedChain passes on the blocks that this manager had voted for before a peer's complaint arrived. Its closing vote
+// may make them the base, which that peer would otherwise have to fetch before the next view.
+func (c *Core) echoVotedChain(current *round) {
+	recipients := c.listStarvedPeers(current, false)
+	for _, own := range current.own.blockVotes {
+		voted, target := current.findSlot(own.header.Height), c.blocks[own.header.hash]
+		if voted != nil && target.isValid() {
+			c.pushToNonVoters(recipients, voted, target)
+		}
+	}
+}
+
+func (c *Core) pushToNonVoters(recipients PeerSet, voted *slot, target *block) {
 	for peer, vote := range voted.votes {
-		if recipients.Contains(peer) && vote == nil && peer != target.source {
+		if recipients.Contains(peer) && vote == nil && peer != target.source && !target.pushedTo.Contains(peer) {
+			target.pushedTo |= SelectPeer(peer)
 			c.pushBlock(peer, target)
 		}
 	}
-	c.echoLeaderVote(current, voted)
 }
 
 // echoLeaderVote passes on the leader's vote for target once the block is valid.

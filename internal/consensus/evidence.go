@@ -40,6 +40,7 @@ func (c *Core) checkStatements(current *round, signer int, first, second *api.Si
 	current.hasFaultyLeader = current.hasFaultyLeader || signer == peerpb.GetLeader(current.view)
 	c.output.Evidence = append(c.output.Evidence, evidence)
 	c.accusePeer(signer, "signed conflicting messages")
+	c.policy.RecordEvidence(signer)
 }
 
 // checkVotes compares two votes of one signer.
@@ -78,10 +79,11 @@ func (c *Core) checkClosingVote(current *round, vote *peerpb.Vote) {
 	}
 }
 
-// accuseFalseVoters accuses the managers that have voted for the block final with another outcome than the certified one.
-func (c *Core) accuseFalseVoters(final *block) {
+// checkFinalBlock compares the block final with the other headers of its view, and accuses the managers that have voted
+// for it with another outcome than the certified one.
+func (c *Core) checkFinalBlock(final *block) {
 	if current := c.findRound(final.View); current != nil {
-		if voted := current.findSlot(final.Height); voted != nil {
+		if voted := c.recordHeader(FromLog, current, final.verifiedHeader); voted != nil {
 			for _, vote := range voted.votes {
 				c.checkOutcome(final, vote)
 			}

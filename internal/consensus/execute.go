@@ -62,6 +62,11 @@ func (c *Core) planExecution() (plan executionPlan) {
 			visitChain(next.reference, next.vouchers, nil)
 		}
 	}
+	if early := c.findUnjustifiedBlock(); early != nil && early.View >= c.view {
+		if newest := c.blocks[c.addRound(early.View).own.lastProposal.hash]; newest != nil {
+			visitChain(newest.reference, journalVoucher, nil)
+		}
+	}
 	for _, later := range c.listRoundsFrom(c.view) {
 		for candidate := range later.listLocks {
 			visitChain(candidate.reference, candidate.vouchers, candidate)
@@ -143,6 +148,9 @@ func (c *Core) executeBlock(target *block) {
 		return
 	}
 	target.status, target.execution, target.uncommittedBytes = blockValid, execution, parent.uncommittedBytes+len(target.payload)
+	if !c.isJustified(parent) {
+		target.earlyAncestor = parent.earlyAncestor
+	}
 	target.checkpoint = certificate.Checkpoint{
 		ClusterID: c.managers.ClusterID(), Epoch: c.managers.Epoch(), View: target.View, Height: target.Height,
 		BlockHash: target.hash, ParentHash: parent.checkpointHash,

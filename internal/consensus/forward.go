@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -23,14 +22,15 @@ func (c *Core) forwardWork() {
 		forwarded.hasWork = false
 		return
 	}
-	if !c.isDue(forwarded.polledAt.Add(leadership.ForwardInterval)) {
+	if !c.isDue(forwarded.polledAt.Add(ForwardInterval)) {
 		return
 	}
 	var gossip []byte
-	gossip, forwarded.workSentAt, forwarded.hasWork = c.application.ForwardWork(head.execution.State, c.view, c.now)
+	bulkTimedFrom := c.policy.DeferBulkData(c.now, getBulkBudget(head) <= 0)
+	gossip, forwarded.workSentAt, forwarded.hasWork = c.application.ForwardWork(head.execution.State, c.view, c.now, bulkTimedFrom)
 	forwarded.polledAt, forwarded.headHash = c.now, head.hash
 	if gossip != nil {
 		c.sendMessage(SelectPeer(c.getLeader()), &peerpb.PeerMessage{Gossip: gossip})
-		c.scheduleWake(c.now.Add(leadership.ForwardInterval))
+		c.scheduleWake(c.now.Add(ForwardInterval))
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
@@ -18,7 +17,7 @@ type backloggedLedger struct {
 	searchCount int
 }
 
-func (l *backloggedLedger) ForwardWork(_ *ledger.State, _ uint64, now time.Time) ([]byte, time.Time, bool) {
+func (l *backloggedLedger) ForwardWork(_ *ledger.State, _ uint64, now, _ time.Time) ([]byte, time.Time, bool) {
 	l.searchCount++
 	return []byte{1}, now, true
 }
@@ -35,7 +34,7 @@ func TestSlowSearchesForWorkDoNotStarveExecution(t *testing.T) {
 
 	hasVoted, now := false, c.GetTime()
 	for range stepCount {
-		now = now.Add(2 * leadership.ForwardInterval)
+		now = now.Add(2 * consensus.ForwardInterval)
 		output := follower.Step(now)
 		hasVoted = hasVoted || output.Signed != nil
 	}

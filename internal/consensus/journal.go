@@ -49,7 +49,8 @@ func (c *Core) journalChain(target *block) {
 // journalIfLarge lets the sync of target, which is about to be executed, overlap that execution. A small block shares the
 // sync of its vote.
 func (c *Core) journalIfLarge(target *block) {
-	if len(target.payload) >= OverlapSyncBytes && !c.plan.isFinal && c.plan.lock == nil {
+	isForVote := !c.plan.isFinal && c.plan.lock == nil && c.isJustified(c.blocks[target.header.ParentHash])
+	if len(target.payload) >= OverlapSyncBytes && isForVote {
 		c.journalChain(target)
 	}
 }
@@ -76,11 +77,14 @@ func (c *Core) releaseSignatures() {
 	c.journal.unsynced, c.journal.syncedCount = slices.Delete(c.journal.unsynced, 0, c.journal.syncedCount), 0
 }
 
-// sendVote sends a synced vote of this manager. A vote that complaints have caused is sent with them.
+// sendVote sends a synced vote of this manager. A vote that complaints have caused is sent with them. A leader's block
+// vote carries its newest certificate, so that a slow follower sees the commits by which the leader paces its blocks.
 func (c *Core) sendVote(to PeerSet, vote *peerpb.Vote) {
 	message := &peerpb.PeerMessage{Vote: vote}
 	if current := c.findRound(vote.View); current != nil && classifyVote(vote) != kindBlock {
 		message.Complaints = current.listComplaints()
+	} else if peerpb.GetLeader(vote.View) == c.self {
+		message.Commit = c.highestCommit.commit
 	}
 	c.sendMessage(to, message)
 }
@@ -105,11 +109,12 @@ func (o *ownSignatures) listVotes() []*peerpb.Vote {
 // that are not confirmed yet.
 func (c *Core) Summarize() ([]*peerpb.Block, *peerpb.SigningRecord) {
 	var blocks []*peerpb.Block
-	for _, uncommitted := range c.listUncommittedBlocks(func(held *block) bool { return held.isJournaled || held.isValid() }) {
+	isKept := func(held *block) bool { return held.isJournaled || (held.isValid() && c.isJustified(held)) }
+	for _, uncommitted := range c.listUncommittedBlocks(isKept) {
 		blocks = append(blocks, c.buildBlockMessage(uncommitted))
 	}
 	for _, waiting := range c.journal.unsynced {
-		if waiting.proposal != nil {
+		if waiting.proposal.GetJustification() != nil {
 			blocks = append(blocks, waiting.proposal)
 		}
 	}

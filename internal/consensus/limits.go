@@ -55,6 +55,10 @@ const (
 	// each. The differences allow for a commit that only one side has seen yet.
 	proposalWindowBlocks = WindowBlocks * 3 / 4
 	proposalWindowBytes  = WindowBytes / 2
+	// bulkWindowBytes and one more command are well within the half in which followers expect proposals.
+	bulkWindowBytes = WindowBytes / 16
+	// ForwardInterval is the shortest time between two searches for work that the leader has not been sent.
+	ForwardInterval = time.Millisecond
 	// OverlapSyncBytes is the size from which a block is synced during its execution.
 	OverlapSyncBytes = (128 << 10) / byteLimitDivisor
 	// fetchDelay and fetchDelayPerByte give blocks in transit the time to arrive before they are requested.

@@ -31,16 +31,16 @@ func EraseTypes[State, Effects any](application Application[State, Effects]) Opa
 
 type erasedApplication[State, Effects any] struct{ typed Application[State, Effects] }
 
-func (a erasedApplication[State, _]) BuildPayload(parent OpaqueState) []byte {
-	return a.typed.BuildPayload(parent.(State))
+func (a erasedApplication[State, _]) BuildPayload(parent OpaqueState, bulkBudget int) []byte {
+	return a.typed.BuildPayload(parent.(State), bulkBudget)
 }
 
-func (a erasedApplication[State, _]) HasWork(parent OpaqueState) bool {
-	return a.typed.HasWork(parent.(State))
+func (a erasedApplication[State, _]) HasWork(parent OpaqueState, bulkBudget int) bool {
+	return a.typed.HasWork(parent.(State), bulkBudget)
 }
 
-func (a erasedApplication[State, _]) ForwardWork(parent OpaqueState, view uint64, now time.Time) ([]byte, time.Time, bool) {
-	return a.typed.ForwardWork(parent.(State), view, now)
+func (a erasedApplication[State, _]) ForwardWork(parent OpaqueState, view uint64, now, bulkTimedFrom time.Time) ([]byte, time.Time, bool) {
+	return a.typed.ForwardWork(parent.(State), view, now, bulkTimedFrom)
 }
 
 func (a erasedApplication[State, _]) GetRoundTrips(state OpaqueState) roundtrip.Matrix {

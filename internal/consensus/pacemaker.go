@@ -46,7 +46,13 @@ func (c *Core) reportViewEnd() {
 	for peer := range complainers {
 		complainers[peer] = left != nil && left.complaints[peer] != nil
 	}
-	c.policy.LeaveView(c.now, complainers, left != nil && left.hasEnoughComplaints())
+	isDeposed := left != nil && left.hasEnoughComplaints()
+	for _, locked := range c.listChain(c.base) {
+		if !isDeposed && locked.View == c.view && c.maySign() {
+			c.policy.RecordLockedBlock(c.now, &locked.timing)
+		}
+	}
+	c.policy.LeaveView(c.now, complainers, isDeposed)
 }
 
 func (c *Core) reportExecution(target, parent *block) {
@@ -60,18 +66,10 @@ func (c *Core) reportExecution(target, parent *block) {
 		execution.TransferTime = time.Duration(len(target.payload)) * fetchDelayPerByte
 	}
 	c.policy.RecordExecution(c.now, &target.timing, &parent.timing, execution)
-}
-
-// reportVote runs before the vote for target is added to current.
-func (c *Core) reportVote(current *round, target *block) {
-	if current.view != c.view {
+	// This cannot wait for the vote: the leader can have the others commit or lock target first.
+	if target.View != c.view || !c.maySign() || c.highestCommit.View > c.view {
 		return
 	}
-	isOldest := !c.hasUncommittedVote(current)
-	if isOldest {
-		c.pacemaker.progressAt = c.now
-	}
-	c.policy.RecordVote(c.now, isOldest)
 	if forwarded := &c.pacemaker.forwarding; forwarded.hasWork && forwarded.headHash == target.header.ParentHash {
 		target.timing.WorkSentAt = forwarded.workSentAt
 	}
@@ -80,7 +78,19 @@ func (c *Core) reportVote(current *round, target *block) {
 	}
 }
 
-func (c *Core) reportCommit(final *block) {
+// reportVote runs before a block vote is added to current.
+func (c *Core) reportVote(current *round) {
+	if current.view != c.view {
+		return
+	}
+	isOldest := !c.hasUncommittedVote(current)
+	if isOldest {
+		c.pacemaker.progressAt = c.now
+	}
+	c.policy.RecordVote(c.now, isOldest)
+}
+
+func (c *Core) reportCommit(final *block, certifiedAt time.Time) {
 	if final.View != c.view || !c.maySign() {
 		return
 	}
@@ -91,7 +101,7 @@ func (c *Core) reportCommit(final *block) {
 			leaderVotedAt = voted.leaderVotedAt
 		}
 	}
-	c.policy.RecordCommit(c.now, &final.timing, leaderVotedAt)
+	c.policy.RecordCommit(c.now, &final.timing, leaderVotedAt, certifiedAt)
 }
 
 func (c *Core) hasUncommittedVote(current *round) bool {
@@ -162,20 +172,27 @@ func (c *Core) findHead(current *round) *block {
 	return head
 }
 
-// isProposalDue reports whether this manager, as the leader, should propose a child of parent now. The first block of
-// a view is due even without work: its commit settles all earlier votes, for which reads wait.
+// isProposalDue reports whether this manager should now propose a child of its own block parent. The first block of a
+// view is due even without work: its commit settles all earlier votes, for which reads wait.
 func (c *Core) isProposalDue(parent *block) bool {
-	if parent.View < c.view {
-		return true
-	}
 	if !c.isDue(c.policy.GetNextProposalTime()) {
 		return false
 	}
-	return c.application.HasWork(parent.execution.State) || (!c.selectRejoinNonce().IsZero() && c.isTermOver())
+	hasWork := c.application.HasWork(parent.execution.State, getBulkBudget(parent))
+	return hasWork || (!c.selectRejoinNonce().IsZero() && c.isTermOver())
+}
+
+// isExecutionDue reports whether this manager should now execute the next block of its plan.
+func (c *Core) isExecutionDue() bool {
+	isForVote := !c.plan.isFinal && c.plan.lock == nil
+	return !isForVote || c.isDue(c.policy.GetNextExecutionTime())
 }
 
 // isTermOver reports whether this manager has led the current view for long enough.
 func (c *Core) isTermOver() bool {
+	if c.getLeader() != c.self {
+		return false
+	}
 	end, hasStarted := c.policy.GetTermEnd(c.now, !c.selectRejoinNonce().IsZero())
 	return hasStarted && c.isDue(end)
 }

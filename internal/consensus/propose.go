@@ -8,22 +8,21 @@ import (
 // proposeBlock proposes a block if this manager leads and one is due, and reports whether it did. Only the first block
 // of a view waits for the journal: after a restart, that record keeps the manager from proposing in the view again.
 func (c *Core) proposeBlock() bool {
-	if c.getLeader() != c.self {
+	current, base := c.findOwnRound()
+	if current == nil {
 		return false
 	}
-	current := c.addRound(c.view)
-	parent := c.findProposalParent(current)
-	if parent == nil || !c.isProposalDue(parent) {
+	parent := c.findProposalParent(current, base)
+	if parent == nil || (parent.View == current.view && !c.isProposalDue(parent)) {
 		return false
 	}
+	header := certificate.Header{View: current.view, Height: getChildHeight(parent), ParentView: parent.View, ParentHash: parent.hash}
+	isEarly := current.view > c.view
 	var payload []byte
-	if c.hasWindowSpace(parent, 1) {
-		payload = c.application.BuildPayload(parent.execution.State)
+	if c.hasWindowSpace(parent, 1) && (!isEarly || !header.IsFirst()) {
+		payload = c.application.BuildPayload(parent.execution.State, getBulkBudget(parent))
 	}
-	header := certificate.Header{
-		View: c.view, Height: getChildHeight(parent), ParentView: parent.View, ParentHash: parent.hash,
-		IsOpen: !c.isTermOver(),
-	}
+	header.IsOpen = !c.isTermOver() || !c.isJustified(parent)
 	if !header.IsOpen {
 		header.RejoinNonce = c.selectRejoinNonce()
 	}
@@ -32,28 +31,41 @@ func (c *Core) proposeBlock() bool {
 		return false
 	}
 	current.own.lastProposal, _ = decodeHeader(message.Header)
-	c.policy.RecordProposal(c.now)
+	c.policy.RecordProposal(c.now, header.IsFirst())
 	if !header.IsFirst() {
 		c.sendProposal(message)
 		return true
 	}
-	message.Justification = c.buildEntryJustification()
-	current.own.firstProposal, c.journal.history.LastProposalView, c.mustAnnounce = current.own.lastProposal, c.view, false
-	c.journalChain(parent)
-	c.output.Blocks = append(c.output.Blocks, message)
+	current.own.firstProposal, c.journal.history.LastProposalView = current.own.lastProposal, current.view
+	if !isEarly {
+		message.Justification, c.mustAnnounce = c.buildEntryJustification(), false
+		c.journalChain(parent)
+		c.output.Blocks = append(c.output.Blocks, message)
+	}
 	record := c.addSigningRecord()
 	record.Proposals = append(record.Proposals, message.Header)
 	c.journal.unsynced[len(c.journal.unsynced)-1].proposal = message
 	return true
 }
 
-// findProposalParent returns the valid block that the leader's next proposal would extend, or nil.
-func (c *Core) findProposalParent(current *round) *block {
-	if !c.maySignIn(current) || c.isSkipForced(c.view) {
+// findOwnRound returns the view in which this manager may propose, or nil. base is the parent of its first block, or nil.
+func (c *Core) findOwnRound() (own *round, base *block) {
+	switch {
+	case c.getLeader() != c.self:
+		return c.findEarlyRound()
+	case c.entry == nil:
+		return c.addRound(c.view), nil
+	}
+	return c.addRound(c.view), c.base
+}
+
+// findProposalParent returns the valid block that the leader's next proposal in current would extend, or nil.
+func (c *Core) findProposalParent(current *round, base *block) *block {
+	if !c.maySignIn(current) || c.isSkipForced(current.view) {
 		return nil
 	}
-	if c.journal.history.LastProposalView < c.view && c.entry != nil {
-		return c.base
+	if c.journal.history.LastProposalView < current.view {
+		return base
 	}
 	if parent := c.blocks[current.own.lastProposal.hash]; parent.isValid() && acceptsChildInView(parent) && c.hasWindowSpace(parent, 1) {
 		return parent
@@ -65,6 +77,10 @@ func (c *Core) findProposalParent(current *round) *block {
 func (c *Core) hasWindowSpace(parent *block, divisor int) bool {
 	return !parent.endsEpoch() && int(parent.Height-c.root.Height) < proposalWindowBlocks/divisor && parent.uncommittedBytes < proposalWindowBytes/divisor
 }
+
+// getBulkBudget returns how much bulk data a child of the valid block parent may start to include. The rest of the
+// window stays free for small commands, which therefore never wait for a commit.
+func getBulkBudget(parent *block) int { return bulkWindowBytes - parent.uncommittedBytes }
 
 // selectRejoinNonce returns a nonce that waits for a block. The choice rotates, so a faulty manager cannot starve
 // a peer.
@@ -81,8 +97,11 @@ func (c *Core) selectRejoinNonce() certificate.Hash {
 func (c *Core) sendProposal(message *peerpb.Block) {
 	// Only a payload above the limit is refused here. The peers refuse it too, and end the view.
 	c.reportInvalid(FromLog, c.receiveLocalBlock(FromLog, message, journalVoucher))
-	if proposed := c.blocks[certificate.HashHeader(message.Header.Header)]; proposed != nil {
-		proposed.isJournaled = proposed.header.IsFirst()
+	if proposed := c.blocks[certificate.HashHeader(message.Header.Header)]; proposed != nil && proposed.header.IsFirst() {
+		proposed.isJournaled = message.Justification != nil
+		if !proposed.isJournaled {
+			proposed.earlyAncestor = proposed
+		}
 	}
 	c.sendMessage(AllManagers, &peerpb.PeerMessage{Block: &peerpb.Block{
 		Header: message.Header, Payload: message.Payload, Justification: c.sendLaterPages(AllManagers, message.Justification),

@@ -10,6 +10,7 @@ import (
 // FillPing sets the consensus fields of ping.
 func (c *Core) FillPing(ping *peerpb.Ping) {
 	ping.View, ping.Commit, ping.RoundTripsUs = c.view, c.highestCommit.commit, c.policy.ListRoundTrips()
+	ping.SlowManagers = c.policy.ListSlowManagers(c.now)
 }
 
 // ReceivePing handles the consensus fields of a ping of this epoch.
@@ -17,6 +18,10 @@ func (c *Core) ReceivePing(arrivedAt time.Time, from int, ping *peerpb.Ping) {
 	c.now = arrivedAt
 	c.reportInvalid(from, c.receiveCommit(from, ping.Commit))
 	c.policy.RecordReportedRoundTrips(from, ping.RoundTripsUs)
+	c.policy.RecordSlowManagers(c.now, from, ping.SlowManagers)
+	// The height is 0 without a valid certificate.
+	certified, _ := certificate.DecodeCheckpoint(ping.Commit.GetCheckpoint())
+	c.policy.RecordBacklog(from, max(certified.Height, ping.Height)-ping.Height)
 	peer := &c.peers[from]
 	peer.view, peer.rejoinNonce = ping.View, certificate.Hash{}
 	if len(ping.RejoinNonce) == len(peer.rejoinNonce) && certificate.Hash(ping.RejoinNonce) != peer.committedNonce {

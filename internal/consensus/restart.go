@@ -52,9 +52,12 @@ func ProvesStaleLog(signer *Signer, history *peerpb.SigningHistory, reply *peerp
 	isOwn := func(statement *api.SignedStatement) bool {
 		return signer.Scheme.Verify(signer.Managers, uint32(signer.Index), certificate.Domain(statement.Domain), statement.Message, statement.Signature)
 	}
-	floor := history.GetFloor()
+	coveredView := history.GetLastProposalView()
+	if floor := history.GetFloor(); floor != 0 {
+		coveredView = max(coveredView, floor+MaxEarlySkips)
+	}
 	header, err := certificate.DecodeHeader(reply.Proposal.GetHeader())
-	if err == nil && header.View > max(floor, history.GetLastProposalView()) && isOwn(describeProposal(reply.Proposal)) {
+	if err == nil && header.View > coveredView && isOwn(describeProposal(reply.Proposal)) {
 		return true
 	}
 	for _, vote := range reply.Votes[:min(len(reply.Votes), 2)] {

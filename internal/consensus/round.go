@@ -39,9 +39,10 @@ type round struct {
 type slot struct {
 	verifiedHeader
 	// vouchers are the leader and the managers that have voted for the header.
-	vouchers      voucherSet
-	votes         [certificate.ManagerCount]*peerpb.Vote
-	leaderVotedAt time.Time
+	vouchers voucherSet
+	votes    [certificate.ManagerCount]*peerpb.Vote
+	// arrivedAt is when the header first arrived.
+	arrivedAt, leaderVotedAt time.Time
 }
 
 func (r *round) searchSlots(height uint64) (index int, found bool) {
@@ -158,7 +159,7 @@ func (c *Core) recordHeader(from int, current *round, verified verifiedHeader) *
 	if c.root.Reaches(verified.Position) || !isInRange && from != FromLog {
 		return nil
 	}
-	current.slots = slices.Insert(current.slots, index, &slot{verifiedHeader: verified, vouchers: selectVoucher(leader)})
+	current.slots = slices.Insert(current.slots, index, &slot{verifiedHeader: verified, vouchers: selectVoucher(leader), arrivedAt: c.now})
 	return current.slots[index]
 }
 

@@ -17,7 +17,8 @@ func (c *Core) enterView() {
 	}
 	for _, later := range c.listRoundsFrom(view) {
 		for candidate := range later.listLocks {
-			if locked := c.blocks[candidate.hash]; later.view >= view && locked.isValid() && locked.Reaches(c.root.Position) {
+			locked := c.blocks[candidate.hash]
+			if later.view >= view && locked.isValid() && c.isJustified(locked) && locked.Reaches(c.root.Position) {
 				base, entry, view = locked, candidate, c.findNextView(later.view)
 			}
 		}
@@ -56,13 +57,13 @@ func (c *Core) findNextView(view uint64) uint64 {
 }
 
 // announceView sends the justification to the peers that may lack it: the faulty manager may have completed it only
-// here.
+// here. The leader is among them even if it has proposed, which it may have done early.
 func (c *Core) announceView() {
 	if !c.mustAnnounce {
 		return
 	}
 	c.mustAnnounce = false
-	var behind PeerSet
+	behind := SelectPeer(c.getLeader())
 	for index := range certificate.ManagerCount {
 		if c.peers[index].view < c.view {
 			behind |= SelectPeer(index)

@@ -47,7 +47,7 @@ func (c *Core) castBlockVotes() {
 	for _, current := range c.listRecentRounds() {
 		for next := c.findVoteCandidate(current); next != nil; next = c.findVoteCandidate(current) {
 			target := c.blocks[next.hash]
-			if !target.isValid() || target == c.root || !c.castBlockVote(current, target) {
+			if !target.isValid() || target == c.root || !c.isJustified(target) || !c.castBlockVote(current, target) {
 				break
 			}
 		}
@@ -68,7 +68,7 @@ func (c *Core) castBlockVote(current *round, target *block) bool {
 	if target.endsEpoch() && target.View >= history.LastEndingVoteView {
 		history.LastEndingVoteView, history.LastEndingVoteHeight = target.View, target.Height
 	}
-	c.reportVote(current, target)
+	c.reportVote(current)
 	c.echoBlock(current, target)
 	current.own.blockVotes = append(current.own.blockVotes, verifiedVote{vote: vote, header: target.verifiedHeader})
 	if target.isLast {
@@ -119,6 +119,7 @@ func (c *Core) closeView(current *round) {
 		vote = c.attachChain(current, vote)
 	}
 	current.own.closingVote = vote
+	c.echoVotedChain(current)
 	c.journal.history.LastSkipVoteView = max(c.journal.history.LastSkipVoteView, current.view)
 	c.journalChain(c.base)
 	record := c.addSigningRecord()

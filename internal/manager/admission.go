@@ -136,7 +136,7 @@ func (m *Manager) admitPeerCommands(peer int, signed []*api.SignedCommand) error
 			return err
 		}
 		added := m.pool.AddForwarded(commands, arrival)
-		isAnyLarge := m.pool.MarkAwaited(peer, commands)
+		isAnyLarge := m.pool.MarkAwaited(peer, commands, arrival)
 		if len(added) > 0 || isAnyLarge {
 			m.replica.NotifyWork()
 			m.announceLargeCommands(added)

@@ -3,7 +3,6 @@ package manager
 import (
 	"bytes"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -18,9 +17,9 @@ import (
 // blockState is the state that consensus keeps for each block.
 type blockState struct {
 	state *state.State
-	// saturatedSigners had as many commands in the block as an honest leader includes.
-	saturatedSigners []certificate.PublicKey
-	isFull           bool
+	// limitedSigners may have had more commands than fitted the block, which was executed at executedAt.
+	limitedSigners map[certificate.PublicKey]bool
+	executedAt     time.Time
 }
 
 // blockEffects is what the execution of a block passes on to its commit.
@@ -83,9 +82,9 @@ func (a application) ReadSnapshot(reader io.Reader) (blockExecution, error) {
 	return newExecution(&blockState{state: restored}), nil
 }
 
-func (a application) HasWork(head *blockState) bool {
+func (a application) HasWork(head *blockState, bulkBudget int) bool {
 	parent := head.state
-	if parent.HasWork() || a.pool.HasRunnable(parent) {
+	if parent.HasWork() || a.pool.HasRunnable(parent, bulkBudget) {
 		return true
 	}
 	return !a.reportPiggyback.IsWaiting() && a.reports.HasWork(parent, time.Now())
@@ -93,9 +92,15 @@ func (a application) HasWork(head *blockState) bool {
 
 // ForwardWork leaves out the reports of peers: a faulty one could withhold its report from the leader alone, and so
 // make it look idle. This manager's own report has gone to all peers.
-func (a application) ForwardWork(parent *blockState, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool) {
-	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, func(signer certificate.PublicKey) bool {
-		return parent.isFull || slices.Contains(parent.saturatedSigners, signer) || parent.state.IsByteBudgetLow(signer)
+func (a application) ForwardWork(parent *blockState, view uint64, now, bulkTimedFrom time.Time) (gossip []byte, oldest time.Time, found bool) {
+	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, bulkTimedFrom, func(signer certificate.PublicKey) time.Time {
+		switch {
+		case parent.state.IsByteBudgetLow(signer):
+			return now
+		case parent.limitedSigners[signer]:
+			return parent.executedAt
+		}
+		return time.Time{}
 	})
 	if len(commands) > 0 {
 		gossip = api.Encode(&statepb.Gossip{Commands: commands})

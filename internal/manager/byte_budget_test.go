@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -41,7 +42,7 @@ func TestOneKeyGetsOnlyItsByteBudgetFromAnyLeader(t *testing.T) {
 	requireBlock := func(expectedCount int) {
 		t.Helper()
 		block := checkOwnPayload(t, chain, leader)
-		if hasWork := leader.pool.HasRunnable(chain.State); len(block.Commands) != expectedCount || hasWork != (expectedCount > 0) {
+		if hasWork := leader.pool.HasRunnable(chain.State, math.MaxInt); len(block.Commands) != expectedCount || hasWork != (expectedCount > 0) {
 			t.Fatalf("the block has %d commands and HasRunnable is %t, expected %d commands", len(block.Commands), hasWork, expectedCount)
 		}
 		chain.Execute(block)
@@ -103,9 +104,23 @@ func TestLeaderIsNotTimedOnACommandThatWaitsForTheByteBudget(t *testing.T) {
 		if index == 2 {
 			advanceClock(chain, 2*time.Second)
 		}
-		_, oldest, _ := application{follower}.ForwardWork(&blockState{state: chain.State}, 1, start.Add(time.Duration(index)*time.Second))
+		_, oldest, _ := application{follower}.ForwardWork(&blockState{state: chain.State}, 1, start.Add(time.Duration(index)*time.Second), time.Time{})
 		if expected := start.Add(expectedSeconds * time.Second); !oldest.Equal(expected) {
 			t.Errorf("call %d times the leader from %v after the start, expected %v", index, oldest.Sub(start), expected.Sub(start))
 		}
+	}
+}
+
+// Otherwise a faulty leader could stall after a full block, or fill its blocks in order to censor another key.
+func TestFullBlockRestartsTheTimeOnceAndOnlyForItsOwnSigners(t *testing.T) {
+	for signer, expectedDelay := range []time.Duration{time.Second, 0} {
+		chain := managertest.NewChain(t)
+		follower, start := newDetachedManager(chain), time.Now()
+		follower.pool.Add([]*state.Command{signPaddedCommand(chain, signer, 1, 1)}, nil, start)
+		application{follower}.ForwardWork(&blockState{state: chain.State}, 1, start, time.Time{})
+		limitedSigners := findLimitedSigners([]*state.Command{signPaddedCommand(chain, 0, 1, 1)}, nil, true)
+		full := &blockState{state: chain.State, limitedSigners: limitedSigners, executedAt: start.Add(time.Second)}
+		_, oldest, _ := application{follower}.ForwardWork(full, 1, start.Add(time.Minute), time.Time{})
+		require.Equal(t, expectedDelay, oldest.Sub(start), "signer %d", signer)
 	}
 }

@@ -67,7 +67,7 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 		response.Backup, err = m.queries.ServeBackup(ctx, key, request.Backup)
 	}
 	if err == nil && request.SecretComparison != nil {
-		response.SecretComparison, err = m.compareSecret(ctx, key, request.SecretComparison)
+		response.SecretComparison, err = m.compareSecret(ctx, client, request.SecretComparison)
 	}
 	if err != nil {
 		return &api.ClientResponse{Id: request.Id, Error: err.Error()}

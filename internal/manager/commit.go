@@ -54,10 +54,12 @@ func (a application) Install(root *blockState, commit *api.CommitCertificate, ch
 func (a application) Commit(blocks []committedBlock) {
 	now := time.Now()
 	for _, block := range blocks {
+		retained := block.Execution.State.state
 		if executed := block.Execution.Effects; executed != nil {
 			a.archive.Add(executed.effects.SealedSegments)
+			retained = retained.ReduceToReads(executed.effects)
 		}
-		a.states.Retain(block.Checkpoint.Height, block.Execution.State.state, now)
+		a.states.Retain(block.Checkpoint.Height, retained, now)
 	}
 	last := blocks[len(blocks)-1]
 	a.states.Publish(&statestore.Committed{State: last.Execution.State.state, Checkpoint: last.Checkpoint, Certificate: last.Proof.Certificate})

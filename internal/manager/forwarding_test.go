@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
@@ -60,15 +61,24 @@ func (s *latencyStream) Send(message api.Message) {
 	})
 }
 
-// A viewer sends the followers expensive commands to forward. If that exceeded their share at the leader, the leader
-// would drop the small commands for which they time it.
-func TestViewerCannotMakeFollowersComplainAboutTheLeader(t *testing.T) {
+// viewerAttack is a cluster with a viewer's stream to each manager.
+type viewerAttack struct {
+	streams []transport.Stream
+	leader  int
+	// signCommand completes command as the first of the session with sessionName.
+	signCommand func(sessionName string, command *api.Command) *api.ClientRequest
+}
+
+// expectNoComplaint runs attack in virtual time, and fails the test if a manager complains about a leader.
+// reportStagger is the time between the starts of two managers, and so between their clock reports.
+func expectNoComplaint(t *testing.T, reportStagger time.Duration, attack func(viewerAttack)) {
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
 		addLatency := func(_ int, network transport.Network) transport.Network {
 			return hookedNetwork{network, func(stream transport.Stream) transport.Stream { return &latencyStream{Stream: stream} }}
 		}
 		complaints := &complaintCounter{}
-		cluster := start(testcluster.Options{WrapNetwork: addLatency, Logger: slog.New(complaints)})
+		staggerStart := func(int, *manager.Config) { time.Sleep(reportStagger) }
+		cluster := start(testcluster.Options{WrapNetwork: addLatency, ConfigureManager: staggerStart, Logger: slog.New(complaints)})
 		key := certificate.GenerateKey()
 		publicKey, clusterID := key.Public(), cluster.Trust.ClusterID()
 		viewer := &api.Operator{Name: "viewer", Key: publicKey[:], Role: api.Role_ROLE_VIEWER}
@@ -86,31 +96,60 @@ func TestViewerCannotMakeFollowersComplainAboutTheLeader(t *testing.T) {
 			}()
 			streams = append(streams, stream)
 		}
-		signCommand := func(sessionName string, argumentCount int) *api.ClientRequest {
-			operation := newDeployOperation(1)
-			operation.GetDeployService().Spec.Task.Command = make([]string, argumentCount)
-			signed := certificate.SignCommand(key, &api.Command{
-				ClusterId: clusterID[:], SignerKey: publicKey[:], SessionId: fmt.Appendf(nil, "%*s", state.SessionIDSize, sessionName),
-				Sequence: 1, SessionExpiresAtMs: time.Now().Add(2 * time.Second).UnixMilli(), Operations: []*api.Operation{operation},
-			})
-			return &api.ClientRequest{Commands: []*api.SignedCommand{signed}}
+		signCommand := func(sessionName string, command *api.Command) *api.ClientRequest {
+			command.ClusterId, command.SignerKey = clusterID[:], publicKey[:]
+			command.SessionId, command.Sequence = fmt.Appendf(nil, "%*s", state.SessionIDSize, sessionName), 1
+			command.SessionExpiresAtMs = time.Now().Add(2 * time.Second).UnixMilli()
+			return &api.ClientRequest{Commands: []*api.SignedCommand{certificate.SignCommand(key, command)}}
 		}
 		complaints.count.Store(0)
-		leader := peerpb.GetLeader(cluster.Managers[0].GetStatus().View)
+		attack(viewerAttack{streams, peerpb.GetLeader(cluster.Managers[0].GetStatus().View), signCommand})
+		require.Zero(t, complaints.count.Load())
+	})
+}
+
+// A viewer sends the followers expensive commands to forward. If that exceeded their share at the leader, the leader
+// would drop the small commands for which they time it.
+func TestViewerCannotMakeFollowersComplainAboutTheLeader(t *testing.T) {
+	expectNoComplaint(t, 0, func(attack viewerAttack) {
+		signDeploy := func(sessionName string, argumentCount int) *api.ClientRequest {
+			operation := newDeployOperation(1)
+			operation.GetDeployService().Spec.Task.Command = make([]string, argumentCount)
+			return attack.signCommand(sessionName, &api.Command{Operations: []*api.Operation{operation}})
+		}
 		for step := range 2000 {
 			// The leader gets a small rival of the expensive command, which thus never commits and uses no byte budget.
-			streams[leader].Send(signCommand(fmt.Sprint(step), 0))
-			expensive := signCommand(fmt.Sprint(step), 3900)
-			for index, stream := range streams {
-				if index != leader {
+			attack.streams[attack.leader].Send(signDeploy(fmt.Sprint(step), 0))
+			expensive := signDeploy(fmt.Sprint(step), 3900)
+			for index, stream := range attack.streams {
+				if index != attack.leader {
 					stream.Send(expensive)
 				}
-				if index != leader && step%50 == 0 {
-					stream.Send(signCommand(fmt.Sprint(step, "-", index), 0))
+				if index != attack.leader && step%50 == 0 {
+					stream.Send(signDeploy(fmt.Sprint(step, "-", index), 0))
 				}
 			}
 			time.Sleep(time.Millisecond)
 		}
-		require.Zero(t, complaints.count.Load())
+	})
+}
+
+// The leader gets a rival just before the forwarded command, and the rival's deadline passes before the next block.
+func TestExpiringRivalDoesNotMakeFollowersComplainAboutTheLeader(t *testing.T) {
+	const reportStagger = 10 * time.Millisecond
+	expectNoComplaint(t, reportStagger, func(attack viewerAttack) {
+		for step := range 300 {
+			timed := attack.signCommand(fmt.Sprint(step), &api.Command{})
+			// The pool adds the time between two managers' clock reports to a deadline.
+			rival := attack.signCommand(fmt.Sprint(step), &api.Command{DeadlineAtMs: time.Now().Add(11*time.Millisecond - reportStagger).UnixMilli()})
+			for index, stream := range attack.streams {
+				if index != attack.leader {
+					stream.Send(timed)
+				}
+			}
+			time.AfterFunc(9900*time.Microsecond, func() { attack.streams[attack.leader].Send(rival) })
+			time.Sleep(1300 * time.Microsecond)
+		}
+		time.Sleep(200 * time.Millisecond)
 	})
 }

@@ -8,12 +8,14 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -38,7 +40,9 @@ import (
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/trunk"
 )
 
 // Config configures a Manager.
@@ -48,7 +52,9 @@ type Config struct {
 	// Listener accepts peers, workers and clients. Run closes it.
 	Listener net.Listener
 	Network  transport.Network
-	Logger   *slog.Logger
+	// Concentrators, if there are any, hold the connections of the workers.
+	Concentrators []*streampb.Concentrator
+	Logger        *slog.Logger
 	// Now is the wall clock that the manager reports. Timeouts do not use it. Default: time.Now.
 	Now func() time.Time
 	// Metrics is optional.
@@ -58,6 +64,8 @@ type Config struct {
 	OnCommit func(Commit)
 	// EditReport, if set, may change each report before it is signed. Only tests of a faulty manager set it.
 	EditReport func(*statepb.Report)
+	// InterceptStream, if set, is called for each worker's stream on a trunk. Only tests of a faulty manager set it.
+	InterceptStream func(*trunk.Stream) trunk.Interceptor
 }
 
 // Commit describes a committed block to Config.OnCommit.
@@ -78,6 +86,8 @@ type Manager struct {
 	// throttling names the keys that exceed their shares.
 	throttling *fairshare.Monitor
 	resources  resources
+	// level1Refusal is set if the start has found peers of an earlier release.
+	level1Refusal atomic.Pointer[rollingUpgradeError]
 
 	// The inputs of blocks: commands, and reports of what the workers say.
 	pool                 *pool.Pool
@@ -173,11 +183,12 @@ func (m *Manager) createComponents() {
 	m.dispatcher = dispatcher.New(dispatcher.Config{
 		GetStatus: m.replica.GetStatus, States: m.states, Freshness: m.freshness, Witness: m.witness,
 		ReportSignal: m.reportSignal, Now: m.config.Now, Metrics: m.metrics.dispatcher, Throttling: m.throttling,
+		Concentrators: m.config.Concentrators, InterceptStream: m.config.InterceptStream,
 	})
 	m.reporter = &report.Reporter{
 		Replica: m.replica, States: m.states, Witness: m.witness, Inbox: m.reports, Deferral: &m.statusUpdateDeferral,
 		Signal: m.reportSignal, Now: m.config.Now, EditReport: m.config.EditReport,
-		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes,
+		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes, Logger: m.config.Logger,
 	}
 	m.queries = query.NewServer(query.Config{
 		States: m.states, Freshness: m.freshness, Archive: m.archive, DataDirectory: m.config.DataDirectory, BuiltPages: m.metrics.reads,
@@ -192,7 +203,7 @@ func (m *Manager) createComponents() {
 // Run serves until ctx ends or the replica fails. It can be called once.
 func (m *Manager) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.replica.Run(ctx) })
+	group.Go(func() error { return m.runReplicaUnlessRollingFromLevel1(ctx) })
 	group.Go(func() error {
 		getKey := func() *certificate.PrivateKey { return m.replica.GetStatus().Keys.Signing }
 		isReady := func() bool { return m.CheckReady() == nil }
@@ -223,6 +234,8 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveClient(ctx, stream) })
 	case transport.ChannelWorker:
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.dispatcher.ServeWorker(ctx, stream) })
+	case transport.ChannelTrunk:
+		err = m.dispatcher.ServeConcentrator(ctx, stream)
 	case transport.ChannelSuccession:
 		err = m.serveSuccession(stream)
 	case transport.ChannelArchive:
@@ -271,7 +284,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 }
 
 // CheckReady returns why the manager cannot take part in commits, or nil if it can.
-func (m *Manager) CheckReady() error { return m.freshness.CheckReady() }
+func (m *Manager) CheckReady() error { return cmp.Or(m.checkLevel1Upgrade(), m.freshness.CheckReady()) }
 
 // GetStatus returns the manager's description of itself.
 func (m *Manager) GetStatus() *api.ManagerStatus {

@@ -2,10 +2,13 @@ package manager
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -41,7 +44,7 @@ func signReport(chain *managertest.Chain, signer int, encoded []byte) *statepb.S
 // checkOwnPayload fails the test unless a peer accepts the payload that leader builds, and returns its block.
 func checkOwnPayload(t *testing.T, chain *managertest.Chain, leader *Manager) state.Block {
 	t.Helper()
-	payload := application{leader}.BuildPayload(&blockState{state: chain.State})
+	payload := application{leader}.BuildPayload(&blockState{state: chain.State}, math.MaxInt)
 	block, _, err := newDetachedManager(chain).validatePayload(chain.State, chain.Trust.Current(), payload)
 	if err != nil {
 		t.Fatalf("an honest leader's payload is invalid: %v", err)
@@ -121,7 +124,7 @@ func TestFieldsOfAPayloadAreBoundedTogether(t *testing.T) {
 	leader := newDetachedManager(chain)
 	// The leader no longer waits for its peers to announce commands of this age.
 	leader.pool.Add(commands, nil, time.Now().Add(-time.Minute))
-	if block := checkOwnPayload(t, chain, leader); len(block.Commands) != 2 || !isBlockFull(block.Commands) {
+	if block := checkOwnPayload(t, chain, leader); len(block.Commands) != 2 || !isBlockFull(chain.State, block.Commands) {
 		t.Errorf("the block has %d commands, expected a full block of 2", len(block.Commands))
 	}
 	for _, verifier := range []*Manager{leader, newDetachedManager(chain)} {
@@ -129,6 +132,24 @@ func TestFieldsOfAPayloadAreBoundedTogether(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "more than 262144 fields") {
 			t.Errorf("got error %v, expected one about the number of fields", err)
 		}
+	}
+}
+
+// A malformed field of level 3 hides the nested fields of level 2 from this release's decoder, but not from a block.
+func TestFieldOfALaterLevelDoesNotInvalidateAnHonestPayload(t *testing.T) {
+	const moveTaskFieldNumber = 50
+	chain := managertest.NewChainAtLevel(t, 2)
+	task := &api.TaskSpec{Networks: []*api.NetworkAttachment{{Aliases: make([]string, api.MaxMessageFields-32)}}}
+	dense := &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: &api.ServiceSpec{Task: task}}}}
+	malformed := &api.Operation{}
+	malformed.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, moveTaskFieldNumber, protowire.BytesType), "\xff"))
+	leader := newDetachedManager(chain)
+	for sequence := range uint64(3) {
+		command := chain.SignCommand(0, &api.Command{Sequence: sequence + 1, Operations: []*api.Operation{dense, malformed}})
+		leader.pool.Add([]*state.Command{command}, nil, time.Now().Add(-time.Minute))
+	}
+	if block := checkOwnPayload(t, chain, leader); len(block.Commands) == 0 {
+		t.Error("the block has no command")
 	}
 }
 

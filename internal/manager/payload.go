@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -16,10 +17,10 @@ import (
 )
 
 // BuildPayload selects the reports and the pooled commands for a child of head.
-func (a application) BuildPayload(head *blockState) []byte {
+func (a application) BuildPayload(head *blockState, bulkBudget int) []byte {
 	parent := head.state
 	payload := &statepb.Payload{Reports: a.reports.SelectForBlock(parent)}
-	payload.Commands = a.pool.Select(parent, validity.MaxPayloadBytes-payload.SizeVT())
+	payload.Commands = a.pool.Select(parent, validity.MaxPayloadBytes-payload.SizeVT(), bulkBudget)
 	// A manager of an earlier release would count the wait as a delay of the leader.
 	if len(payload.Commands) > 0 && !parent.IsBelowLevel3() {
 		a.reportPiggyback.RecordCommandBlock()
@@ -53,32 +54,45 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 		a.statusUpdateDeferral.RecordExecution(height, time.Since(start))
 	}
 
-	isFull := isBlockFull(block.Commands) || len(payload) > validity.MaxPayloadBytes-api.MaxCommandBytes
-	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
+	isFull := isBlockFull(parent, block.Commands) || len(payload) > validity.MaxPayloadBytes-api.MaxCommandBytes
+	limitedSigners := findLimitedSigners(block.Commands, saturatedSigners, isFull)
+	execution := newExecution(&blockState{state: after, limitedSigners: limitedSigners, executedAt: time.Now()})
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.IsSaturated = isFull || len(saturatedSigners) > 0
 	for _, report := range block.Reports {
 		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.StatusUpdates))
 	}
 	execution.Effects = &blockEffects{block, effects}
-	if !parent.IsLevel1() {
-		execution.ReplayWeight = estimateReplayWeight(block, effects, after)
-	}
+	execution.ReplayWeight = getReplayWeight(parent, block, effects, after)
 	return execution, nil
+}
+
+// findLimitedSigners returns the signers of which an honest leader may have left out commands. It lets the signers take
+// turns, so even a full block excuses only those that it includes.
+func findLimitedSigners(commands []*state.Command, saturatedSigners []certificate.PublicKey, isFull bool) map[certificate.PublicKey]bool {
+	if !isFull && len(saturatedSigners) == 0 {
+		return nil
+	}
+	limited := map[certificate.PublicKey]bool{}
+	for _, command := range commands {
+		limited[command.Signer] = isFull || slices.Contains(saturatedSigners, command.Signer)
+	}
+	return limited
 }
 
 // isBlockFull reports whether an honest leader may have left out a command because of the number or the fields of
 // commands.
-func isBlockFull(commands []*state.Command) bool {
+func isBlockFull(parent *state.State, commands []*state.Command) bool {
 	fieldCount := 0
 	for _, command := range commands {
-		fieldCount += command.FieldCount
+		fieldCount += parent.CountFields(command)
 	}
 	return len(commands) == validity.MaxPayloadCommands || fieldCount > validity.MaxPayloadFields-api.MaxMessageFields
 }
 
 // validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks
 // with replayed or useless messages. The result depends on parent and encoded alone: the caches only save work.
+// It also returns the signers that have reached their limit for one block.
 func (m *Manager) validatePayload(parent *state.State, managers *certificate.Managers, encoded []byte) (state.Block, []certificate.PublicKey, error) {
 	if len(encoded) > validity.MaxPayloadBytes {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes, limit %d", len(encoded), validity.MaxPayloadBytes)
@@ -174,7 +188,7 @@ func checkCommandSequences(parent *state.State, commands []*state.Command) (satu
 func checkByteBudgets(parent *state.State, commands []*state.Command) error {
 	chargedBytes := map[certificate.PublicKey]int{}
 	for _, command := range commands {
-		if charged := command.GetChargedBytes(); charged > 0 {
+		if charged := parent.GetChargedBytes(command); charged > 0 {
 			if budget := parent.GetByteBudget(command.Signer); chargedBytes[command.Signer] >= budget {
 				return fmt.Errorf("command %s is beyond the budget of %d bytes of signer %s", command.ID, budget, command.Signer)
 			}

@@ -76,21 +76,21 @@ func TestReportWaitsForTheNextBlockOfCommandsFromLevel3(t *testing.T) {
 			leader.reportPiggyback = report.NewPiggyback(func() {})
 			body := &statepb.Report{Sequence: 2}
 			leader.reports.Add(1, signReport(chain, 0, api.Encode(body)), body, true)
-			leader.BuildPayload(head)
-			require.True(t, leader.HasWork(head), "a report after a block without commands")
+			leader.BuildPayload(head, 0)
+			require.True(t, leader.HasWork(head, 0), "a report after a block without commands")
 
 			command := chain.SignCommand(0, &api.Command{Sequence: 1})
 			leader.pool.Add([]*state.Command{command}, nil, time.Now())
-			leader.BuildPayload(head)
-			require.True(t, leader.HasWork(head), "a command never waits")
+			leader.BuildPayload(head, 0)
+			require.True(t, leader.HasWork(head, 0), "a command never waits")
 			chain.Execute(state.Block{Commands: []*state.Command{command}})
 			head = &blockState{state: chain.State}
-			require.Equal(t, !isWaitExpected, leader.HasWork(head), "a report after a block with commands at level %d", level)
+			require.Equal(t, !isWaitExpected, leader.HasWork(head, 0), "a report after a block with commands at level %d", level)
 
-			_, timedFrom, _ := leader.ForwardWork(head, 1, time.Now())
+			_, timedFrom, _ := leader.ForwardWork(head, 1, time.Now(), time.Time{})
 			time.Sleep(time.Until(timedFrom))
 			synctest.Wait()
-			require.True(t, leader.HasWork(head), "a report whose signer has started to time the leader")
+			require.True(t, leader.HasWork(head, 0), "a report whose signer has started to time the leader")
 		})
 	}
 }

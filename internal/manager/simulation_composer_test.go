@@ -5,5 +5,5 @@ package manager
 import "testing"
 
 func TestStateMachineUnderComposedSchedules(t *testing.T) {
-	sweepStateMachine(t, true, "applied commands", "forwarded commands", "task changes", "composer: chain")
+	sweepStateMachine(t, true, 100, "applied commands", "forwarded commands", "task changes", "composer: chain")
 }

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"flag"
 	"maps"
 	"os"
@@ -15,12 +16,9 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestStateMachineUnderRandomSchedules")
-	seedCount = flag.Uint64("seeds", 100, "the number of seeds of TestStateMachineUnderRandomSchedules")
+	seedCount = flag.Uint64("seeds", 0, "the number of seeds of each sweep, in place of its own")
 	isTracing = flag.Bool("trace-events", false, "print every simulated event")
 )
-
-// minCoverageSeeds is the number of seeds from which every expected kind of event must occur.
-const minCoverageSeeds = 100
 
 // runStateMachine runs the schedule of seed, and adds the workload's counts to the report.
 func runStateMachine(t *testing.T, seed uint64, isComposed bool) (report simulation.Report, err error) {
@@ -40,23 +38,26 @@ func runStateMachine(t *testing.T, seed uint64, isComposed bool) (report simulat
 	return report, err
 }
 
-func sweepStateMachine(t *testing.T, isComposed bool, expectedEvents ...string) {
+// sweepStateMachine requires each of expectedEvents to occur in defaultSeedCount seeds.
+func sweepStateMachine(t *testing.T, isComposed bool, defaultSeedCount uint64, expectedEvents ...string) {
 	run := func(seed uint64) (simulation.Report, error) { return runStateMachine(t, seed, isComposed) }
-	totals := simulation.Sweep(*firstSeed, *seedCount, run, func(seed uint64, err error) {
+	count := cmp.Or(*seedCount, defaultSeedCount)
+	totals := simulation.Sweep(*firstSeed, count, run, func(seed uint64, err error) {
 		t.Errorf("%v\nreplay: go test ./internal/manager -run %s -first-seed %d -seeds 1 -trace-events", err, t.Name(), seed)
 	})
 	for _, line := range totals.FormatLines() {
 		t.Log(line)
 	}
 	for _, kind := range expectedEvents {
-		if totals[kind] == 0 && totals["schedules"] >= minCoverageSeeds {
+		if totals[kind] == 0 && count >= defaultSeedCount {
 			t.Errorf("%d schedules had no event %q", totals["schedules"], kind)
 		}
 	}
 }
 
 func TestStateMachineUnderRandomSchedules(t *testing.T) {
-	sweepStateMachine(t, false, "applied commands", "rejected commands", "forwarded commands", "task changes",
+	// One schedule in 70 has a reconfiguration.
+	sweepStateMachine(t, false, 400, "applied commands", "rejected commands", "forwarded commands", "task changes",
 		"snapshot transferred", "rejoin completed", "reconfiguration")
 }
 

@@ -35,6 +35,8 @@ type testApplication struct {
 	*ledger.Ledger
 	cluster *testCluster
 	gossip  atomic.Pointer[string]
+	// blockedGossipCount is the number of calls with blockingGossip.
+	blockedGossipCount atomic.Int64
 
 	hasReadSnapshot atomic.Bool
 }
@@ -50,6 +52,7 @@ const blockingGossip = "block"
 func (a *testApplication) ReceiveGossip(from int, gossip []byte) {
 	a.gossip.Store(new(fmt.Sprintf("%d: %s", from, gossip)))
 	if string(gossip) == blockingGossip {
+		a.blockedGossipCount.Add(1)
 		<-a.cluster.t.Context().Done()
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
@@ -44,10 +42,9 @@ func newPeerShares(monitor *fairshare.Monitor) *peerShares {
 // inbox is the queue of one route. It and its shares outlive the route's streams, so reconnecting gains nothing.
 type inbox struct {
 	// key names the peer and the channel in shares.
-	key         string
-	shares      *peerShares
-	queue       chan arrival
-	queuedBytes *semaphore.Weighted
+	key    string
+	shares *peerShares
+	queue  *boundedQueue[arrival]
 	// busyUntil is when the peer's earlier messages and its share would have let an idle event loop take the next one.
 	// That one counts as arriving no sooner, or a leader could delay its own blocks here without missing a deadline.
 	busyUntil time.Time
@@ -60,15 +57,13 @@ type arrival struct {
 }
 
 func newInbox(shares *peerShares, key string) *inbox {
-	return &inbox{
-		key: key, shares: shares, queue: make(chan arrival, maxQueuedMessages), queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
-	}
+	return &inbox{key: key, shares: shares, queue: newBoundedQueue[arrival](maxQueuedBytes)}
 }
 
 // deliverBatch passes queued messages to receive for one time slice, unless the peer has used up its share of the
 // event loop. It returns when to call it again, or zero if the queue is empty.
 func (i *inbox) deliverBatch(receive func(arrival)) (resumeAt time.Time) {
-	if len(i.queue) == 0 {
+	if i.queue.countItems() == 0 {
 		return time.Time{}
 	}
 	startedAt := time.Now()
@@ -78,19 +73,19 @@ func (i *inbox) deliverBatch(receive func(arrival)) (resumeAt time.Time) {
 		return i.busyUntil
 	}
 	var elapsed time.Duration
-	for count := 0; len(i.queue) > 0 && count < messagesPerBatch && elapsed < batchTimeSlice; count++ {
-		next := <-i.queue
-		if next.at.Before(i.busyUntil) {
-			next.at = i.busyUntil
-		}
-		receive(next)
-		i.queuedBytes.Release(next.size)
-		handlingTime := time.Since(startedAt) - elapsed
-		i.busyUntil, elapsed = next.at.Add(handlingTime), elapsed+handlingTime
+	for count := 0; i.queue.countItems() > 0 && count < messagesPerBatch && elapsed < batchTimeSlice; count++ {
+		i.queue.handleNext(nil, func(next arrival) {
+			if next.at.Before(i.busyUntil) {
+				next.at = i.busyUntil
+			}
+			receive(next)
+			handlingTime := time.Since(startedAt) - elapsed
+			i.busyUntil, elapsed = next.at.Add(handlingTime), elapsed+handlingTime
+		})
 	}
 	// A longer time means that the process was suspended, which must not silence an honest peer afterwards.
 	i.shares.loopTime.Charge(i.key, min(elapsed, maxLoopTimeBurst).Seconds(), startedAt.Add(elapsed))
-	if len(i.queue) == 0 {
+	if i.queue.countItems() == 0 {
 		return time.Time{}
 	}
 	return startedAt
@@ -110,30 +105,27 @@ func (m *mesh) deliverMessages(receiver *node.Node) (resumeAt time.Time) {
 	return resumeAt
 }
 
-// receiveMessages runs on the goroutine of stream until it fails.
+// receiveMessages runs on the goroutine of stream, and queues its messages until it fails.
 func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transport.Stream) (err error) {
 	defer panics.Recover(&err)
 	replica, shares, key := m.loop.replica, source.inbox.shares, source.inbox.key
-	ctx, cancel := context.WithCancel(ctx)
-	gossip := startGossipQueue(ctx, func(message []byte) { replica.hooks.ReceiveGossip(source.peer, message) }, func() {
-		cancel()
-		stream.Close()
-	})
-	defer func() {
-		cancel()
-		err = errors.Join(gossip.waitUntilStopped(), err)
-	}()
 	for {
-		message := &peerpb.PeerMessage{}
-		size, fieldCount, err := link.ReceiveCounted(stream, message)
+		// The wait precedes the read, and a malformed message is charged too. Otherwise each new stream would get one
+		// message decoded for free.
+		err = errors.Join(shares.messages.ChargeAndWait(ctx, key, 1), shares.bytes.ChargeAndWait(ctx, key, 0))
 		if err != nil {
 			return err
 		}
-		restoredBytes, err := m.restoreBlock(source.peer, message)
-		if err != nil {
-			return err
+		message, restoredBytes := &peerpb.PeerMessage{}, 0
+		size, fieldCount, err := link.ReceiveCounted(stream, message)
+		if err == nil {
+			restoredBytes, err = m.restoreBlock(source.peer, message)
 		}
 		next := arrival{message: message, size: int64(api.EstimateMemory(size+restoredBytes, fieldCount))}
+		shares.bytes.Charge(key, float64(next.size), time.Now())
+		if err != nil {
+			return err
+		}
 		kind := classifyMessage(message)
 		replica.metrics.receivedBytes[kind].Add(float64(size))
 		switch {
@@ -142,12 +134,8 @@ func (m *mesh) receiveMessages(ctx context.Context, source *route, stream transp
 		case source.peer == node.LearnerPeerIndex && !replica.hooks.IsLearner(stream.PeerKey()):
 			return errors.New("the replacement of this learner has ended")
 		}
-		err = errors.Join(shares.messages.ChargeAndWait(ctx, key, 1), shares.bytes.ChargeAndWait(ctx, key, float64(next.size)))
-		if err != nil {
-			return err
-		}
 		if kind == trafficGossip {
-			err = gossip.pushMessage(ctx, message.Gossip)
+			err = source.gossip.pushItem(ctx, queuedGossip{message.Gossip, stream}, int64(len(message.Gossip)))
 		} else {
 			err = m.queueMessage(ctx, source.inbox, next)
 		}
@@ -169,28 +157,13 @@ func (m *mesh) queueMessage(ctx context.Context, target *inbox, next arrival) er
 	consensus.DropFalsePayloads(next.message)
 	for _, part := range consensus.SplitResponse(next.message) {
 		// Any part may hold nearly all of the message's memory.
-		err := target.pushArrival(ctx, arrival{part, next.size, time.Now()})
+		err := target.queue.pushItem(ctx, arrival{part, next.size, time.Now()}, next.size)
 		if err != nil {
 			return err
 		}
 		m.loop.replica.NotifyWork()
 	}
 	return nil
-}
-
-// pushArrival waits for space in the queue.
-func (i *inbox) pushArrival(ctx context.Context, next arrival) error {
-	err := i.queuedBytes.Acquire(ctx, next.size)
-	if err != nil {
-		return err
-	}
-	select {
-	case i.queue <- next:
-		return nil
-	case <-ctx.Done():
-		i.queuedBytes.Release(next.size)
-		return ctx.Err()
-	}
 }
 
 // verifySignatures fills the cache with the verdicts that the event loop is about to need. It decides nothing.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -93,15 +94,33 @@ func TestQueueIsChargedForDecodedFields(t *testing.T) {
 	source := &route{peer: 1, channel: transport.ChannelPeer, inbox: newTestInbox()}
 	dense := &peerpb.PeerMessage{StartupReply: &peerpb.StartupReply{Votes: slices.Repeat([]*peerpb.Vote{{}}, api.MaxMessageFields-1)}}
 	stream := &repeatingStream{encoded: api.Encode(dense), onReceive: func() error {
-		if len(source.inbox.queue) == 3 {
+		if source.inbox.queue.countItems() == 3 {
 			return transport.ErrClosed
 		}
 		return nil
 	}}
 	_ = newIdleMesh(t).receiveMessages(t.Context(), source, stream)
-	if len(source.inbox.queue) != 3 || source.inbox.queuedBytes.TryAcquire(maxQueuedBytes/4) {
-		t.Errorf("%d messages of 8 MiB in memory use less than three quarters of the queue", len(source.inbox.queue))
+	if source.inbox.queue.countItems() != 3 || source.inbox.queue.usedBytes.TryAcquire(maxQueuedBytes/4) {
+		t.Errorf("%d messages of 8 MiB in memory use less than three quarters of the queue", source.inbox.queue.countItems())
 	}
+}
+
+func TestReconnectionsGetNoMessagesDecodedForFree(t *testing.T) {
+	target := newIdleMesh(t)
+	dense := &peerpb.PeerMessage{StartupReply: &peerpb.StartupReply{Votes: slices.Repeat([]*peerpb.Vote{{}}, api.MaxMessageFields-2)}}
+	// The last field has the wrong wire type, which only the decoder notices.
+	field := dense.ProtoReflect().Descriptor().Fields().ByName("gossip")
+	malformed := protowire.AppendVarint(protowire.AppendTag(api.Encode(dense), field.Number(), protowire.VarintType), 0)
+	synctest.Test(t, func(t *testing.T) {
+		const streamCount = 12
+		source, start := &route{peer: 1, channel: transport.ChannelPeer, inbox: newTestInbox()}, time.Now()
+		for range streamCount {
+			stream := &repeatingStream{encoded: malformed, onReceive: func() error { return nil }}
+			require.Error(t, target.receiveMessages(t.Context(), source, stream))
+		}
+		chargedBytes := (streamCount-1)*api.EstimateMemory(len(malformed), api.MaxMessageFields) - maxQueuedBytes
+		require.InEpsilon(t, float64(chargedBytes)/maxBytesPerSecond, time.Since(start).Seconds(), 0.05)
+	})
 }
 
 // Each message of the faulty peer takes 5 ms, and its queue is never empty.
@@ -113,10 +132,10 @@ func TestPeerGetsABoundedShareOfTheEventLoop(t *testing.T) {
 		faulty, honest := newInbox(shares, "faulty"), newInbox(shares, "honest")
 		var faultyTime, longestWait time.Duration
 		for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(time.Millisecond) {
-			for len(faulty.queue) < maxQueuedMessages {
-				faulty.queue <- arrival{}
+			for faulty.queue.countItems() < maxQueuedMessages {
+				require.NoError(t, faulty.queue.pushItem(t.Context(), arrival{}, 0))
 			}
-			honest.queue <- arrival{at: time.Now()}
+			require.NoError(t, honest.queue.pushItem(t.Context(), arrival{at: time.Now()}, 0))
 			faulty.deliverBatch(func(arrival) {
 				time.Sleep(messageCost)
 				faultyTime += messageCost
@@ -134,8 +153,8 @@ func TestPeerGetsABoundedShareOfTheEventLoop(t *testing.T) {
 func TestSuspensionOfTheProcessDoesNotThrottleAPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := newTestInbox()
-		source.queue <- arrival{}
-		source.queue <- arrival{}
+		require.NoError(t, source.queue.pushItem(t.Context(), arrival{}, 0))
+		require.NoError(t, source.queue.pushItem(t.Context(), arrival{}, 0))
 		source.deliverBatch(func(arrival) { time.Sleep(time.Minute) })
 		time.Sleep(time.Millisecond)
 		require.Zero(t, source.deliverBatch(func(arrival) {}))
@@ -153,8 +172,8 @@ func TestResponseIsQueuedInShortPartsWithoutFalsePayloads(t *testing.T) {
 	require.NoError(t, target.queueMessage(t.Context(), source, arrival{message: message}))
 	require.Nil(t, message.Block.Payload)
 	var queued []*peerpb.Block
-	for len(source.queue) > 0 {
-		part := (<-source.queue).message.FetchedBlocks
+	for source.queue.countItems() > 0 {
+		part := (<-source.queue.items).item.message.FetchedBlocks
 		require.LessOrEqual(t, len(part), 16)
 		queued = append(queued, part...)
 	}
@@ -169,7 +188,7 @@ func TestMessageArrivesNoSoonerThanItsSendersShareAllows(t *testing.T) {
 		source, start := newInbox(newPeerShares(nil), "peer"), time.Now()
 		const messageCount, handlingTime = 20, maxLoopTimeBurst / 4
 		for range messageCount {
-			require.NoError(t, source.pushArrival(t.Context(), arrival{at: start}))
+			require.NoError(t, source.queue.pushItem(t.Context(), arrival{at: start}, 0))
 		}
 		for resumeAt := start; !resumeAt.IsZero(); {
 			time.Sleep(time.Until(resumeAt))

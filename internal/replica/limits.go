@@ -22,7 +22,7 @@ const (
 	// maxBytesPerSecond, are those of api.EstimateMemory.
 	maxQueuedMessages = 256
 	maxQueuedBytes    = 32 << 20
-	// maxQueuedGossipBytes limits the encoded gossip that waits for the application, for each stream.
+	// maxQueuedGossipBytes limits the encoded gossip that waits for the application.
 	maxQueuedGossipBytes = 8 << 20
 )
 

@@ -32,6 +32,8 @@ type route struct {
 	peer    int
 	channel transport.Channel
 	inbox   *inbox
+	// gossip is nil on the sync channel, which carries none. Like inbox, it outlives the streams.
+	gossip *boundedQueue[queuedGossip]
 
 	mutex sync.Mutex
 	// streams has at most one dialed and one accepted stream. The last is the newest.
@@ -77,6 +79,7 @@ func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
 			name = status.Trust.Current().Set().Managers[peer].Name
 		}
 		routes.peer = &route{peer: peer, channel: transport.ChannelPeer, inbox: newInbox(shares, name)}
+		routes.peer.gossip = newBoundedQueue[queuedGossip](maxQueuedGossipBytes)
 		routes.sync = &route{peer: peer, channel: transport.ChannelSync, inbox: newInbox(shares, name+"/sync")}
 		if isRetired || peer == status.Index || peer == node.LearnerPeerIndex {
 			continue
@@ -84,6 +87,7 @@ func openMesh(loop *eventLoop, status Status, isRetired bool) *mesh {
 		loop.goroutines.Go(func() { opened.maintainStream(routes.sync) })
 		if status.Index >= 0 {
 			loop.goroutines.Go(func() { opened.maintainStream(routes.peer) })
+			loop.goroutines.Go(func() { opened.deliverGossip(routes.peer) })
 		}
 	}
 	return opened

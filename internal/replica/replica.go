@@ -34,7 +34,7 @@ type Application[State, Effects any] interface {
 
 // Hooks is the part of an Application that the replica calls, and consensus does not.
 type Hooks interface {
-	// ReceiveGossip is called in order for each stream of peer from. While it blocks, other messages pass.
+	// ReceiveGossip is called in order, for one message of peer from at a time. While it blocks, other messages pass.
 	ReceiveGossip(from int, gossip []byte)
 	// IsLearner reports whether key belongs to the learner of a replacement, which may copy snapshots and blocks.
 	IsLearner(key certificate.PublicKey) bool

@@ -18,6 +18,9 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
+	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+	"github.com/quorate/quorate/internal/wire/transport"
 )
 
 func TestBlocksAndVotesPassGossipThatIsSlowToHandle(t *testing.T) {
@@ -32,6 +35,29 @@ func TestBlocksAndVotesPassGossipThatIsSlowToHandle(t *testing.T) {
 		})
 	}
 	cluster.commitCommands(20, 0, 1, 2, 3)
+}
+
+// A call that waits for the peer's share holds its message and the queue behind it.
+func TestReconnectionsShareOneQueueForGossip(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startManagers(0)
+	receiver, key := cluster.managers[0], cluster.managers[1].keys.GetOldestKeys().Signing
+	for range 5 {
+		var stream transport.Stream
+		cluster.waitUntil("the manager accepts a stream", func() bool {
+			var err error
+			stream, err = link.Dial(t.Context(), transport.NewNetwork(cluster.dialManager), transport.ChannelPeer, key, cluster.trust, receiver.identity)
+			return err == nil
+		})
+		stream.Send(&peerpb.PeerMessage{Gossip: []byte(blockingGossip)})
+		stream.Send(&peerpb.PeerMessage{Ping: &peerpb.Ping{ProbeNonce: 1}})
+		for response := (&peerpb.PeerMessage{}); response.Pong == 0; {
+			require.NoError(t, stream.Receive(response))
+		}
+		stream.Close()
+	}
+	cluster.waitUntil("the gossip arrives", func() bool { return receiver.application.blockedGossipCount.Load() > 0 })
+	require.EqualValues(t, 1, receiver.application.blockedGossipCount.Load())
 }
 
 func TestFourReplicasCommitGossipAndCount(t *testing.T) {

@@ -85,11 +85,13 @@ func NewComparison(name string, version *api.SecretVersionInfo, value []byte) (*
 	return &Comparison{name, version, value, blinding}, request, err
 }
 
-// EvaluateComparison returns a manager's response to request, from the result of OpenShare.
+// EvaluateComparison returns a manager's response to request, from the result of OpenShare. For a share that is
+// absent or malformed, the response is empty and matches nothing, so that the secret gets a new value. An error would let
+// the writer of such shares block every later deploy.
 func EvaluateComparison(share, request []byte) ([]byte, error) {
-	server, err := newFingerprintServer(share)
-	if err != nil {
-		return nil, err
+	server, shareErr := newFingerprintServer(share)
+	if shareErr != nil {
+		return nil, nil //nolint:nilerr // See above.
 	}
 	point := group.Ristretto255.NewElement()
 	if err := point.UnmarshalBinary(request); err != nil {

@@ -2,6 +2,7 @@ package secret_test
 
 import (
 	"crypto/rand"
+	"slices"
 	"testing"
 
 	"github.com/cloudflare/circl/group"
@@ -45,6 +46,15 @@ func TestAnyTwoManagersCompareAValueAndOneCannot(t *testing.T) {
 	}
 	_, err = secret.EvaluateComparison(shares[0], []byte("no point"))
 	require.Error(t, err)
+}
+
+func TestMalformedShareGivesAnEmptyResponse(t *testing.T) {
+	_, request := startComparison(&api.SecretPayload{}, "value")
+	for _, share := range [][]byte{nil, make([]byte, 32), slices.Repeat([]byte{0xff}, 32)} {
+		response, err := secret.EvaluateComparison(share, request)
+		require.NoError(t, err)
+		require.Empty(t, response)
+	}
 }
 
 func TestEqualValuesHaveUnrelatedFingerprints(t *testing.T) {

@@ -22,7 +22,7 @@ func (s *State) canApplyInPlace(request *request) bool {
 	switch {
 	case request.isDryRun():
 		return false
-	case s.isBounded(request.signer):
+	case s.getRules().isBounded(request.signer.operator):
 		return s.isScaleWithinBounds(request.signer.operator, operation.GetScaleService())
 	case s.IsBelowLevel3():
 		return true
@@ -36,7 +36,7 @@ func (s *State) canApplyInPlace(request *request) bool {
 
 // checkCommandOutcome checks the state after, to which all operations of request have led from before.
 func checkCommandOutcome(before, after *State, request *request) error {
-	if before.isBounded(request.signer) {
+	if before.getRules().isBounded(request.signer.operator) {
 		if err := checkQuotas(before, after, request.signer.operator, request.command.Body.Operations); err != nil {
 			return err
 		}

@@ -31,9 +31,9 @@ func validateBounds(operator *api.Operator) error {
 	return err
 }
 
-func (s *State) isBounded(signer signer) bool {
-	role := signer.operator.GetRole()
-	return (role == api.Role_ROLE_SCALER || role == api.Role_ROLE_DEPLOYER) && !s.IsLevel1()
+func (s *State) isBounded(operator *api.Operator) bool {
+	role := operator.GetRole()
+	return role == api.Role_ROLE_SCALER || role == api.Role_ROLE_DEPLOYER
 }
 
 // isScaleWithinBounds spares most scale commands the fork, which would nearly double their cost. It is true only if the
@@ -214,21 +214,4 @@ func checkQuotas(before, after *State, operator *api.Operator, operations []*api
 			amount, resourceNames[resource], unreservedQuota[resource])
 	}
 	return nil
-}
-
-// fitQuotasToUsage runs when level 1, which has no default quotas, ends. It lets every prefix grow to twice its usage.
-func (s *State) fitQuotasToUsage() {
-	for _, operator := range s.operators.listMatching(func(operator *api.Operator) bool {
-		return operator.ServicePrefix != "" && s.isBounded(signer{operator: operator})
-	}) {
-		used, quota := s.measureUsage(operator.ServicePrefix, true), s.getQuota(operator)
-		operator = operator.CloneVT()
-		operator.Bounds = &api.OperatorBounds{}
-		for resource, field := range listQuotaFields(operator.Bounds) {
-			if field != nil && 2*used[resource] > quota[resource] {
-				*field = uint64(min(2*used[resource], maxQuota))
-			}
-		}
-		s.getAccess().setOperator(operator)
-	}
 }

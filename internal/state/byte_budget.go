@@ -1,8 +1,6 @@
 package state
 
 import (
-	"math"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -10,9 +8,9 @@ import (
 // Blocks form a chain, so the time to transfer, hash and sync one command delays all later ones. Each key therefore has
 // a budget of bytes, which cluster time refills. A command beyond it waits, whichever manager leads.
 
-// GetChargedBytes returns what the command takes from its signer's byte budget. It is 0 for an ordinary command.
-func (c *Command) GetChargedBytes() int {
-	return max(len(c.Signed.Command)+chargedBytesPerField*c.FieldCount-FreeCommandBytes, 0)
+// GetChargedBytes returns what command takes from its signer's byte budget. It is 0 for an ordinary command.
+func (c *clusterContext) GetChargedBytes(command *Command) int {
+	return max(len(command.Signed.Command)+chargedBytesPerField*c.CountFields(command)-FreeCommandBytes, 0)
 }
 
 // getByteRate returns how many bytes a key's budget gains in a second.
@@ -29,13 +27,14 @@ func (c sessionController) getUsedBytes(usage *statepb.ByteUsage) int64 {
 // GetByteBudget returns what is left of the budget of signer. A block may hold a charged command as long as the budget
 // is positive after the signer's earlier commands in it, so the largest command is never starved by smaller ones.
 func (s *State) GetByteBudget(signer certificate.PublicKey) int {
+	return s.getRules().getBlockByteBudget(signer)
+}
+
+func (s *State) getBlockByteBudget(signer certificate.PublicKey) int {
 	return s.getSessions().getByteBudget(signer)
 }
 
 func (c sessionController) getByteBudget(signer certificate.PublicKey) int {
-	if c.IsLevel1() {
-		return math.MaxInt32
-	}
 	usage, _ := c.byteUsages.Get(string(signer[:]))
 	return int(ByteBurstSeconds*c.getByteRate() - c.getUsedBytes(usage))
 }
@@ -48,7 +47,7 @@ func (s *State) IsByteBudgetLow(signer certificate.PublicKey) bool {
 // chargeBytes charges all commands of a block, also those that produced no result.
 func (c sessionController) chargeBytes(commands []*Command) {
 	for _, command := range commands {
-		if charged := command.GetChargedBytes(); charged > 0 {
+		if charged := c.GetChargedBytes(command); charged > 0 {
 			key := string(command.Signer[:])
 			usage, _ := c.byteUsages.Get(key)
 			c.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: c.getUsedBytes(usage) + int64(charged), AtMs: c.header.TimeMs})

@@ -28,8 +28,11 @@ type Command struct {
 	Signer  certificate.PublicKey
 	Signed  *api.SignedCommand
 	Body    *api.Command
-	// FieldCount is the number of fields in Body, nested ones included.
+	// FieldCount is the number of fields in Body, nested ones included. It differs between releases, so it serves only
+	// for estimates of memory and time. Whatever managers must agree on uses State.CountFields.
 	FieldCount int
+	// earlierFieldCounts holds the number of fields at each level below schemaLevel.
+	earlierFieldCounts [FeatureLevel]int32
 	// fieldError is set if a field is unknown or malformed at FeatureLevel. Execution rejects such a command.
 	fieldError error
 	// schemaLevel is the feature level from which every level up to FeatureLevel decodes the command alike.
@@ -48,6 +51,7 @@ func (c *Command) decodeBody(encoded []byte, level uint32) error {
 	fields := level1Fields
 	c.schemaLevel = 1
 	for err == nil && fields.UnknownFieldError != nil && c.schemaLevel < level {
+		c.earlierFieldCounts[c.schemaLevel] = int32(fields.FieldCount)
 		c.schemaLevel++
 		fields, err = commandTypes[c.schemaLevel].Summarize(encoded, api.MaxMessageFields)
 	}
@@ -62,6 +66,10 @@ func (c *Command) decodeBody(encoded []byte, level uint32) error {
 	if err == nil || c.schemaLevel == 1 {
 		return err
 	}
+	// The field may be malformed at the previous level too.
+	previous := c.interpretAtLevel(c.schemaLevel - 1)
+	c.earlierFieldCounts = previous.earlierFieldCounts
+	c.earlierFieldCounts[c.schemaLevel-1] = int32(previous.FieldCount)
 	c.Body, c.FieldCount, c.fieldError = &api.Command{}, level1Fields.FieldCount, errMalformedField
 	return c.Body.UnmarshalVT(commandTypes[1].RemoveUnknownFields(encoded))
 }

@@ -56,3 +56,8 @@ func (s *State) GetRecentReporterMask() (mask uint32) {
 	}
 	return mask
 }
+
+// GetMaxReportConditions returns the number of worker conditions that a report may hold at the cluster's feature level.
+func (s *State) GetMaxReportConditions() int { return s.getRules().getMaxReportConditions() }
+
+func (s *State) getMaxReportConditions() int { return statepb.MaxReportConditions }

@@ -17,11 +17,13 @@ import (
 var defaultStreams = []api.EventStream{
 	api.EventStream_EVENT_STREAM_ACCESS, api.EventStream_EVENT_STREAM_COMMANDS,
 	api.EventStream_EVENT_STREAM_REJECTIONS, api.EventStream_EVENT_STREAM_CLUSTER,
+	api.EventStream_EVENT_STREAM_OVERFLOW,
 }
 
 // changeStreams is defaultStreams without the rejections.
 var changeStreams = []api.EventStream{
 	api.EventStream_EVENT_STREAM_ACCESS, api.EventStream_EVENT_STREAM_COMMANDS, api.EventStream_EVENT_STREAM_CLUSTER,
+	api.EventStream_EVENT_STREAM_OVERFLOW,
 }
 
 // ListSegments iterates over the segments that every manager's archive should hold, each stream's newest first.
@@ -31,11 +33,18 @@ func (s *State) ListSegments() iter.Seq[*statepb.SegmentRecord] { return s.histo
 func (s *State) HasSegment(record *statepb.SegmentRecord) bool { return s.history.HasSegment(record) }
 
 // ListStreams describes each event stream.
-func (s *State) ListStreams() [history.StreamCount]*api.StreamInfo { return s.history.ListStreams() }
+func (s *State) ListStreams() []*api.StreamInfo { return s.history.ListStreams() }
+
+// countStreams returns the number of event streams at the cluster's feature level.
+func (s *State) countStreams() int {
+	if s.IsBelowLevel3() {
+		return history.Level2StreamCount
+	}
+	return history.StreamCount
+}
 
 func (s *State) describeHistory() *api.EventHistory {
-	streams := s.history.ListStreams()
-	return &api.EventHistory{Streams: streams[:], WritesHash: s.writesHash[:], TimeMs: s.header.TimeMs}
+	return &api.EventHistory{Streams: s.history.ListStreams(), WritesHash: s.writesHash[:], TimeMs: s.header.TimeMs}
 }
 
 // eventPosition is the page token of an event query. Pages list events oldest first, so a search for the newest events
@@ -64,12 +73,12 @@ func decodeEventPosition(token []byte, limit uint64) (position eventPosition, er
 	return position, errors.New("page_token is not one of this query")
 }
 
-func newEventSelection(reader authority, query *api.Query) (history.Selection, error) {
+func (s *State) newEventSelection(reader authority, query *api.Query) (history.Selection, error) {
 	selection := history.Selection{
 		Streams: defaultStreams, AfterNumber: query.AfterEvent, BeforeNumber: query.BeforeEvent, SinceMs: query.SinceMs, UntilMs: query.UntilMs,
 	}
 	switch {
-	case query.Stream < 0 || query.Stream > history.StreamCount:
+	case query.Stream < 0 || int(query.Stream) > s.countStreams():
 		return selection, fmt.Errorf("event stream %d is unknown", int32(query.Stream))
 	case query.Stream != api.EventStream_EVENT_STREAM_UNSPECIFIED:
 		selection.Streams = []api.EventStream{query.Stream}
@@ -101,7 +110,7 @@ func newEventSelection(reader authority, query *api.Query) (history.Selection, e
 
 // queryEvents puts one page of the events that query selects into result.
 func (s *State) queryEvents(archive history.Archive, reader authority, query *api.Query, result *api.QueryResult) error {
-	selection, err := newEventSelection(reader, query)
+	selection, err := s.newEventSelection(reader, query)
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,16 @@
 package state
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/stable"
 )
 
-// eventClass selects the stream of an event, and at feature level 1 its trail.
+// eventClass selects the stream of an event.
 type eventClass int
 
 const (
@@ -18,10 +20,8 @@ const (
 	eventClassWorkload
 	// eventClassAccess holds what only administrators can do to keys and managers.
 	eventClassAccess
-	// eventClassTask holds the changes of single tasks, from feature level 2.
+	// eventClassTask holds the changes of single tasks.
 	eventClassTask
-
-	level1ClassCount = int(eventClassTask)
 )
 
 type queuedEvent struct {
@@ -62,8 +62,7 @@ func (s *State) appendEvent(class eventClass, event *api.Event) {
 	s.newEvents = append(s.newEvents, queuedEvent{class, event})
 }
 
-// writeEvent is appendEvent and storeEvents without retaining event. Only finishBlock may call it, at feature level 2
-// and after storeEvents.
+// writeEvent is appendEvent and storeEvents without retaining event. Only sealHistory may call it.
 func (s *State) writeEvent(class eventClass, event *api.Event) {
 	s.numberEvent(event)
 	event.Stream = selectStream(class, event)
@@ -72,14 +71,9 @@ func (s *State) writeEvent(class eventClass, event *api.Event) {
 
 // storeEvents moves the queued events to the history.
 func (s *State) storeEvents() {
-	if s.IsLevel1() {
-		s.storeLevel1Events()
-	} else {
-		s.migrateLevel1Events()
-		for _, queued := range s.newEvents {
-			queued.event.Stream = selectStream(queued.class, queued.event)
-			s.history.Append(queued.event)
-		}
+	for _, queued := range s.newEvents {
+		queued.event.Stream = cmp.Or(queued.event.Stream, selectStream(queued.class, queued.event))
+		s.history.Append(queued.event)
 	}
 	s.newEvents = nil
 }
@@ -121,7 +115,8 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 			Signer: request.signer.name, Code: result.Code, Message: result.Message,
 			Action: findDefinition(operation).action, Target: getTarget(operation),
 		}
-		if stream := selectStream(eventClassRoutine, event); s.history.GetBudgetDelayMs(signer, stream, s.header.TimeMs) > 0 {
+		stream := selectStream(eventClassRoutine, event)
+		if s.history.GetBudgetDelayMs(signer, stream, s.header.TimeMs) > 0 || !s.history.HasShare(signer, stream, s.header.TimeMs) {
 			if s.history.ClaimBudgetReport(signer, stream, s.header.TimeMs) {
 				s.appendEvent(eventClassRoutine, &api.Event{
 					Signer: event.Signer, Code: api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, Action: "history.throttled",
@@ -134,11 +129,15 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 	}
 	for _, queued := range events {
 		queued.event.CommandId = result.CommandId
-		if s.appendEvent(queued.class, queued.event); !s.IsLevel1() {
-			queued.event.Stream = selectStream(queued.class, queued.event)
-			s.history.ChargeBudget(signer, queued.event)
-		}
+		s.appendEvent(queued.class, queued.event)
+		s.getRules().chargeEvent(signer, queued)
 	}
+}
+
+// chargeEvent selects the stream of queued, and charges the budget that signer has there.
+func (s *State) chargeEvent(signer certificate.PublicKey, queued queuedEvent) {
+	queued.event.Stream = selectStream(queued.class, queued.event)
+	s.history.ChargeBudget(signer, queued.event, !s.IsBelowLevel3())
 }
 
 // isEventVisible limits an operator with a prefix to its own commands and to events about its services and secrets.

@@ -96,14 +96,19 @@ func TestKeyThatFloodsItsBudgetIsRejectedAndDisplacesNothing(t *testing.T) {
 		result = c.executeBlock(nil, thief.buildCommand(flood...)).Results[0]
 	}
 	c.expectResult("thief", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "exhausted its budget in the event stream commands", buildScale(name, 0))
-	if stream := c.state.ListStreams()[api.EventStream_EVENT_STREAM_COMMANDS-1]; stream.Expired != nil || stream.RetainedBytes>>20 != 256 {
-		t.Errorf("the stream is %v, expected 256 MiB and no expired event", stream)
-	}
+	streams := c.state.ListStreams()
+	commands, overflow := streams[api.EventStream_EVENT_STREAM_COMMANDS-1], streams[api.EventStream_EVENT_STREAM_OVERFLOW-1]
+	require.Nil(t, commands.Expired)
+	require.InDelta(t, 32<<20, commands.RetainedBytes, 1<<20, "bytes of the commands")
+	require.Equal(t, uint64(256), (commands.RetainedBytes+overflow.RetainedBytes)>>20, "MiB with the overflow")
+	require.Equal(t, c.state.Hash(), reloadState(t, c.state).Hash())
+	require.Equal(t, overflow.Head.Number, c.listEvents("root", &api.Query{OmitRejections: true, Limit: 1})[0].Number, "the newest change")
 	require.Equal(t, "thief service.scale "+name+" replicas 5 -> 0", formatEvents(c.listEvents("root", &api.Query{Service: name, Change: "replicas=0"})), "the thief's event")
 	require.Equal(t, "root service.scale web replicas 2 -> 3", formatEvents(c.listEvents("root", &api.Query{Signer: "root", Action: "service.scale"})), "the other key's event")
 	// Every segment has both keys, so this search counts its events in several pages before it lists them.
 	require.Equal(t, api.MaxQueryEvents, len(c.listEvents("root", &api.Query{Change: "replicas=1", Limit: 1 << 30})), "events of a search in several pages")
 	c.applyOperations(buildScale("web", 4))
+	require.Equal(t, api.EventStream_EVENT_STREAM_COMMANDS, c.listEvents("root", &api.Query{Limit: 1})[0].Stream, "the other key's stream")
 	c.jumpTime(20_000)
 	c.expectResult("thief", codeApplied, "", buildScale(name, 1))
 }

@@ -50,13 +50,14 @@ func TestEveryWayOutOfAContainerNeedsAGrant(t *testing.T) {
 		"bind:/proc":            withMount(&api.Mount{Type: bind, Source: "/proc", ReadOnly: true, Propagation: "rshared"}),
 		"bind:/media":           withMount(&api.Mount{Type: bind, Source: "/media", ReadOnly: true, Propagation: "rslave"}),
 		"bind-read-only:/sys":   withMount(&api.Mount{Type: bind, Source: "/sys", ReadOnly: true}),
+		"socket:/run/app":       withMount(&api.Mount{Type: bind, Source: "/run/app", ReadOnly: true}),
 		"external-volume:old":   withMount(&api.Mount{Source: "old", External: true}),
 		"volume-driver:local":   withMount(&api.Mount{Source: "root", VolumeOptions: []*api.Label{{Key: "device", Value: "/"}}}),
 		"volume-driver:storage": withMount(&api.Mount{VolumeDriver: "storage"}),
 	} {
 		c := newCluster(t)
 		c.applyOperations(buildAddContainerWorker("engine"), buildAddOperator("alice", api.Role_ROLE_DEPLOYER, ""),
-			buildUpdateGrant("web", "bind:/srv bind-read-only:/etc bind-read-only:/proc capability:NET_RAW", ""), buildUpdateGrant("other", permission, ""))
+			buildUpdateGrant("web", "bind:/srv bind-read-only:/etc bind-read-only:/proc bind-read-only:/run/app capability:NET_RAW", ""), buildUpdateGrant("other", permission, ""))
 		for _, signer := range []string{"alice", "root"} {
 			c.expectResult(signer, codeDenied, "quorate grant add web "+permission, buildContainerDeploy("web", 1, container))
 		}

@@ -245,7 +245,7 @@ func (c *cluster) applyOperations(operations ...*api.Operation) *Effects {
 
 func (c *cluster) queryAs(keyName string, query *api.Query) *api.QueryResult {
 	c.t.Helper()
-	result, err := c.state.QueryArchive(&c.archive, deriveKey(keyName).Public(), query)
+	result, err := c.state.QueryArchive(&c.archive, deriveKey(keyName).Public(), query, &QueryBuffer{})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -13,16 +13,38 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
+// encodeReads returns the snapshot of state, and its response to each kind of query.
+func encodeReads(t testing.TB, state *State) []byte {
+	encoded := encodeSnapshot(t, state)
+	for kind := range api.QueryKind(len(api.QueryKind_name)) {
+		encoded = api.AppendEncoded(encoded, state.Query(deriveKey("root").Public(), &api.Query{Kind: kind, IncludeStoppedTasks: true}))
+	}
+	return encoded
+}
+
+func TestStateReducedToReadsServesTheSameReads(t *testing.T) {
+	steps, _ := generateReplaySteps(t, 0, FeatureLevel, FeatureLevel)
+	state := newUntimedClusterAtLevel(t, FeatureLevel).state
+	for _, step := range steps[:100] {
+		block := decodeStep(t, state, step)
+		block.Height = state.Height() + 1
+		state, _ = executeAndEnterEpoch(state, block)
+		expected := digestVersion(t, state, block)
+		reduced := state.ReduceToReads(&Effects{ChangedWorkers: make([]uint32, minReducedChangedWorkers)})
+		require.NotSame(t, state, reduced)
+		require.Equal(t, encodeReads(t, state), encodeReads(t, reduced), "height %d", block.Height)
+		require.Equal(t, expected, digestVersion(t, state, block), "digest of the original at height %d", block.Height)
+	}
+	require.Positive(t, state.Fleet().CountWorkers())
+}
+
 // digestVersion covers all that a reader can see of a state, and through the next block also its derived indexes.
 func digestVersion(t testing.TB, state *State, next Block) certificate.Hash {
 	hasher := sha256.New()
-	hasher.Write(encodeSnapshot(t, state))
+	hasher.Write(encodeReads(t, state))
 	for index := range state.Fleet().ListWorkers() {
 		_, encoded, path := state.Fleet().GetAssignment(index)
 		hasher.Write(append(encoded, path.Siblings...))
-	}
-	for kind := range api.QueryKind(len(api.QueryKind_name)) {
-		hasher.Write(api.Encode(state.Query(deriveKey("root").Public(), &api.Query{Kind: kind, IncludeStoppedTasks: true})))
 	}
 	next.Height = state.Height() + 1
 	after, _ := state.Execute(next)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -8,12 +9,37 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
-// At feature level 1, the state holds the newest eventsPerClass events of each class, and nothing older.
+// At feature level 1, each event class has a trail of its newest eventsPerClass events, and nothing older is kept.
+const (
+	level1ClassCount = int(eventClassTask)
+	eventsPerClass   = 8192
+)
 
-func (s *State) storeLevel1Events() {
+// Level 1 has no history, and so no event budgets, no events of tasks, and no changed fields in an event.
+
+func (level1State) sealHistory([]orchestrator.TaskChange, *bytes.Buffer) []*history.Segment {
+	return nil
+}
+func (level1State) hashHistory()                                   {}
+func (level1State) writeHistory(*table.Writer)                     {}
+func (level1State) chargeEvent(certificate.PublicKey, queuedEvent) {}
+
+func (level1State) captureFields(*operationDefinition[*api.Operation], string) func() []field {
+	return nil
+}
+
+func (s level1State) queryEvents(_ history.Archive, reader authority, query *api.Query, result *api.QueryResult) error {
+	result.Events, result.NextPageToken = fillPage(s.listLevel1Events(reader, query), 0)
+	return nil
+}
+
+func (s level1State) storeEvents() {
 	for _, queued := range s.newEvents {
 		trail := &s.events[queued.class]
 		if trail.Set(queued.event.Number, queued.event); trail.Len() > eventsPerClass {
@@ -21,21 +47,21 @@ func (s *State) storeLevel1Events() {
 			trail.Delete(oldest)
 		}
 	}
+	s.newEvents = nil
 }
 
-// migrateLevel1Events moves the trails to the history, in the block that raises the feature level.
+// migrateLevel1Events queues the events of the trails for the history, before those of the current block.
 func (s *State) migrateLevel1Events() {
+	// s may be a fork that is discarded, which shares the queue with its parent.
+	s.newEvents = slices.Clone(s.newEvents)
 	for class := range s.events {
-		if s.events[class].Len() == 0 {
-			continue
-		}
 		for _, event := range s.events[class].All() {
 			s.newEvents = append(s.newEvents, queuedEvent{eventClass(class), event.CloneVT()})
 		}
 		s.events[class] = table.Table[uint64, *api.Event]{}
-		// Event numbers are a total order.
-		slices.SortFunc(s.newEvents, func(left, right queuedEvent) int { return cmp.Compare(left.event.Number, right.event.Number) })
 	}
+	// Event numbers are a total order.
+	slices.SortFunc(s.newEvents, func(left, right queuedEvent) int { return cmp.Compare(left.event.Number, right.event.Number) })
 }
 
 // selectLevel1Events returns the events that query asks for, oldest first.

@@ -41,9 +41,12 @@ func (c *Command) interpretAtLevel(level uint32) *Command {
 	return &interpreted
 }
 
-// CountFields returns the number of fields that command adds to a block on s.
-func (s *State) CountFields(command *Command) int {
-	return command.interpretAtLevel(s.getSchemaLevel()).FieldCount
+// CountFields returns the number of fields that command has at the cluster's level.
+func (c *clusterContext) CountFields(command *Command) int {
+	if level := c.getSchemaLevel(); level < command.schemaLevel {
+		return int(command.earlierFieldCounts[level])
+	}
+	return command.FieldCount
 }
 
 // GetReportLevel returns the lowest feature level at which a block may hold encoded, which DecodeReport has accepted.

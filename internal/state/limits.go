@@ -54,6 +54,8 @@ const (
 	// maxClockMs keeps arithmetic on cluster time far from overflow.
 	maxClockMs = 1 << 53
 
+	// maxRecentResults is the number of the newest results that a lookup by command ID scans. It affects no result.
+	maxRecentResults = 2048
 	// A signer is charged recordOverheadBytes for each session, and that plus the encoding for each stored result.
 	recordOverheadBytes = 256
 	// A signer's oldest results are evicted above signerEvictionBytes, or above an equal share of clusterEvictionBytes
@@ -87,8 +89,6 @@ const (
 	claimSweepRows   = 32
 	secretSweepRows  = 16
 
-	// eventsPerClass is the length of the trail of each eventClass at feature level 1.
-	eventsPerClass = 8192
 	// maxPageEvents is about the number of events that fill a page.
 	maxPageEvents = 8192
 	// An event has at most maxEventChanges changes, with values of at most maxValueBytes.
@@ -108,3 +108,7 @@ const (
 	maxPendingReplacements   = 8192
 	maxTaskHistoryTokenBytes = 2 << 20
 )
+
+// minReducedChangedWorkers is the number of changed assignments whose paths take more memory than the copies that
+// ReduceToReads makes. It affects no result.
+const minReducedChangedWorkers = 16

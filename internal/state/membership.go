@@ -209,7 +209,7 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 				manager.Name, level, reportLifetimeMs/1000)
 		}
 	}
-	wasLevel1, wasBelowLevel3 := s.IsLevel1(), s.IsBelowLevel3()
+	previousLevel, wasBelowLevel3 := s.membership.FeatureLevel, s.IsBelowLevel3()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
 	s.orchestrator.RaiseFeatureLevel(level)
@@ -217,8 +217,6 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 		s.getStore().RecountPrefixes()
 		s.migrateLevel2Access(request)
 	}
-	if wasLevel1 && !s.IsLevel1() {
-		s.fitQuotasToUsage()
-	}
+	s.migrateLevel1(previousLevel)
 	return nil
 }

@@ -149,10 +149,7 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	if err := s.admitOperation(request, definition, operation); err != nil {
 		return err
 	}
-	var listOldFields func() []field
-	if definition.captureFields != nil && !s.IsLevel1() {
-		listOldFields = definition.captureFields(s, target)
-	}
+	listOldFields := s.getRules().captureFields(definition, target)
 	// The event precedes those that apply adds.
 	request.events = append(request.events, queuedEvent{definition.class, event})
 	if err := definition.apply(s, request, operation); err != nil {
@@ -164,6 +161,14 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 		event.Changes = listChanges(listOldFields(), definition.captureFields(s, target)(), s.IsBelowLevel3())
 	}
 	return nil
+}
+
+// captureFields returns a function that lists the present fields of target, or nil if the event of definition has no changes.
+func (s *State) captureFields(definition *operationDefinition[*api.Operation], target string) func() []field {
+	if definition.captureFields == nil {
+		return nil
+	}
+	return definition.captureFields(s, target)
 }
 
 // admitOperation runs the checks that precede definition.apply. Their order decides the message of a rejection, which

@@ -9,12 +9,17 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/orchestrator"
+	fleetquery "github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/rejection"
 )
 
+// QueryBuffer is the memory for the result of one query. The zero value is ready for use.
+type QueryBuffer = fleetquery.Buffer
+
 // Query is QueryArchive without an archive. A query that needs a sealed segment is rejected.
 func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.QueryResult {
-	result, err := s.QueryArchive(history.NoArchive{}, reader, query)
+	result, err := s.QueryArchive(history.NoArchive{}, reader, query, &QueryBuffer{})
 	if err != nil {
 		return newQueryRejection(err)
 	}
@@ -22,13 +27,16 @@ func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.Query
 }
 
 // QueryArchive returns one page of query for the key reader. The response depends only on s, reader and query. If archive
-// lacks a segment that it needs, there is no response, and the error matches history.ErrUnavailable.
-func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+// lacks a segment that it needs, there is no response, and the error matches history.ErrUnavailable. The response is
+// valid until the next use of buffer.
+func (s *State) QueryArchive(
+	archive history.Archive, reader certificate.PublicKey, query *api.Query, buffer *QueryBuffer,
+) (*api.QueryResult, error) {
 	query = restrictToLevel(query, &queryTypes, s.getSchemaLevel())
 	if ReadsArchive(query) {
 		s = s.ReduceToHistory()
 	}
-	result, err := s.runQuery(archive, reader, query)
+	result, err := s.runQuery(archive, reader, query, buffer)
 	switch {
 	case errors.Is(err, history.ErrUnavailable):
 		return nil, err
@@ -51,11 +59,23 @@ func (s *State) ReduceToHistory() *State {
 	return &reduced
 }
 
+// ReduceToReads returns a State that serves queries and snapshots as s does, but that must neither execute a block nor
+// prove an assignment. It does not retain the assignments tree, whose nodes are over a quarter of the objects that a block
+// replaces. effects is that of the block that led to s. If it changed few assignments, the result is s.
+func (s *State) ReduceToReads(effects *Effects) *State {
+	if len(effects.ChangedWorkers) < minReducedChangedWorkers {
+		return s
+	}
+	reduced := *s
+	reduced.orchestrator = orchestrator.New(s.getStore().CopyWithoutAssignmentPaths())
+	return &reduced
+}
+
 func newQueryRejection(err error) *api.QueryResult {
 	return &api.QueryResult{Code: rejection.GetCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
 }
 
-func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query, buffer *QueryBuffer) (*api.QueryResult, error) {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	signer, found := s.getAccess().findSigner(reader)
 	operator, kind := signer.operator, query.GetKind()
@@ -76,7 +96,7 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	switch kind {
 	case api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_SERVICE, api.QueryKind_QUERY_KIND_TASKS,
 		api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_ENDPOINTS:
-		return s.Fleet().Query(query, operator.ServicePrefix), nil
+		return s.Fleet().QueryWithBuffer(query, operator.ServicePrefix, buffer), nil
 	case api.QueryKind_QUERY_KIND_CLUSTER:
 		result.Cluster = s.describeCluster()
 		result.Cluster.Reader = operator
@@ -91,10 +111,7 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	case api.QueryKind_QUERY_KIND_PROPOSALS:
 		return result, s.getAccess().queryProposals(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:
-		if !s.IsLevel1() {
-			return result, s.queryEvents(archive, s.getAuthority(operator), query, result)
-		}
-		result.Events, result.NextPageToken = fillPage(s.listLevel1Events(s.getAuthority(operator), query), 0)
+		return result, s.getRules().queryEvents(archive, s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_TASK_HISTORY:
 		return result, s.queryTaskHistory(archive, s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_EVENT_HISTORY:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/table"
@@ -20,11 +21,8 @@ import (
 // Only decisions depend on each other. Sealing is the rest of a block: storing results and events, encoding and
 // hashing. It runs as jobs on other processors, in part while the fleet is still being reconciled.
 
-// Estimates of the time that sealing takes, by which it is divided among processors. They affect no result.
-const (
-	commandSealCostUs = 6
-	taskChangesPerUs  = 2
-)
+// commandSealCostUs is an estimate by which sealing is divided among processors. It affects no result.
+const commandSealCostUs = 6
 
 // hashedTable is the part of table.Table that does not depend on its type parameters.
 type hashedTable interface {
@@ -34,58 +32,55 @@ type hashedTable interface {
 
 // listTables returns the tables outside the fleet in the order of the state hash and of snapshots.
 func (s *State) listTables() []hashedTable {
-	tables := []hashedTable{
+	return []hashedTable{
 		&s.retiredKeys, &s.operators.byName, &s.joinTokens.byName, &s.sessions.sessions, &s.sessions.results,
 		&s.secrets, &s.payloads,
 		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
 		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
 		&s.grants, &s.cancellations, &s.proposals, &s.byteUsages,
 	}
-	if s.IsLevel1() {
-		return tables[:level1TableCount]
-	}
-	return tables
 }
 
 // sealBuffers is the memory that sealing reuses from earlier blocks.
 type sealBuffers struct {
 	// hasher batches the many small writes of a block for SHA-256.
 	hasher bufio.Writer
-	// tableWrites is computed before the bytes that precede it in the hash.
-	tableWrites bytes.Buffer
+	// earlyWrites and lateWrites are computed before the bytes that precede them in the hash.
+	earlyWrites, lateWrites bytes.Buffer
 }
 
 var sealBufferPool = sync.Pool{New: func() any { return new(sealBuffers) }}
 
 // finishBlock runs the fleet's reconciliation, completes effects, and sets the state hash: SHA-256 of a tag, the parent's
-// hash, the fleet's writes, the header, the membership if it changed, and the writes to each table. From feature level 2,
+// hash, the fleet's writes, the header, the membership if it changed, and the writes to each table.
 // certificate.HashState combines that with the heads of the event streams.
 func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, timeAdvanced bool, effects *Effects) {
 	hasher, buffers := sha256.New(), sealBufferPool.Get().(*sealBuffers)
 	defer sealBufferPool.Put(buffers)
-	buffered, tableWrites := &buffers.hasher, &buffers.tableWrites
+	buffered := &buffers.hasher
 	buffered.Reset(hasher)
 	// A hash never fails to write.
 	_, _ = buffered.Write(append(append(buffered.AvailableBuffer(), "quorate/state/v1\x00"...), parentHash[:]...))
 
 	// The fleet adds only workload events, so the tables before theirs are finished while it reconciles.
 	var jobs parallel.Group
-	tables := s.listTables()
+	tables := s.getRules().listTables()
 	earlyCount := slices.Index(tables, hashedTable(&s.events[eventClassWorkload]))
 	commandCostUs := len(effects.Results) * commandSealCostUs
-	storeCommandEvents := sync.OnceFunc(s.storeEvents)
+	storeCommandEvents := sync.OnceFunc(s.getRules().storeEvents)
 	jobs.Add(commandCostUs, func() {
 		storeCommandEvents()
-		s.getSessions().finishSessions(timeAdvanced, effects)
-		flushTables(tables[:earlyCount], tableWrites)
+		s.finishSessions(timeAdvanced, effects)
+		flushTables(tables[:earlyCount], &buffers.earlyWrites)
 	})
 	jobs.Add(len(effects.Results), effects.encodeResults)
 	fleetEffects := s.orchestrator.EndBlock(&jobs, buffered)
 	effects.ChangedWorkers, effects.TaskChanges = fleetEffects.ChangedWorkers, fleetEffects.TaskChanges
-	jobs.Add(len(effects.TaskChanges)/taskChangesPerUs, func() {
-		storeCommandEvents()
-		s.storeFleetEvents(fleetEffects)
-	})
+	// The events form chains, and this processor has their tasks in its cache.
+	storeCommandEvents()
+	s.storeFleetEvents(fleetEffects)
+	flushTables(tables[earlyCount:], &buffers.lateWrites)
+	effects.SealedSegments = s.getRules().sealHistory(fleetEffects.TaskChanges, &buffers.lateWrites)
 	jobs.Wait()
 
 	var membership *statepb.Membership
@@ -96,17 +91,24 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, time
 		prefix := binary.AppendUvarint(buffered.AvailableBuffer(), uint64(message.SizeVT()))
 		_, _ = buffered.Write(api.AppendEncoded(prefix, message))
 	}
-	_, _ = tableWrites.WriteTo(buffered)
-	flushTables(tables[earlyCount:], buffered)
-	if !s.IsLevel1() {
-		effects.SealedSegments = s.history.EndBlock(buffered)
-	}
+	_, _ = buffers.earlyWrites.WriteTo(buffered)
+	_, _ = buffers.lateWrites.WriteTo(buffered)
 	_ = buffered.Flush()
 	hasher.Sum(s.hash[:0])
-	if !s.IsLevel1() {
-		s.writesHash = s.hash
-		s.hash = certificate.HashState(s.describeHistory())
-	}
+	s.getRules().hashHistory()
+}
+
+// sealHistory adds the events of changes, writes the block's changes of the history to hasher, and returns the segments
+// that the block has sealed.
+func (s *State) sealHistory(changes []orchestrator.TaskChange, hasher *bytes.Buffer) []*history.Segment {
+	s.writeTaskEvents(changes)
+	return s.history.EndBlock(hasher)
+}
+
+// hashHistory extends s.hash, which covers the block's writes, to the heads of the event streams.
+func (s *State) hashHistory() {
+	s.writesHash = s.hash
+	s.hash = certificate.HashState(s.describeHistory())
 }
 
 func flushTables(tables []hashedTable, hasher io.Writer) {
@@ -116,18 +118,18 @@ func flushTables(tables []hashedTable, hasher io.Writer) {
 }
 
 // finishSessions stores the results of the block, and deletes those that have expired or exceed their signer's share.
-func (c sessionController) finishSessions(timeAdvanced bool, effects *Effects) {
-	c.sessions.applyResultWrites()
+func (s *State) finishSessions(timeAdvanced bool, effects *Effects) {
+	s.sessions.applyResultWrites()
 	sessionRows := 2 * len(effects.Results)
 	if timeAdvanced {
 		sessionRows += sessionSweepRows
 	}
-	c.sessions.sweepExpired(c.header.TimeMs, sessionRows)
-	if !c.IsLevel1() {
-		effects.EvictedResults = c.sessions.evictResults()
-	}
-	c.sessions.applyIndexWrites()
+	s.sessions.sweepExpired(s.header.TimeMs, sessionRows)
+	s.getRules().evictResults(effects)
+	s.sessions.applyIndexWrites()
 }
+
+func (s *State) evictResults(effects *Effects) { effects.EvictedResults = s.sessions.evictResults() }
 
 // encodeResults derives EncodedResults and ResultsTree from Results.
 func (e *Effects) encodeResults() {
@@ -145,8 +147,5 @@ func (s *State) storeFleetEvents(effects orchestrator.Effects) {
 	for _, event := range effects.Events {
 		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
 	}
-	s.storeEvents()
-	if !s.IsLevel1() {
-		s.writeTaskEvents(effects.TaskChanges)
-	}
+	s.getRules().storeEvents()
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // A snapshot is snapshotMagic, snapshotVersion, the state hash, the header, the membership, the tables in the order of
-// listTables, from level 2 the history, and the fleet. The state hash chains writes, so it cannot be recomputed from a
+// listTables, the history, and the fleet. The state hash chains writes, so it cannot be recomputed from a
 // snapshot: the reader must authenticate the bytes by their digest.
 const (
 	snapshotMagic   = "quorate/snapshot"
@@ -34,15 +34,17 @@ func (s *State) WriteSnapshot(output io.Writer) error {
 	writer.WriteBytes(s.hash[:])
 	writer.WriteMessage(s.header)
 	writer.WriteMessage(s.membership)
-	for _, rows := range s.listTables() {
+	for _, rows := range s.getRules().listTables() {
 		rows.WriteSnapshot(writer)
 	}
-	if !s.IsLevel1() {
-		writer.WriteBytes(s.writesHash[:])
-		s.history.WriteSnapshot(writer)
-	}
+	s.getRules().writeHistory(writer)
 	snapshot.Write(s.getStore(), writer)
 	return writer.Flush()
+}
+
+func (s *State) writeHistory(writer *table.Writer) {
+	writer.WriteBytes(s.writesHash[:])
+	s.history.WriteSnapshot(writer, s.countStreams())
 }
 
 // ReadSnapshot reverses WriteSnapshot. It reads input to its end.
@@ -61,30 +63,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	reader.ReadMessage(s.header)
 	reader.ReadMessage(s.membership)
 	reader.Fail(checkLevelSupported(s.membership.FeatureLevel))
-	table.ReadSnapshot(reader, &s.retiredKeys)
-	table.ReadSnapshot(reader, &s.operators.byName)
-	table.ReadSnapshot(reader, &s.joinTokens.byName)
-	table.ReadSnapshot(reader, &s.sessions.sessions)
-	table.ReadSnapshot(reader, &s.sessions.results)
-	table.ReadSnapshot(reader, &s.secrets)
-	table.ReadSnapshot(reader, &s.payloads)
-	table.ReadSnapshot(reader, &s.witnesses.reporters)
-	table.ReadSnapshot(reader, &s.witnesses.timeSamples)
-	table.ReadSnapshot(reader, &s.witnesses.suspects)
-	table.ReadSnapshot(reader, &s.witnesses.claims)
-	for class := range s.events {
-		table.ReadSnapshot(reader, &s.events[class])
-	}
-	if !s.IsLevel1() {
-		table.ReadSnapshot(reader, &s.grants)
-		table.ReadSnapshot(reader, &s.cancellations)
-		table.ReadSnapshot(reader, &s.proposals)
-		table.ReadSnapshot(reader, &s.byteUsages)
-	}
-	if s.history = history.New(); !s.IsLevel1() {
-		copy(s.writesHash[:], reader.ReadBytes())
-		s.history = history.ReadSnapshot(reader)
-	}
+	s.getRules().readTables(reader)
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
@@ -99,6 +78,35 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// readTables reads the tables of listTables and the history.
+func (s *State) readTables(reader *table.Reader) {
+	s.readLeadingTables(reader)
+	table.ReadSnapshot(reader, &s.grants)
+	table.ReadSnapshot(reader, &s.cancellations)
+	table.ReadSnapshot(reader, &s.proposals)
+	table.ReadSnapshot(reader, &s.byteUsages)
+	copy(s.writesHash[:], reader.ReadBytes())
+	s.history = history.ReadSnapshot(reader, s.countStreams())
+}
+
+// readLeadingTables reads the tables that every feature level has.
+func (s *State) readLeadingTables(reader *table.Reader) {
+	table.ReadSnapshot(reader, &s.retiredKeys)
+	table.ReadSnapshot(reader, &s.operators.byName)
+	table.ReadSnapshot(reader, &s.joinTokens.byName)
+	table.ReadSnapshot(reader, &s.sessions.sessions)
+	table.ReadSnapshot(reader, &s.sessions.results)
+	table.ReadSnapshot(reader, &s.secrets)
+	table.ReadSnapshot(reader, &s.payloads)
+	table.ReadSnapshot(reader, &s.witnesses.reporters)
+	table.ReadSnapshot(reader, &s.witnesses.timeSamples)
+	table.ReadSnapshot(reader, &s.witnesses.suspects)
+	table.ReadSnapshot(reader, &s.witnesses.claims)
+	for class := range s.events {
+		table.ReadSnapshot(reader, &s.events[class])
+	}
 }
 
 // rebuildIndexes computes the derived fields, and checks the invariants that slice indexes rely on.

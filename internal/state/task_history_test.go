@@ -95,7 +95,7 @@ func TestTaskHistoryExplainsAMoveAfterManyLaterEnds(t *testing.T) {
 	require.Equal(t, 1, len(c.listEvents("root", &api.Query{Stream: api.EventStream_EVENT_STREAM_TASKS, Action: "task.exited"})), "crash events")
 
 	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, TaskId: drained.Id}
-	if result, err := c.state.QueryArchive(history.NoArchive{}, deriveKey("root").Public(), query); !errors.Is(err, history.ErrUnavailable) {
+	if result, err := c.state.QueryArchive(history.NoArchive{}, deriveKey("root").Public(), query, &QueryBuffer{}); !errors.Is(err, history.ErrUnavailable) {
 		t.Errorf("a manager without the archive returns %v, %v", result, err)
 	}
 }

@@ -32,6 +32,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,6 +86,8 @@ type Agent struct {
 	background sync.WaitGroup
 	// directoryResponses is nil without Config.Endpoints.
 	directoryResponses chan directoryResponse
+	// assignmentBytes is the encoded size of the guard's assignment.
+	assignmentBytes atomic.Int64
 
 	// mutex guards all fields below. It is never held during a call of the driver or a disk write.
 	mutex   sync.Mutex
@@ -106,6 +109,8 @@ type Agent struct {
 	tasks map[uint64]*task
 	// needsReconcile makes the reconciling goroutine, which exists while isReconciling is set, run another pass.
 	needsReconcile, isReconciling bool
+	// passNumber counts the passes over an authorized assignment.
+	passNumber uint64
 	// lacksSpec is set while an assigned task waits for its spec.
 	lacksSpec bool
 	launcher  launcher

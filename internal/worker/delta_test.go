@@ -3,7 +3,10 @@ package worker
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/streampb"
@@ -100,6 +103,21 @@ func TestCopiesOfChangesAreNotRateLimited(t *testing.T) {
 	})
 }
 
+func TestChangesOfALargeAssignmentAreNotRateLimited(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.sendDeltas(3, func(*workerpb.AssignmentDelta) {})
+		c.startAgent()
+		taskIDs := lo.RangeFrom(uint64(1), 2000)
+		tasks := createTasks(taskIDs...)
+		for sentBytes := 0; sentBytes < workBurstBytes+workBytesPerSecond/10; {
+			sentBytes += len(c.commitTasks(tasks, 3).Assignment)
+			synctest.Wait()
+		}
+		c.commitTasks(createTasks(append(taskIDs, 2001)...), 3)
+		c.expectStarts(append(taskIDs, 2001)...)
+	})
+}
+
 func TestOnlyAWorkerWithALeaseAcceptsAPushForItsRead(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.managers[3].tamper = inflateChangeCounter
@@ -158,5 +176,29 @@ func TestSupersededAssignmentUpdateIsNotRunUnderARenewedLease(t *testing.T) {
 		}
 		c.pushFromFaulty(newest)
 		c.expectStarts(2)
+	})
+}
+
+func TestTaskStartsOnlyWithTheDeferredSpecThatMatchesItsHash(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.startAgent()
+		sendDeferredSpecs := func(specs ...[]byte) {
+			c.configure(func() { c.managers[3].stream.Send(&workerpb.WorkerResponse{DeferredSpecs: specs}) })
+		}
+		update := c.commitTasks(createTasks(1)).CloneVT()
+		specs := update.Specs
+		update.Specs = nil
+		c.pushFromFaulty(update)
+		sendDeferredSpecs([]byte("another spec"))
+		c.expectStarts()
+		sendDeferredSpecs(specs...)
+		c.expectStarts(1)
+
+		sendDeferredSpecs(make([]byte, maxStreamSpecBytes/2))
+		sendDeferredSpecs(make([]byte, maxStreamSpecBytes/2))
+		advanceClock(time.Second)
+		if count := c.getMetric("invalid_orders_total"); count != 1 {
+			t.Errorf("%d messages were invalid, expected the 1 that exceeds maxStreamSpecBytes", count)
+		}
 	})
 }

@@ -39,7 +39,7 @@ const (
 
 	// secretReplyTimeout is the time after which an outstanding secret request is repeated.
 	secretReplyTimeout = 10 * time.Second
-	// secretTimeout is the time after which the tasks that wait for a secret fail.
+	// secretTimeout is the time after which the tasks that wait for a secret fail, from when three managers have responded.
 	secretTimeout = 30 * time.Second
 
 	// logRequestsPerSecond bounds the log requests that one manager may relay. It is also the burst size.

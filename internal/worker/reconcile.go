@@ -1,9 +1,7 @@
 package worker
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -32,6 +30,10 @@ type task struct {
 	cancelPrepare context.CancelFunc
 	// isOmitted is set once an authorized assignment lacks the task, and isStopping once the driver was told to stop it.
 	isOmitted, isStopping bool
+	// matchedPass is the last pass whose assignment had the task's ID, and hasAssignedIdentity says that it had all of
+	// its identity.
+	matchedPass         uint64
+	hasAssignedIdentity bool
 	// stopAt is the end of the stop delay of an omitted task.
 	stopAt time.Time
 }
@@ -50,12 +52,15 @@ func getIdentity(assigned *workerpb.AssignedTask) driver.Identity {
 	}
 }
 
-// isAssigned compares the whole identity, because a cluster restored from a backup may reuse a task ID.
-func isAssigned(assignment *workerpb.Assignment, identity driver.Identity) (hasID, hasIdentity bool) {
-	index, found := slices.BinarySearchFunc(assignment.Tasks, identity.ID, func(assigned *workerpb.AssignedTask, id uint64) int {
-		return cmp.Compare(assigned.Id, id)
-	})
-	return found, found && getIdentity(assignment.Tasks[index]) == identity
+// matchAssignedTasks sets matchedPass and hasAssignedIdentity of each task whose ID is in assignment. It compares the
+// whole identity, because a cluster restored from a backup may reuse a task ID.
+func (a *Agent) matchAssignedTasks(assignment *workerpb.Assignment) {
+	a.passNumber++
+	for _, assigned := range assignment.Tasks {
+		if known := a.tasks[assigned.Id]; known != nil {
+			known.matchedPass, known.hasAssignedIdentity = a.passNumber, getIdentity(assigned) == known.Identity
+		}
+	}
 }
 
 // adoptTasks merges the driver's records with the reports that have arrived since it attached.
@@ -135,8 +140,10 @@ func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Dri
 // entries of a.tasks once the agent runs, so the iteration may release the mutex.
 func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 	unpreparedSlots := a.getUnpreparedSlots(assignment)
+	a.matchAssignedTasks(assignment)
 	for id, known := range a.tasks {
-		hasID, hasIdentity := isAssigned(assignment, known.Identity)
+		hasID := known.matchedPass == a.passNumber
+		hasIdentity := hasID && known.hasAssignedIdentity
 		if hasIdentity && !known.isOmitted {
 			continue
 		}

@@ -32,12 +32,24 @@ type secretFetch struct {
 	// payload has the certified digest.
 	payload *api.SecretPayload
 	// refusal is the newest error from a manager. It is unverified, and serves only as a hint.
-	refusal string
+	refusal    string
+	hasRefused [certificate.ManagerCount]bool
 
 	// isDone is set together with value or err.
 	isDone bool
 	value  []byte
 	err    error
+}
+
+// hasQuorumResponded reports whether three managers have given a share or refused. Until then, the shares may only be late.
+func (f *secretFetch) hasQuorumResponded() bool {
+	responseCount := 0
+	for index, share := range f.shares {
+		if share != nil || f.hasRefused[index] {
+			responseCount++
+		}
+	}
+	return responseCount >= certificate.Quorum
 }
 
 // fetchSecrets returns the fetch of each of references, and starts those that do not exist yet.
@@ -126,8 +138,8 @@ func (a *Agent) retryFetches(now time.Time) {
 		if fetch.isDone {
 			continue
 		}
-		if leaseError != nil {
-			// An outage of the managers fails no task.
+		if leaseError != nil || !fetch.hasQuorumResponded() {
+			// Neither an outage nor an overload of the managers fails a task.
 			fetch.startedAt = now
 		}
 		if now.Sub(fetch.startedAt) < secretTimeout {
@@ -154,6 +166,7 @@ func (a *Agent) receiveSecretReply(s *managerStream, reply *workerpb.SecretReply
 	fetch.requestedAt[s.index] = time.Time{}
 	if reply.Error != "" {
 		fetch.refusal = "; a manager says " + link.QuoteRemoteText(reply.Error)
+		fetch.hasRefused[s.index] = true
 		return
 	}
 	a.addShare(fetch, s.index, reply.Payload, reply.Share)
@@ -210,5 +223,6 @@ func (a *Agent) discardFetches(used map[*secretFetch]bool) {
 func (a *Agent) discardShares() {
 	for _, fetch := range a.fetches {
 		clear(fetch.shares[:])
+		clear(fetch.hasRefused[:])
 	}
 }

@@ -104,12 +104,20 @@ func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 	})
 }
 
-func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
+func TestUnavailableSecretFailsItsTaskButAnOutageOrSilenceDoesNot(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		spec, _ := c.createSecret("value")
 		c.managers[0].respondToSecretRequest = refuseSecret
 		c.startAgent()
 		c.commitTasks([]testTask{{1, 1, spec}}, 0, 1, 2, 3)
+		advanceClock(3 * secretTimeout)
+		if statusUpdate := c.getStatusUpdate(0, 1); statusUpdate != nil {
+			t.Fatalf("one refusal and three late responses gave the status update %v", statusUpdate)
+		}
+		c.configure(func() {
+			c.managers[1].respondToSecretRequest, c.managers[2].respondToSecretRequest = refuseSecret, refuseSecret
+		})
+		advanceClock(secretTimeout / 2)
 		c.setReachable(false, 2, 3)
 		advanceClock(time.Hour)
 		c.setReachable(true, 2, 3)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,8 +25,9 @@ type managerStream struct {
 	index  int
 	stream transport.Stream
 	// specs holds the encoded specs that the stream's last assignment update refers to, under hashes that the agent
-	// computed. Only the stream's goroutine replaces the map, and it never modifies a published one.
-	specs map[certificate.Hash][]byte
+	// computed. Only the stream's goroutine changes it. deferredSpecBytes counts those that have arrived after that update.
+	specs             map[certificate.Hash][]byte
+	deferredSpecBytes int
 	// assignmentCounter is the change counter that the stream's last assignment update claimed.
 	assignmentCounter uint64
 	// pushedShares came with an assignment update that reconcile has yet to act on.
@@ -77,6 +79,9 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if err = s.receiveDeltaAndProbe(response); err == nil {
 			isExpected, err = a.receiveAssignmentAndHeartbeat(s, response)
 		}
+		if err == nil && len(response.DeferredSpecs) > 0 {
+			err = a.receiveDeferredSpecs(s, response.DeferredSpecs)
+		}
 		a.queueDirectoryUpdate(s, response.Directory)
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)
@@ -84,10 +89,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if response.Relay != nil {
 			a.queueLogRequest(ctx, s, response.Relay)
 		}
-		cost := estimateCost(response, size)
-		if !isExpected {
-			cost *= unexpectedUpdateCostFactor
-		}
+		cost := estimateCost(response, size, isExpected, int(a.assignmentBytes.Load()))
 		if waitForBudget(ctx, a.peers[index].workLimiter, cost) != nil {
 			return
 		}
@@ -125,7 +127,8 @@ func (a *Agent) openStream(s *managerStream) {
 		a.dialErrors[s.index] = nil
 	}
 	s.stream.Send(&workerpb.WorkerRequest{
-		Heartbeat: a.createHeartbeat(s, true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true, Agent: a.description,
+		Heartbeat: a.createHeartbeat(s, true, now), Status: a.getCompleteStatus(), Agent: a.description,
+		SupportsDeltasAndProbes: true, SupportsDeferredSpecs: true,
 	})
 	if err := a.guard.CheckLease(now); err != nil {
 		a.retrySoon()
@@ -157,6 +160,7 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *managerStream, response *worker
 		if specs, err = collectSpecs(s.specs, update); err != nil {
 			return false, err
 		}
+		s.deferredSpecBytes = 0
 	}
 
 	a.mutex.Lock()
@@ -179,6 +183,7 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *managerStream, response *worker
 	isExpected = update == nil || isReadResponse && !isChange || a.countAssignmentUpdate(s.index, isChange)
 	if isChange {
 		a.updateSpecs = specs
+		a.assignmentBytes.Store(int64(len(update.Assignment)))
 		if after == nil {
 			a.retrySoon()
 		}
@@ -221,6 +226,29 @@ func collectSpecs(previous map[certificate.Hash][]byte, update *guard.Unverified
 		return nil, fmt.Errorf("the assignment update refers to %d bytes of specs, limit %d", totalBytes, maxStreamSpecBytes)
 	}
 	return specs, nil
+}
+
+// receiveDeferredSpecs keeps encodedSpecs until the next assignment update of s, which drops those that it does not
+// refer to.
+func (a *Agent) receiveDeferredSpecs(s *managerStream, encodedSpecs [][]byte) error {
+	if s.specs == nil {
+		return errors.New("deferred specs must follow an assignment update")
+	}
+	received := make(map[certificate.Hash][]byte)
+	for _, encoded := range encodedSpecs {
+		s.deferredSpecBytes += api.EstimateMemory(len(encoded), 1)
+		if s.deferredSpecBytes > maxStreamSpecBytes {
+			return fmt.Errorf("the deferred specs have %d bytes, limit %d", s.deferredSpecBytes, maxStreamSpecBytes)
+		}
+		received[certificate.HashTaskSpec(encoded)] = encoded
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	maps.Copy(s.specs, received)
+	if a.lacksSpec {
+		a.requestReconcile()
+	}
+	return nil
 }
 
 // findSpec returns the encoded spec with hash from any stream: the first to deliver an assignment update may withhold

@@ -15,11 +15,17 @@ type overdueAccount struct {
 	countedUntil time.Time
 }
 
-// addTime lets the balance decay towards 0, and adds duration, which may be negative.
-func (a *overdueAccount) addTime(now time.Time, duration time.Duration) {
+// addOverdueTime lets the balance of leader decay towards 0, and adds duration, which may be negative. Credit lasts only
+// as long as the jitter, or one burst of delays would excuse a slow leader for minutes.
+func (p *Policy) addOverdueTime(now time.Time, leader int, duration time.Duration) {
+	a := &p.peers[leader].overdue
 	decay := math.Exp(-max(now.Sub(a.updatedAt), 0).Seconds() / memory.Seconds())
-	a.balance = max(time.Duration(float64(a.balance)*decay)+duration, -creditFactor*overdueLimit)
+	maxCredit := min(overdueLimit+sampleCount*p.getMargin()/2, creditFactor*overdueLimit)
+	a.balance = max(time.Duration(float64(a.balance)*decay), -maxCredit) + duration
 	a.updatedAt = getLatest(a.updatedAt, now)
+	if leader == p.view.leader {
+		p.view.overdueTime += duration
+	}
 }
 
 // getMargin returns the delay of the current leader that syncs and jitter explain. The leader has no part in either.
@@ -40,8 +46,31 @@ func (p *Policy) getBlockDelay(parentCost, commitDelay time.Duration) time.Durat
 	return p.network.roundTrips[p.self][p.view.leader] + wait + p.getMargin()
 }
 
-// applyBackoff returns limit, raised for the terms that have failed recently. A single failure raises nothing.
+// DeferBulkData returns from when the leader is timed for bulk data. isBlocked says that uncommitted blocks leave no
+// room for more. The leader may see them commit a round trip later than this manager.
+func (p *Policy) DeferBulkData(now time.Time, isBlocked bool) time.Time {
+	if isBlocked || p.wasBulkBlocked {
+		p.bulkTimedFrom = now.Add(p.network.longestRoundTrip)
+	}
+	p.wasBulkBlocked = isBlocked
+	return p.bulkTimedFrom
+}
+
+// getStallTimeout returns for how long one block may be overdue, before any backoff. That allows for one retransmission.
+// The margin is a high percentile of the jitter, and its rare peaks are about three times as high.
+func (p *Policy) getStallTimeout() time.Duration {
+	return max(stallTimeout, p.network.roundTrips[p.self][p.view.leader]) + 2*p.getMargin()
+}
+
+// getOverdueLimit returns for how long all blocks together may be overdue, before any backoff.
+func (p *Policy) getOverdueLimit() time.Duration { return overdueLimit + creditFactor*p.getMargin() }
+
+// applyBackoff returns limit, raised for the terms that have failed recently. A single failure raises nothing, and
+// a leader that was ever accused gets no backoff.
 func (p *Policy) applyBackoff(limit time.Duration) time.Duration {
+	if !p.peers[p.view.leader].accusedAt.IsZero() {
+		return min(limit, p.maxTimeout)
+	}
 	return min(doubleDuration(limit, backoffShift*(max(p.failedTermCount, 1)-1)), p.maxTimeout)
 }
 
@@ -66,24 +95,29 @@ func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.T
 	commitDelay := p.network.roundTrips[p.self][p.view.leader] + now.Sub(respondedAt)
 	deadline := sentAt.Add(p.getBlockDelay(block.parentCost, commitDelay) + costFactor*block.cost)
 	// The timeout of a block misses this while the leader keeps the window full, or the follower busy.
-	if respondedAt.Sub(deadline)-p.measurePause(deadline, respondedAt) > p.applyBackoff(stallTimeout) {
+	lateness, timeout := respondedAt.Sub(deadline)-p.measurePause(deadline, respondedAt), p.getStallTimeout()
+	if lateness > p.applyBackoff(timeout) {
+		p.view.stalledAt = now
 		p.complain("a block did not arrive in time")
 	}
 	start := getLatest(deadline, record.overdue.countedUntil)
 	if !respondedAt.After(start) {
 		return
 	}
-	record.overdue.addTime(now, respondedAt.Sub(start)-p.measurePause(start, respondedAt))
+	p.addOverdueTime(now, p.view.leader, respondedAt.Sub(start)-p.measurePause(start, respondedAt))
 	record.overdue.countedUntil = respondedAt
-	if limit := p.applyBackoff(overdueLimit); record.overdue.balance >= limit {
+	if lateness > timeout || p.view.overdueTime > timeout {
+		p.view.wasSlow, record.slowAt = true, now
+	}
+	if limit := p.applyBackoff(p.getOverdueLimit()); record.overdue.balance >= limit {
 		record.overdue.balance = limit
-		p.complain(fmt.Sprintf("its blocks were overdue for %v in all", limit))
+		p.complain(fmt.Sprintf("its blocks were overdue for %v in all", limit.Round(time.Millisecond)))
 	}
 }
 
 func (p *Policy) complain(reason string) {
 	if p.view.complaint == "" {
 		p.view.complaint = reason
-		p.logger.Warn("complained about the leader", "manager", p.names[p.view.leader], "reason", reason)
+		p.logger.Warn("complained about the leader", "leader", p.names[p.view.leader], "reason", reason)
 	}
 }

@@ -138,7 +138,7 @@ func (p *Policy) recordSample(now time.Time, source int, sample time.Duration) {
 	expected := p.network.roundTrips[p.self][source] + p.getBlockInterval(0) + deadlineMargin + p.getJitter(source)
 	for leader := range p.peers {
 		if leader != source && sample > expected {
-			p.peers[leader].overdue.addTime(now, -creditFactor*min(sample-expected, stallTimeout))
+			p.addOverdueTime(now, leader, -creditFactor*min(sample-expected, stallTimeout))
 		}
 	}
 }

@@ -27,10 +27,16 @@ type Policy struct {
 	network network
 	peers   [certificate.ManagerCount]peerRecord
 	view    viewRecord
+	pacing  pacing
 	// successor is the choice of this manager as the leader, until the next term starts, and otherwise NoPeer.
 	successor int
-	// failedTermCount rises with each deposition of an available leader, and falls with each full term.
-	failedTermCount uint64
+	// refusedFirstLeader may not lead the first view of the epoch, or is NoPeer.
+	refusedFirstLeader int
+	// failedTermCount rises with each deposition of an available leader, and falls with full terms.
+	failedTermCount  uint64
+	lastFailedLeader int
+	// evidenceSigners has a bit for each manager with evidence against it.
+	evidenceSigners uint32
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
@@ -40,6 +46,9 @@ type Policy struct {
 	executingSince time.Time
 	// largeBlockDueAt is when every manager should hold the last block that was too large to be echoed.
 	largeBlockDueAt time.Time
+	// bulkTimedFrom is from when the leader has had room for bulk data. wasBulkBlocked is set while it may have none.
+	bulkTimedFrom  time.Time
+	wasBulkBlocked bool
 }
 
 // peerRecord is what a Policy remembers of one manager.
@@ -47,10 +56,16 @@ type peerRecord struct {
 	overdue overdueAccount
 	// turnaround is the moving average of its response time as the leader.
 	turnaround time.Duration
+	// slowAt is when this manager last found it slow as the leader. slowManagers is its own report of that kind.
+	slowAt       time.Time
+	slowManagers uint32
+	// backlogBlockCount is the number of certified blocks that it had not executed at its last ping.
+	backlogBlockCount uint64
 	// starvedAt is when it last requested many blocks of one view as a follower.
 	starvedAt time.Time
 
-	excludedAt      time.Time
+	excludedUntil   time.Time
+	exclusionLength time.Duration
 	exclusionReason string
 	accusedAt       time.Time
 	accusation      string
@@ -59,16 +74,24 @@ type peerRecord struct {
 // viewRecord holds the times that matter within the current view.
 type viewRecord struct {
 	leader int
-	// previousLeader led the last view that this manager saw commit.
-	previousLeader int
+	// previousLeader led the last view that this manager saw commit, from previousStartedAt.
+	previousLeader    int
+	previousStartedAt time.Time
 	// timedFrom is from when the leader is timed, and startedAt the time of the first commit, which starts the term.
-	enteredAt, timedFrom, startedAt time.Time
+	timedFrom, startedAt time.Time
 	// requestCounts holds the number of blocks that each peer has requested.
 	requestCounts [certificate.ManagerCount]int
 	// isTermKnown means that this manager has seen the term start, and that all managers derive the same length.
 	isTermKnown bool
 	// complaint says why this manager has found the leader at fault, or is empty.
 	complaint string
+	// isRefused means that this manager has complained at the start of the view, and isDeposed that the leader has lost it.
+	isRefused, isDeposed bool
+	// overdueTime is what the view has added to the leader's account. wasSlow means that it has exceeded a stall timeout.
+	overdueTime time.Duration
+	wasSlow     bool
+	// stalledAt is when this manager last found a block overdue by the stall timeout.
+	stalledAt time.Time
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
 	// after it.
 	votedAt, uncommittedSince time.Time
@@ -76,14 +99,13 @@ type viewRecord struct {
 	longestCost time.Duration
 	// fullWindowAt is the last time at which uncommitted blocks may have kept the leader from proposing.
 	fullWindowAt time.Time
-	pacing       pacing
 }
 
 // New returns the policy of manager self, which is NoPeer outside the manager set.
 func New(self int, maxTimeout time.Duration) *Policy {
 	p := &Policy{
 		self: self, maxTimeout: maxTimeout, maxTerm: FullTerm, logger: slog.New(slog.DiscardHandler),
-		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer,
+		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer, refusedFirstLeader: NoPeer,
 	}
 	p.network.self = self
 	p.network.deriveMatrix()

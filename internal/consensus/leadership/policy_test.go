@@ -74,7 +74,7 @@ func (f *fixture) executeBlock(workSentAt time.Time, cost time.Duration, executi
 func (f *fixture) respondLate(lateness time.Duration) {
 	sentAt := f.now
 	f.advanceTime(f.getBlockDelay(0, 0) + lateness)
-	f.RecordCommit(f.now, f.executeBlock(sentAt, 0, Execution{}), f.now)
+	f.RecordCommit(f.now, f.executeBlock(sentAt, 0, Execution{}), f.now, f.now)
 }
 
 // countLateResponses returns how many responses with lateness cause a complaint, up to 1,000.
@@ -106,7 +106,7 @@ func requireMilliseconds(t *testing.T, expected float64, actual time.Duration) {
 }
 
 // These are the round trip from manager 0 to manager 2, the block interval and the margin, and then the stall timeout.
-const blockDelayMs, blockTimeoutMs = 40 + 2.8 + 1, blockDelayMs + 45
+const blockDelayMs, blockTimeoutMs = 40 + 2.8 + 1, blockDelayMs + 42
 
 func TestTimeoutFollowsTheCertifiedRoundTrip(t *testing.T) {
 	f := newFixture(0)
@@ -126,7 +126,7 @@ func TestJitterOfOtherLinksLengthensTheDeadlineButOnePauseDoesNot(t *testing.T) 
 		f.RecordRoundTrip(f.now, 3, 70*millisecond)
 		f.RecordSync(f.now, 2*millisecond)
 	}
-	requireMilliseconds(t, blockTimeoutMs+15+3, f.GetTimeout(0))
+	requireMilliseconds(t, blockTimeoutMs+3*(15+3), f.GetTimeout(0))
 }
 
 func TestOverdueTimeAddsUpAndFades(t *testing.T) {
@@ -137,7 +137,7 @@ func TestOverdueTimeAddsUpAndFades(t *testing.T) {
 		f.respondLate(10 * millisecond)
 	}
 	f.advanceTime(10 * memory)
-	require.Equal(t, 13, f.countLateResponses(10*millisecond))
+	require.Equal(t, 12, f.countLateResponses(10*millisecond))
 }
 
 func TestDelaysOfOthersExcuseOverdueTimeButNoStall(t *testing.T) {
@@ -145,12 +145,23 @@ func TestDelaysOfOthersExcuseOverdueTimeButNoStall(t *testing.T) {
 	f.startTerm(2)
 	f.RecordRoundTrip(f.now, 2, time.Second)
 	f.RecordRoundTrip(f.now, 1, 49*millisecond)
-	require.Equal(t, 23, f.countLateResponses(10*millisecond))
+	require.Equal(t, 22, f.countLateResponses(10*millisecond))
 
 	f = newFixture(0)
 	f.startTerm(2)
 	f.RecordRoundTrip(f.now, 1, time.Second)
-	require.Equal(t, 1, f.countLateResponses(stallTimeout+millisecond))
+	require.Equal(t, 1, f.countLateResponses(43*millisecond))
+}
+
+func TestCreditEndsWithTheJitter(t *testing.T) {
+	f := newFixture(0)
+	f.startTerm(2)
+	for _, roundTrip := range []time.Duration{time.Second, 20 * millisecond} {
+		for range sampleCount {
+			f.RecordRoundTrip(f.now, 1, roundTrip)
+		}
+	}
+	require.Equal(t, 24, f.countLateResponses(10*millisecond))
 }
 
 func TestOwnPauseIsNotChargedToTheLeader(t *testing.T) {
@@ -162,8 +173,8 @@ func TestOwnPauseIsNotChargedToTheLeader(t *testing.T) {
 	f.Resume(f.now, wakeAt)
 	hasFailed, wakeAt := f.CheckLeader(f.now, &progress)
 	require.False(t, hasFailed)
-	require.Equal(t, stallTimeout, wakeAt.Sub(f.now))
-	f.RecordCommit(f.now, f.executeBlock(progress.WorkSentAt, 0, Execution{}), f.now)
+	require.Equal(t, 42*millisecond, wakeAt.Sub(f.now))
+	f.RecordCommit(f.now, f.executeBlock(progress.WorkSentAt, 0, Execution{}), f.now, f.now)
 	require.False(t, f.HasLeaderFailed())
 }
 
@@ -189,6 +200,33 @@ func TestBurstsOfBlocksAndTheLeadersOwnReportsCountAsLate(t *testing.T) {
 	require.Equal(t, 5*millisecond, f.executeBlock(time.Time{}, 0, Execution{LeaderCost: 5 * millisecond}).chargedUntil.Sub(f.now))
 }
 
+// Blocks arrive twice as fast as the follower executes them until the queue has its length, and then equally fast.
+func TestLongQueueOfUncertifiedBlocksCountsAsLate(t *testing.T) {
+	const cost = 4 * millisecond
+	for _, test := range []struct {
+		queueLength                      int
+		isCertifiedByOthers, isDeposable bool
+	}{{16, false, false}, {32, false, true}, {64, true, false}} {
+		f := newFixture(0)
+		f.startTerm(2)
+		start := f.now
+		for index := range 500 {
+			arrivedAt := start.Add(max(time.Duration(index-test.queueLength)*cost, time.Duration(index)*cost/2))
+			block := &Block{ArrivedAt: arrivedAt, WorkSentAt: arrivedAt.Add(-40 * millisecond)}
+			f.RecordExecution(f.now, block, f.head, Execution{})
+			f.advanceTime(cost)
+			f.Resume(f.now, time.Time{})
+			f.head = block
+			certifiedAt := f.now
+			if test.isCertifiedByOthers {
+				certifiedAt = arrivedAt.Add(60 * millisecond)
+			}
+			f.RecordCommit(f.now, block, block.ArrivedAt, certifiedAt)
+		}
+		require.Equal(t, test.isDeposable, f.HasLeaderFailed(), "%+v", test)
+	}
+}
+
 func TestFirstBlockGetsTheTimeToFetchABaseThatWasNotEchoed(t *testing.T) {
 	for expectedMs, prepare := range map[float64]func(*fixture){
 		blockTimeoutMs:      func(f *fixture) { f.EnterView(f.now, 2, false) },
@@ -206,16 +244,182 @@ func TestFirstBlockGetsTheTimeToFetchABaseThatWasNotEchoed(t *testing.T) {
 
 func TestLimitsRiseFromTheSecondFailedTermUntilTermsComplete(t *testing.T) {
 	f := newFixture(0)
-	for _, expectedMs := range []float64{blockTimeoutMs, blockDelayMs + 180, blockDelayMs + 720} {
-		f.deposeLeader(2, 1, 3)
+	for index, expectedMs := range []float64{blockTimeoutMs, blockDelayMs + 4*42, blockDelayMs + 16*42} {
+		f.deposeLeader(1+index%2, 0, 3)
+		f.startTerm(2)
 		requireMilliseconds(t, expectedMs, f.GetTimeout(0))
 	}
+	f.respondLate(50 * millisecond)
 	f.advanceTime(FullTerm)
 	f.leaveView()
+	requireMilliseconds(t, blockDelayMs+4*42, f.GetTimeout(0))
 	f.leaveView()
 	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
 	require.InDelta(t, 4*blockTimeoutMs, f.GetTimeout(2).Seconds()*1000, 1, "after two views without a commit")
 	require.Equal(t, DefaultMaxTimeout, f.GetTimeout(1<<40))
+}
+
+func TestOneTermThatNeedsNoBackoffEndsIt(t *testing.T) {
+	f := newFixture(0)
+	for index := range 10 {
+		f.deposeLeader(1+index%2, 0, 3)
+	}
+	for _, leader := range []int{0, 2} {
+		require.NotZero(t, f.failedTermCount)
+		f.startTerm(leader)
+		f.advanceTime(FullTerm)
+		f.leaveView()
+	}
+	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
+}
+
+func TestLeaderGainsNoBackoffFromItsOwnFailuresOrAfterAnAccusation(t *testing.T) {
+	f := newFixture(0)
+	for range 3 {
+		f.deposeLeader(2, 1, 3)
+	}
+	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
+	f.deposeLeader(1, 2, 3)
+	f.startTerm(2)
+	requireMilliseconds(t, blockDelayMs+4*42, f.GetTimeout(0))
+	f.Accuse(f.now, 2, "sent an invalid message")
+	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
+}
+
+func TestExcludedLeaderDoesNotRegainTheLeadFromItsSuccessor(t *testing.T) {
+	const leader, successor = 2, 1
+	failView := func(f *fixture, failed int, complainers ...int) {
+		f.EnterView(f.now, failed, true)
+		f.advanceTime(time.Second)
+		f.leaveView(complainers...)
+	}
+	for _, isExcluded := range []bool{false, true} {
+		f := newFixture(0)
+		if isExcluded {
+			f.deposeLeader(leader, leader)
+		} else {
+			f.startTerm(leader)
+		}
+		failView(f, successor, leader, 3)
+		f.EnterView(f.now, leader, true)
+		require.Equal(t, isExcluded, f.HasLeaderFailed())
+		if isExcluded {
+			f.leaveView(0, 3)
+			require.Equal(t, uint64(1), f.failedTermCount, "the refusal has counted as a failed term")
+			failView(f, successor, leader, 3)
+			f.EnterView(f.now, leader, true)
+			require.False(t, f.HasLeaderFailed(), "a second view was refused without a commit")
+		}
+	}
+}
+
+func TestProvenFaultyManagerIsNeverChosen(t *testing.T) {
+	f := newFixture(1)
+	f.RecordEvidence(2)
+	f.advanceTime(2 * maxExclusion)
+	f.startTerm(1)
+	require.Equal(t, 0, f.ChooseSuccessor(f.now))
+}
+
+func TestEvidenceAgainstSeveralManagersBarsNobody(t *testing.T) {
+	for _, second := range []int{0, 1} {
+		f := newFixture(1)
+		f.RecordEvidence(2)
+		f.RecordEvidence(second)
+		for manager := range certificate.ManagerCount {
+			require.False(t, f.IsProvenFaulty(manager))
+		}
+	}
+}
+
+// An exclusion that is renewed before its end does not grow, so it ends before the longer ones of the others.
+func TestLeaderThatHasJustFailedIsNotChosenAmongExcludedOnes(t *testing.T) {
+	f := newFixture(1)
+	for range 3 {
+		f.advanceTime(f.peers[0].exclusionLength)
+		f.excludeManager(f.now, 0, "test")
+		f.excludeManager(f.now, 3, "test")
+	}
+	f.deposeLeader(2, 0, 3)
+	f.startTerm(1)
+	require.Equal(t, 0, f.ChooseSuccessor(f.now))
+}
+
+func TestBackoffGivesASilentLeaderOneSecondAtMost(t *testing.T) {
+	f := newFixture(0)
+	f.startTerm(2)
+	f.failedTermCount = 10
+	requireMilliseconds(t, blockDelayMs+1000, f.measureTimeout(f.awaitWork()))
+}
+
+func TestStallTimeoutAllowsForOneRetransmission(t *testing.T) {
+	f := newFixture(0)
+	f.startTerm(3)
+	requireMilliseconds(t, 60+2.8+1+62, f.GetTimeout(0))
+}
+
+func TestJitterRaisesTheOverdueLimit(t *testing.T) {
+	f := newFixture(0)
+	f.startTerm(2)
+	for range outlierCount + 1 {
+		f.RecordSync(f.now, 2*millisecond)
+	}
+	require.Equal(t, 13, f.countLateResponses(10*millisecond))
+}
+
+func TestLeaderThatAllFollowersFindSlowIsExcludedWithoutAComplaint(t *testing.T) {
+	const leader = 2
+	f := newFixture(0)
+	f.startTerm(leader)
+	f.RecordSlowManagers(f.now, 1, 1<<leader)
+	for range 5 {
+		require.Zero(t, f.ListSlowManagers(f.now))
+		f.respondLate(10 * millisecond)
+	}
+	f.RecordSlowManagers(f.now, 3, 0)
+	require.False(t, f.IsExcluded(f.now, leader), "while one follower disagrees")
+	f.RecordSlowManagers(f.now, 3, 1<<leader)
+	require.True(t, f.IsExcluded(f.now, leader))
+	require.False(t, f.HasLeaderFailed())
+	require.Zero(t, f.ListSlowManagers(f.now.Add(FullTerm)))
+}
+
+func TestLeaderThatAllFollowersFindSlowEndsItsTerm(t *testing.T) {
+	f := newFixture(2)
+	f.startTerm(2)
+	successor := f.ChooseSuccessor(f.now)
+	for _, follower := range []int{0, 1, 3} {
+		end, _ := f.GetTermEnd(f.now, false)
+		require.Equal(t, FullTerm, end.Sub(f.now))
+		f.RecordSlowManagers(f.now, follower, 1<<2)
+	}
+	end, _ := f.GetTermEnd(f.now, false)
+	require.Equal(t, shortTerm, end.Sub(f.now))
+	f.Accuse(f.now, successor, "test")
+	end, _ = f.GetTermEnd(f.now, false)
+	require.Equal(t, FullTerm, end.Sub(f.now), "if the successor is excluded too")
+}
+
+func TestExclusionDoublesOnlyIfItFollowsTheEndOfAnother(t *testing.T) {
+	f := newFixture(0)
+	for _, step := range []struct{ pauseMinutes, expectedMinutes int }{
+		{0, 1}, {0, 1}, {1, 2}, {2, 4}, {4, 8}, {8, 16}, {16, 16}, {17, 1},
+	} {
+		f.advanceTime(time.Duration(step.pauseMinutes) * time.Minute)
+		f.deposeLeader(2, 1, 3)
+		require.True(t, f.IsExcluded(f.now.Add(time.Duration(step.expectedMinutes)*time.Minute-millisecond), 2), "%+v", step)
+		require.False(t, f.IsExcluded(f.now.Add(time.Duration(step.expectedMinutes)*time.Minute), 2), "%+v", step)
+	}
+}
+
+func TestBulkDataIsTimedARoundTripAfterItHasRoom(t *testing.T) {
+	f := newFixture(0)
+	require.Zero(t, f.DeferBulkData(f.now, false))
+	f.DeferBulkData(f.now, true)
+	f.advanceTime(time.Second)
+	for _, now := range []time.Time{f.now, f.now.Add(time.Second)} {
+		require.Equal(t, f.now.Add(60*millisecond), f.DeferBulkData(now, false))
+	}
 }
 
 func TestCommitTimeoutHasNoCapWhileAFollowerIsUnavailable(t *testing.T) {
@@ -284,6 +488,16 @@ func TestLateChoiceOfASuccessorIsNotSupportedAndExcludesNobody(t *testing.T) {
 	require.False(t, f.IsExcluded(f.now, 2))
 }
 
+// A distant manager sees a view end before its own timeout, and must not choose that leader again.
+func TestComplaintOfThePreviousLeaderExcusesNothingAfterAFullTerm(t *testing.T) {
+	f := newFixture(3)
+	f.startTerm(1)
+	f.advanceTime(FullTerm)
+	f.EnterView(f.now, 2, false)
+	f.leaveView(0, 1)
+	require.True(t, f.IsExcluded(f.now, 2))
+}
+
 func TestLeaderThatEndsItsTermEarlyIsExcluded(t *testing.T) {
 	for _, test := range []struct {
 		leader               int
@@ -305,7 +519,7 @@ func TestLeaderThatOverrunsItsTermFails(t *testing.T) {
 	for leader, length := range map[int]time.Duration{2: FullTerm, 3: shortTerm} {
 		f := newFixture(0)
 		f.startTerm(leader)
-		require.Equal(t, length+termTolerance+stallTimeout, f.measureTimeout(Progress{Head: f.head, IsRejoinWaiting: true}))
+		require.Equal(t, length+termTolerance+f.getStallTimeout(), f.measureTimeout(Progress{Head: f.head, IsRejoinWaiting: true}))
 	}
 }
 
@@ -331,14 +545,15 @@ func TestLeaderProposesLessOftenWhileCommitsAreLate(t *testing.T) {
 	}{
 		{0, 0, false, 2.8}, {320 * millisecond, 0, false, 10},
 		{0, 5 * millisecond, false, 2.8}, {60 * millisecond, 15 * millisecond, false, 15 + 7.5},
-		{100 * millisecond, 2 * millisecond, false, 2 + 4}, {60 * millisecond, 15 * millisecond, true, 2.8},
+		{100 * millisecond, 2 * millisecond, false, 2 + 4}, {50 * millisecond, 15 * millisecond, true, 2.8},
+		{100 * millisecond, 15 * millisecond, true, 15 + 12.5},
 	} {
 		f := newFixture(2)
 		f.startTerm(2)
-		f.RecordProposal(f.now)
+		f.RecordProposal(f.now, true)
 		f.advanceTime(test.commitDelay)
 		proposedAt := f.now
-		f.RecordProposal(f.now)
+		f.RecordProposal(f.now, false)
 		f.executeBlock(time.Time{}, test.cost, Execution{IsSaturated: test.isSaturated})
 		requireMilliseconds(t, test.expectedMs, f.GetNextProposalTime().Sub(proposedAt))
 	}

@@ -30,8 +30,10 @@ func (p *Policy) DescribePeers(now time.Time) []*api.PeerStatus {
 		if record.isAccused(now) {
 			status.Suspicion = record.accusation
 		}
-		if p.IsExcluded(now, index) {
-			remaining := record.excludedAt.Add(memory).Sub(now).Round(time.Second)
+		if p.IsProvenFaulty(index) {
+			status.LeadershipNote = "excluded until it is replaced: it has signed conflicting messages"
+		} else if p.IsExcluded(now, index) {
+			remaining := record.excludedUntil.Sub(now).Round(time.Second)
 			status.LeadershipNote = fmt.Sprintf("excluded for %v more: %s", remaining, record.exclusionReason)
 		}
 		statuses = append(statuses, status)

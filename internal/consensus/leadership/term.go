@@ -14,12 +14,30 @@ func (p *Policy) EnterView(now time.Time, leader int, isViewChange bool) {
 	if isViewChange {
 		timedFrom = getLatest(timedFrom, now.Add(p.network.longestRoundTrip))
 	}
-	previousLeader := p.view.previousLeader
-	if !p.view.startedAt.IsZero() {
-		previousLeader = p.view.leader
+	previousLeader, previousStartedAt := p.view.previousLeader, p.view.previousStartedAt
+	// A leader can make its successor fail, for example with a long base that one follower lacks. If that gave it the next
+	// view, no exclusion would apply to it. Each refusal needs another term, so refusals cannot stop commits.
+	isRefused := p.view.isDeposed && leader == previousLeader && leader != p.self && p.IsExcluded(now, leader)
+	if isRefused {
+		previousLeader, previousStartedAt = NoPeer, time.Time{}
 	}
-	p.view = viewRecord{leader: leader, previousLeader: previousLeader, enteredAt: now, timedFrom: timedFrom}
+	if !p.view.startedAt.IsZero() {
+		previousLeader, previousStartedAt = p.view.leader, p.view.startedAt
+	}
+	p.view = viewRecord{leader: leader, previousLeader: previousLeader, previousStartedAt: previousStartedAt, timedFrom: timedFrom, isRefused: isRefused}
+	if isRefused {
+		p.complain("it is excluded, and the successor that it chose has failed")
+	}
+	if leader == p.refusedFirstLeader {
+		p.view.isRefused, p.view.complaint = true, "it has only just joined"
+	} else {
+		p.refusedFirstLeader = NoPeer
+	}
 }
+
+// RefuseFirstView makes this manager complain at once about the first view of the epoch, which is that of leader. That
+// excludes nobody.
+func (p *Policy) RefuseFirstView(leader int) { p.refusedFirstLeader = leader }
 
 // StartTerm records that a block of the current view has committed. A term starts only then, so views do not rotate,
 // and the uncommitted chain does not grow, while nothing commits.
@@ -48,7 +66,8 @@ func (p *Policy) getTermLength() time.Duration {
 // rejoining manager needs the view to end. There is no end before the term has started.
 func (p *Policy) GetTermEnd(now time.Time, isRejoinWaiting bool) (end time.Time, hasStarted bool) {
 	length := p.getTermLength()
-	if isRejoinWaiting && p.mayShortenTerm(now) {
+	hasBetterSuccessor := p.isSlowForAll(p.self) && p.successor != NoPeer && !p.IsExcluded(now, p.successor)
+	if hasBetterSuccessor || (isRejoinWaiting && p.mayShortenTerm(now)) {
 		length = min(length, shortTerm)
 	}
 	return p.view.startedAt.Add(length), !p.view.startedAt.IsZero()
@@ -56,7 +75,7 @@ func (p *Policy) GetTermEnd(now time.Time, isRejoinWaiting bool) (end time.Time,
 
 func (p *Policy) mayShortenTerm(now time.Time) bool { return now.Sub(p.rejoinTermEnds[0]) >= memory }
 
-// RecordLastBlock records this manager's vote for the block that ends the current view. hasNonce says that the block
+// RecordLastBlock records the execution of the block that ends the current view. hasNonce says that the block
 // serves a rejoin. Each change of the leader delays some commands, so a leader that ends its term early is excluded.
 func (p *Policy) RecordLastBlock(now time.Time, hasNonce bool) {
 	if p.isTermEnding(now, p.getTermLength()) {
@@ -65,10 +84,17 @@ func (p *Policy) RecordLastBlock(now time.Time, hasNonce bool) {
 	// The leader's count of shortened terms may have expired a little sooner than this one.
 	if hasNonce && p.mayShortenTerm(now.Add(termTolerance)) && p.isTermEnding(now, min(shortTerm, p.maxTerm)) {
 		p.rejoinTermEnds = [rejoinTermCount]time.Time(append(p.rejoinTermEnds[1:], now))
-	} else if p.view.leader != p.self && (p.view.isTermKnown || p.view.startedAt.IsZero()) {
+		return
+	}
+	isPlanKnown := p.view.isTermKnown || p.view.startedAt.IsZero()
+	if p.view.leader != p.self && isPlanKnown && !p.IsExcluded(now, p.view.leader) {
 		p.excludeManager(now, p.view.leader, "it ended its term early")
 	}
 }
+
+// MayProposeEarly reports whether a successor proposes before the last block of the previous view is locked. Managers of
+// a release without certified round trips would drop its first block, and have to fetch it.
+func (p *Policy) MayProposeEarly() bool { return p.network.certified.IsComplete() }
 
 // isTermEnding reports whether the leader may now end a term of length.
 func (p *Policy) isTermEnding(now time.Time, length time.Duration) bool {
@@ -84,7 +110,7 @@ func (p *Policy) getLatestTermEnd() time.Time {
 }
 
 // ChooseSuccessor returns the manager to which this one, as the leader, hands over. That is the nearest candidate that is
-// available and not excluded, or else the one that was excluded first. It returns NoPeer outside of the time for that
+// available and not excluded, or else the one that has not failed for longest. It returns NoPeer outside of the time for that
 // choice. Without certified round trips, that time starts late, so that a new manager can measure them.
 func (p *Policy) ChooseSuccessor(now time.Time) int {
 	isMeasuring := !p.network.certified.IsComplete() && now.Sub(p.view.startedAt) < min(shortTerm, p.maxTerm)/4
@@ -95,12 +121,12 @@ func (p *Policy) ChooseSuccessor(now time.Time) int {
 		return p.successor
 	}
 	for _, peer := range p.network.ranking[:p.network.candidateCount] {
-		if peer == p.self || !p.IsAvailable(now, peer) {
+		if peer == p.self || !p.IsAvailable(now, peer) || p.IsProvenFaulty(peer) {
 			continue
 		}
 		if p.successor == NoPeer {
 			p.successor = peer
-		} else if p.IsExcluded(now, p.successor) && p.peers[peer].excludedAt.Before(p.peers[p.successor].excludedAt) {
+		} else if p.IsExcluded(now, p.successor) && (!p.IsExcluded(now, peer) || p.wasExcludedBefore(peer, p.successor)) {
 			p.successor = peer
 		}
 	}

@@ -63,7 +63,10 @@ func (p *Policy) HasLeaderFailed() bool { return p.view.complaint != "" }
 // extendDelay returns the timeout of something that is due after delay. It doubles with each failed view, so that a
 // view commits in the end, however wrong the matrix is.
 func (p *Policy) extendDelay(delay time.Duration, failedViewCount uint64) time.Duration {
-	return doubleDuration(delay+p.applyBackoff(stallTimeout), failedViewCount)
+	// A silent faulty leader gets the backoff too, so it stops at a quarter of the longest timeout.
+	stall := p.getStallTimeout()
+	raised := max(min(p.applyBackoff(stall), p.maxTimeout>>backoffShift), stall)
+	return doubleDuration(delay+raised, failedViewCount)
 }
 
 // GetTimeout returns how long after it was sent work the current leader may take to deliver a block.
@@ -125,5 +128,5 @@ func (p *Policy) getTermTimeout(progress *Progress) timeout {
 	if !hasOverrun || progress.Head == nil || p.view.startedAt.IsZero() || p.view.leader == p.self {
 		return timeout{}
 	}
-	return timeout{end, end.Add(stallTimeout), "it did not end its term"}
+	return timeout{end, end.Add(p.getStallTimeout()), "it did not end its term"}
 }

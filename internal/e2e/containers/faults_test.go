@@ -105,7 +105,8 @@ func TestWorkerReportsWhatItCannotRepair(t *testing.T) {
 	broken.createService("plain", "")
 
 	f.expectScript(broken.namespace, "nft delete table ip other")
-	addFilter("type filter hook forward priority 0; policy drop")
+	// Like firewalld, this passes published ports, and not the tasks' outbound connections.
+	addFilter("type filter hook forward priority 0; policy drop; ct state established accept; ct status dnat accept")
 	f.waitForOutput("node ls", `worker3 +impaired .* firewall .* quorate0`)
 	f.expectScript(broken.namespace, "nft delete table ip other")
 	f.waitForOutput("node ls", `worker3 +ready`)

@@ -57,6 +57,11 @@ type fixture struct {
 func newFixture(t *testing.T, workerCount int) *fixture {
 	dockertest.RequireIsolation(t)
 	t.Parallel()
+	return startFixture(t, workerCount)
+}
+
+// startFixture is newFixture for a test that runs alone.
+func startFixture(t *testing.T, workerCount int) *fixture {
 	f := &fixture{t: t, registry: dockertest.StartRegistry(t), directory: t.TempDir()}
 	var err error
 	f.Cluster, err = devcluster.Start(t.Context(), devcluster.Config{

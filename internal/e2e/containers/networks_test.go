@@ -4,10 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,8 +15,22 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
+// describeHost lists each kind of object that a worker's data path creates outside its own data directory.
+func describeHost(t *testing.T) string {
+	description, err := runScript(outsideNamespace, fmt.Sprintf(`
+		nft --stateless list ruleset; iptables --list-rules; ip -brief link; ip -4 route show table all; ip rule
+		ss --no-header --udp --listening --numeric 'not src 127.0.0.1'
+		mkdir -p %[1]s /run/wireguard; find %[1]s /run/wireguard; sed -n '\,%[1]s,p' /proc/mounts
+		cat /proc/[0-9]*/cmdline 2>/dev/null | tr '\0' '\n' | sed -n '/^quorate-/p'`, overlay.RuntimeDirectory))
+	require.NoError(t, err, description)
+	return description
+}
+
+// This test is not parallel, because the workers of other tests would change the host too.
 func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
-	f := newFixture(t, 2)
+	dockertest.RequireIsolation(t)
+	initialHost := describeHost(t)
+	f := startFixture(t, 2)
 	f.pushImage("web:1", "1")
 	create := func(name, worker, flags string) containerNetwork {
 		f.expectSuccess(fmt.Sprintf("service create --name %s --constraint node.hostname==%s %s REGISTRY/web:1", name, worker, flags), "")
@@ -40,13 +50,12 @@ func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
 		}
 	}
 
-	require.NoError(t, f.Stop())
-	for _, worker := range []string{"worker1", "worker2"} {
-		owner := string(lo.Must(os.ReadFile(filepath.Join(f.directory, worker, "containers", "owner"))))
-		if state := string(lo.Must(exec.Command("ls", "-l", overlay.RuntimeDirectory, "/run/wireguard").Output())); strings.Contains(state, owner[:8]) {
-			t.Errorf("%s of %s remains in:\n%s", owner, worker, state)
-		}
+	usedHost := describeHost(t)
+	for _, object := range []string{"table ip quorate1", "--comment quorate1", "quorate1@", ":7407", "/router", "quorate-resolver"} {
+		require.Contains(t, usedHost, object)
 	}
+	require.NoError(t, f.Stop())
+	require.Equal(t, initialHost, describeHost(t))
 }
 
 func TestUDPFlowThroughAnIngressPortFollowsAnUpdate(t *testing.T) {

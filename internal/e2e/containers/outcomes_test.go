@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/moby/client"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
@@ -62,4 +63,18 @@ func TestDeployOfAJobWaitsForItsContainer(t *testing.T) {
 	f.expectSuccess("service create --name good --mode replicated-job --replicas 2 REGISTRY/job:1 sleep=3000", `2/2 complete`)
 	f.expectFailure("service create --name bad --mode replicated-job --restart-delay 100ms REGISTRY/job:1 exit=7",
 		`job bad keeps failing.* exited with code 7`)
+}
+
+func TestCreationOfAServerThatCrashesWithinTheMonitorPeriodFails(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage("web:1", "")
+	f.expectFailure("service create --name web --restart-delay 1h REGISTRY/web:1 sleep=2500 exit=7", `exited with code 7`)
+}
+
+func TestDataInAVolumeOfTheImageOutlastsItsTask(t *testing.T) {
+	f := newFixture(t, 2)
+	lo.Must(f.registry.PushProgram("db:1", v1.Config{Volumes: map[string]struct{}{"/data": {}}}))
+	f.expectSuccess("service create --name db --update-monitor 1s REGISTRY/db:1 write=/data/row wait", `each replica keeps /data in the volume db\.`)
+	f.expectSuccess("service update db --args read=/data/row --restart-condition none --detach", "")
+	f.waitForOutput("service logs db", "written")
 }

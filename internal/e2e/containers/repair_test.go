@@ -19,6 +19,8 @@ import (
 	"github.com/miekg/dns"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+	"golang.zx2c4.com/wireguard/wgctrl"
+	"golang.zx2c4.com/wireguard/wgctrl/wgtypes"
 
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/verify/dockertest"
@@ -111,14 +113,63 @@ func encapsulateInVXLAN(name, source, destination string) []byte {
 	)
 }
 
-// removal is a script that removes one object of the data path.
-type removal struct{ namespace, script string }
+// removal removes one object of the data path.
+type removal struct {
+	description string
+	remove      func()
+}
+
+func (m *machine) newScriptRemoval(namespace, script string) removal {
+	return removal{script, func() { m.expectScript(namespace, script) }}
+}
+
+// accessWireGuard calls access with the worker's WireGuard device, whether the kernel or wireguard-go has it.
+func (m *machine) accessWireGuard(access func(*wgctrl.Client, *wgtypes.Device) error) error {
+	return dockertest.RunInNetworkNamespace(m.getRuntimePath(overlay.RouterFileName), func() error {
+		client, err := wgctrl.New()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		device, err := client.Device("quorate" + filepath.Base(m.getRuntimePath(""))[:8])
+		if err != nil {
+			return err
+		}
+		return access(client, device)
+	})
+}
+
+func (m *machine) listWireGuardRemovals() (removals []removal) {
+	add := func(description string, config wgtypes.Config) {
+		removals = append(removals, removal{"the removal of " + description, func() {
+			require.NoError(m.t, m.accessWireGuard(func(client *wgctrl.Client, device *wgtypes.Device) error {
+				return client.ConfigureDevice(device.Name, config)
+			}))
+		}})
+	}
+	add("WireGuard's key", wgtypes.Config{PrivateKey: &wgtypes.Key{}})
+	add("WireGuard's port", wgtypes.Config{ListenPort: new(0)})
+	add("WireGuard's peers", wgtypes.Config{ReplacePeers: true})
+	return removals
+}
+
+func (m *machine) describeWireGuard() (description string) {
+	// The device may be missing.
+	_ = m.accessWireGuard(func(_ *wgctrl.Client, device *wgtypes.Device) error {
+		description = fmt.Sprintln(device.PublicKey, device.ListenPort)
+		for _, peer := range device.Peers {
+			description += fmt.Sprintln(peer.PublicKey, peer.AllowedIPs)
+		}
+		return nil
+	})
+	return description
+}
 
 // listTableRemovals covers a table, its sets, its chains and its rules. A rule is found by its position, because each
 // repair changes the handles.
 func (m *machine) listTableRemovals(namespace, table string) (removals []removal) {
 	add := func(format string, arguments ...any) {
-		removals = append(removals, removal{namespace, fmt.Sprintf(format, arguments...)})
+		removals = append(removals, m.newScriptRemoval(namespace, fmt.Sprintf(format, arguments...)))
 	}
 	add("nft flush ruleset")
 	listing := m.expectScript(namespace, "nft list table ip "+table)
@@ -153,7 +204,8 @@ func (m *machine) listTableRemovals(namespace, table string) (removals []removal
 
 func (m *machine) listRemovals() []removal {
 	router := m.getRuntimePath(overlay.RouterFileName)
-	removals := slices.Concat(m.listTableRemovals(router, "quorate"), m.listTableRemovals(m.namespace, "quorate0"))
+	removals := slices.Concat(
+		m.listTableRemovals(router, "quorate"), m.listTableRemovals(m.namespace, "quorate0"), m.listWireGuardRemovals())
 	// Each script lists the commands that remove one class of objects.
 	for _, script := range []string{
 		`ip rule | awk -F: '$1 > 0 && $1 < 32766 {print "ip rule del priority", $1}'`,
@@ -164,7 +216,7 @@ func (m *machine) listRemovals() []removal {
 		`for name in ip_forward conf/all/route_localnet; do echo "echo 0 >/proc/sys/net/ipv4/$name"; done`,
 	} {
 		for line := range strings.Lines(m.expectScript(router, script)) {
-			removals = append(removals, removal{router, strings.TrimSpace(line)})
+			removals = append(removals, m.newScriptRemoval(router, strings.TrimSpace(line)))
 		}
 	}
 	directory := m.getRuntimePath("")
@@ -185,7 +237,7 @@ func (m *machine) listRemovals() []removal {
 		"rm " + directory + "/records-v1/*", removeLogs, "umount --lazy " + router,
 		"umount --lazy " + directory,
 	} {
-		removals = append(removals, removal{m.namespace, script})
+		removals = append(removals, m.newScriptRemoval(m.namespace, script))
 	}
 	return removals
 }
@@ -204,7 +256,7 @@ func (m *machine) describeDataPath() []string {
 	// Each agent numbers the networks anew.
 	router = regexp.MustCompile(`0x0000000[1-9]`).ReplaceAllString(router, "number")
 	words := strings.FieldsFunc(
-		router+host,
+		router+host+m.describeWireGuard(),
 		func(character rune) bool { return strings.ContainsRune(" \t\n,", character) },
 	)
 	slices.Sort(words)
@@ -290,17 +342,18 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 		})
 		require.Equal(t, intact, current, "after %s", cause)
 		require.NoError(t, err, "traffic has not returned after %s", cause)
+		require.Equal(t, intact, first.describeDataPath(), "the repair has not lasted after %s", cause)
 		require.Equal(t, expectedNames, d.listArrived(), "after %s", cause)
 	}
 	var repairTimes []time.Duration
 	for _, r := range removals {
 		// The pause keeps the object away for several datagrams of each stream.
 		agent.Signal(syscall.SIGSTOP)
-		n.expectScript(r.namespace, r.script)
+		r.remove()
 		time.Sleep(50 * time.Millisecond)
 		agent.Signal(syscall.SIGCONT)
 		removedAt := time.Now()
-		expectRepair(r.script)
+		expectRepair(r.description)
 		repairTimes = append(repairTimes, time.Since(removedAt))
 	}
 	slowest := slices.Index(repairTimes, slices.Max(repairTimes))
@@ -308,7 +361,7 @@ func TestNoForbiddenPacketPassesWhileEachObjectIsRemovedAndRepaired(t *testing.T
 		"%d removals; the slowest repair took %v, after %s",
 		len(removals),
 		repairTimes[slowest],
-		removals[slowest].script,
+		removals[slowest].description,
 	)
 
 	// Without the agent, nothing can keep the router.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/inprocess"
@@ -36,10 +37,12 @@ const (
 // fixture is a cluster with one key of each kind.
 type fixture struct {
 	*testcluster.Cluster
-	t    *testing.T
+	t    testing.TB
 	keys map[string]*certificate.PrivateKey
 	// honestWorkerKey belongs to a container worker that the observer plays.
 	honestWorkerKey *certificate.PrivateKey
+	// knownWorker and knownService are names that the floods aim at.
+	knownWorker, knownService string
 	// logRequest is valid for every worker.
 	logRequest []byte
 	// acceptedStreams maps each open stream of the faulty manager to its transport.Channel.
@@ -78,7 +81,8 @@ func startFixture(t *testing.T) *fixture {
 	f.Apply(newDeployOperation("large", largeServiceReplicas), newDeployOperation(ownPrefix+"web", 0))
 	f.WaitForService("large", largeServiceReplicas)
 	f.addOperators()
-	f.addAbsentWorkers()
+	f.addAbsentWorkers(absentWorkerCount)
+	f.knownWorker, f.knownService = f.Workers[0].Spec.Name, "large"
 
 	keys, err := keystore.Open(f.Managers[faultyManagerIndex].KeyDirectory)
 	require.NoError(t, err)
@@ -86,15 +90,19 @@ func startFixture(t *testing.T) *fixture {
 	require.True(t, found)
 	f.keys["manager"] = managerKeys.Signing
 
+	f.grantLogAccess()
+	return f
+}
+
+// grantLogAccess sets logRequest, and waits until every manager accepts it.
+func (f *fixture) grantLogAccess() {
 	grant := &api.GrantLogAccess{Service: ownPrefix + "web", ReaderKey: lo.Must(secret.GenerateSealingKey()).PublicKey().Bytes()}
 	outcome := f.Apply(&api.Operation{Kind: &api.Operation_GrantLogAccess{GrantLogAccess: grant}})
 	f.logRequest = tasklog.EncodeRequest(outcome.Receipt, []*api.LogCursor{{TaskId: 1}})
-	for _, member := range f.Managers {
-		f.WaitUntil(func(context.Context) error {
-			return lo.Validate(member.GetStatus().Height >= outcome.Result.Height, "a manager lacks height %d", outcome.Result.Height)
-		})
-	}
-	return f
+	f.WaitUntil(func(ctx context.Context) error {
+		isCurrent := func(report client.ManagerReport) bool { return report.Status.GetHeight() >= outcome.Result.Height }
+		return lo.Validate(lo.EveryBy(f.Client.GetManagerStatuses(ctx), isCurrent), "a manager lacks height %d", outcome.Result.Height)
+	})
 }
 
 // generateKey returns the public key of a new key with name.
@@ -119,10 +127,10 @@ func (f *fixture) addOperators() {
 	f.Apply(&api.Operation{Kind: &api.Operation_CreateJoinToken{CreateJoinToken: token}})
 }
 
-func (f *fixture) addAbsentWorkers() {
+func (f *fixture) addAbsentWorkers(count int) {
 	var operations []*api.Operation
 	names := []string{"worker", "removed", "honest"}
-	for index := range absentWorkerCount {
+	for index := range count {
 		spec := inprocess.NewWorkerSpec(index, "region1")
 		spec.Name, spec.Runtime = fmt.Sprint("absent-", index), api.Runtime_RUNTIME_CONTAINER
 		if index < len(names) {
@@ -137,21 +145,21 @@ func (f *fixture) addAbsentWorkers() {
 }
 
 func (f *fixture) dialManager(ctx context.Context, index int, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
-	return link.Dial(ctx, transport.NewNetwork(nil), channel, key, f.Trust, f.Managers[index].Identity)
+	return link.Dial(ctx, transport.NewNetwork(nil), channel, key, f.Trust, f.Trust.Current().Set().Managers[index])
 }
 
 // newGenerator returns a generator that signs with key, and knows the cluster's current names and numbers.
 func (f *fixture) newGenerator(key *certificate.PrivateKey, random *rand.Rand) *generator {
-	status, now := f.Managers[0].GetStatus(), time.Now()
+	status, now := f.Client.GetManagerStatuses(f.t.Context())[0].Status, time.Now()
 	return &generator{
 		random: random, key: key, clusterID: f.Trust.ClusterID(), isAdministrator: key == f.keys["administrator"],
 		knownTexts: map[string][]string{
-			"worker": {f.Workers[0].Spec.Name}, "service": {"large"}, "scope": {directory.RoutesScope}, "name": {"", "large"},
+			"worker": {f.knownWorker}, "service": {f.knownService}, "scope": {directory.RoutesScope}, "name": {"", f.knownService},
 			"body": {string(f.logRequest)},
 		},
 		knownNumbers: map[string][]uint64{
-			"height": {0, status.Height, status.Height + 100, 1 << 40}, "counter": {status.Height, 1 << 40},
-			"view": {status.View, status.View + 1}, "epoch": {status.Epoch},
+			"height": {0, status.GetHeight(), status.GetHeight() + 100, 1 << 40}, "counter": {status.GetHeight(), 1 << 40},
+			"view": {status.GetView(), status.GetView() + 1}, "epoch": {status.GetEpoch()},
 			"ms": {1, uint64(now.UnixMilli()), uint64(now.Add(time.Minute).UnixMilli()), uint64(now.Add(24 * time.Hour).UnixMilli())},
 		},
 	}

@@ -122,6 +122,31 @@ func (c *processCluster) upgradeProcess(name string, signal syscall.Signal) {
 	require.NoError(c.t, c.nodes.RestartNode(name, c.newBinary))
 }
 
+// upgradeAllNodes kills all managers, and then restarts them and the workers with this release.
+func (c *processCluster) upgradeAllNodes() {
+	for _, name := range managerNames {
+		c.stopProcess(name, syscall.SIGKILL)
+	}
+	for _, name := range slices.Concat(managerNames, workerNames) {
+		c.upgradeProcess(name, syscall.SIGKILL)
+	}
+	c.cliBinary.Store(&c.newBinary)
+	c.waitUntilAllVote()
+}
+
+func (c *processCluster) restartManager(name, binary string) {
+	c.t.Helper()
+	c.stopProcess(name, syscall.SIGKILL)
+	require.NoError(c.t, c.nodes.RestartNode(name, binary))
+	c.waitUntilAllVote()
+}
+
+func (c *processCluster) removeReplicaData(name string) {
+	replicaDirectory := filepath.Join(c.directory, name, "data", "replica")
+	require.DirExists(c.t, replicaDirectory)
+	require.NoError(c.t, os.RemoveAll(replicaDirectory))
+}
+
 func (c *processCluster) stopAll() {
 	for _, process := range c.nodes.ListProcesses() {
 		if child.Kill(process); c.t.Failed() {

@@ -60,9 +60,7 @@ func TestManagersOfBothReleasesCatchUpFromEachOther(t *testing.T) {
 	}
 	wipeManager := func(name, binary string) {
 		c.stopProcess(name, syscall.SIGKILL)
-		replicaDirectory := filepath.Join(c.directory, name, "data", "replica")
-		require.DirExists(t, replicaDirectory)
-		require.NoError(t, os.RemoveAll(replicaDirectory))
+		c.removeReplicaData(name)
 		load.waitForProgress()
 		require.NoError(t, c.nodes.RestartNode(name, binary))
 		c.waitUntilAllVote()
@@ -74,9 +72,7 @@ func TestManagersOfBothReleasesCatchUpFromEachOther(t *testing.T) {
 	}
 	wipeManager(managerNames[3], c.oldBinary)
 	// Until the level is raised, a manager can return to the previous release with its files.
-	c.stopProcess(managerNames[1], syscall.SIGKILL)
-	require.NoError(t, c.nodes.RestartNode(managerNames[1], c.oldBinary))
-	c.waitUntilAllVote()
+	c.restartManager(managerNames[1], c.oldBinary)
 	// Every quorum now has the two managers that were wiped.
 	c.stopProcess(managerNames[2], syscall.SIGKILL)
 	load.waitForProgress()
@@ -112,24 +108,66 @@ func (c *processCluster) raiseFeatureLevel() {
 // No manager of the old release is left to catch up from, so each data directory must open by itself.
 func TestDataBackupAndReceiptsOfEveryKilledReleaseOpen(t *testing.T) {
 	t.Parallel()
-	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startRelease(t, commit)
-			load := c.startLoad(slices.Repeat([]serviceCreator{c.createThroughCLI}, 4)...)
-			// Over 1 MiB of blocks causes a snapshot.
-			for revision := range 12 {
-				c.runProgram(c.oldBinary, "service", "create", "--detach", "--name", fmt.Sprint("padded", revision),
-					"--replicas", "0", "--env", "PADDING="+strings.Repeat("x", 100_000), "nginx")
-			}
-			namesInBackup := load.listAcknowledged()
-			c.runProgram(c.oldBinary, "backup", "create", backupFile)
-			c.killManagersInTurn(load)
-			c.upgradeTogether(load)
-			c.runProgram(c.newBinary, append([]string{"receipt", "verify"}, findPaths(t, c.directory, "receipts", "*")...)...)
-			c.restoreBackup(namesInBackup)
-		})
+	killOrders := map[string]func(*processCluster, *mixedLoad){
+		"at once": (*processCluster).killManagersAtOnce,
+		"in turn": (*processCluster).killManagersInTurn,
 	}
+	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit} {
+		for order, killManagers := range killOrders {
+			t.Run(name+" "+order, func(t *testing.T) {
+				t.Parallel()
+				c := startRelease(t, commit)
+				load := c.startLoad(slices.Repeat([]serviceCreator{c.createThroughCLI}, 4)...)
+				// Over 1 MiB of blocks causes a snapshot.
+				for revision := range 12 {
+					c.runProgram(c.oldBinary, "service", "create", "--detach", "--name", fmt.Sprint("padded", revision),
+						"--replicas", "0", "--env", "PADDING="+strings.Repeat("x", 100_000), "nginx")
+				}
+				namesInBackup := load.listAcknowledged()
+				c.runProgram(c.oldBinary, "backup", "create", backupFile)
+				c.addOperator()
+				hasExports := commit != release.Level1Commit
+				if hasExports {
+					c.runProgram(c.oldBinary, "events", "export", exportFile)
+				}
+				killManagers(c, load)
+				c.upgradeTogether(load)
+				c.runProgram(c.newBinary, "--config", operatorFile, "service", "scale", "--detach", "padded0=0")
+				if hasExports {
+					c.resumeExport()
+				}
+				c.runProgram(c.newBinary, append([]string{"receipt", "verify"}, findPaths(t, c.directory, "receipts", "*")...)...)
+				c.restoreBackup(namesInBackup)
+			})
+		}
+	}
+}
+
+// killManagersAtOnce leaves acknowledged commands that no manager may have written to its log as committed.
+func (c *processCluster) killManagersAtOnce(load *mixedLoad) {
+	load.waitForProgress()
+	for _, name := range managerNames {
+		require.True(c.t, c.nodes.GetProcess(name).IsRunning(), "%s has exited", name)
+		c.nodes.GetProcess(name).Signal(syscall.SIGKILL)
+	}
+}
+
+const exportFile, operatorFile = "events.jsonl", "scaler.yaml"
+
+// addOperator writes operatorFile with the previous release.
+func (c *processCluster) addOperator() {
+	key := c.readOutput(c.oldBinary, "operator", "keygen", "scaler", "--trust", bootstrap.TrustFile, "--output", operatorFile)
+	c.runProgram(c.oldBinary, "operator", "add", "scaler", "--role", "scaler", "--key="+strings.TrimSpace(string(key)))
+}
+
+// resumeExport verifies the previous release's exportFile, and extends it across the raise of the feature level.
+func (c *processCluster) resumeExport() {
+	c.runProgram(c.newBinary, "events", "verify", exportFile)
+	c.runProgram(c.newBinary, "events", "export", exportFile)
+	c.runProgram(c.newBinary, "events", "verify", exportFile)
+	content, err := os.ReadFile(filepath.Join(c.directory, exportFile))
+	require.NoError(c.t, err)
+	require.True(c.t, strings.Contains(string(content), "cluster.feature-level"), "%s lacks the raise", exportFile)
 }
 
 // killManagersInTurn leaves one manager behind the others, and two with votes and blocks that have not committed.
@@ -148,11 +186,7 @@ func (c *processCluster) killManagersInTurn(load *mixedLoad) {
 
 // upgradeTogether restarts all nodes with this release, and raises the feature level.
 func (c *processCluster) upgradeTogether(load *mixedLoad) {
-	for _, name := range slices.Concat(managerNames, workerNames) {
-		c.upgradeProcess(name, syscall.SIGKILL)
-	}
-	c.cliBinary.Store(&c.newBinary)
-	c.waitUntilAllVote()
+	c.upgradeAllNodes()
 	load.waitForProgress()
 	c.deployProbe(c.newBinary)
 	c.raiseFeatureLevel()

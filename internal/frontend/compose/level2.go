@@ -3,11 +3,11 @@ package compose
 import "github.com/quorate/quorate/api"
 
 // AdaptJob removes the field job from service if cluster's feature level lacks it. It reports whether the caller should
-// wait for the completion of a job, which level 1 does not count.
+// wait for the completion of a job.
 func AdaptJob(service *api.ServiceSpec, cluster *api.ClusterInfo) bool {
 	isJob := service.Job
 	service.Job = isJob && cluster.GetFeatureLevel() >= 3
-	return isJob && cluster.GetFeatureLevel() >= 2
+	return isJob && countsCompletions(cluster)
 }
 
 // ReduceToLevel2 removes the stated order and the scopes of mounts from service, for a cluster that is not at feature

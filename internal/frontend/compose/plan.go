@@ -80,6 +80,7 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 	if err != nil {
 		return nil, err
 	}
+	firstDeploy := len(plan.Operations)
 	for _, desired := range s.Services {
 		existing := currentSpecs[desired.Name]
 		if existing == nil && slices.ContainsFunc(current, func(other *api.ServiceInfo) bool { return other.GetSpec().GetName() == desired.Name }) {
@@ -87,7 +88,24 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 		}
 		plan.addService(desired.CloneVT(), existing, newestVersions)
 	}
+	slices.SortStableFunc(plan.Operations[firstDeploy:], func(left, right *api.Operation) int {
+		return rankPlacement(left.GetDeployService().Spec) - rankPlacement(right.GetDeployService().Spec)
+	})
 	return plan, nil
+}
+
+// rankPlacement orders the deploys of one command. The first service that names a volume chooses its worker and the
+// others follow, so those with constraints come first, and then those that write it.
+func rankPlacement(service *api.ServiceSpec) int {
+	mounts := service.GetTask().GetContainer().GetMounts()
+	isVolume := func(mount *api.Mount) bool { return mount.Type == api.MountType_MOUNT_TYPE_VOLUME }
+	switch {
+	case !slices.ContainsFunc(mounts, isVolume) || len(service.GetPlacement().GetConstraints()) > 0:
+		return 0
+	case !slices.ContainsFunc(mounts, func(mount *api.Mount) bool { return isVolume(mount) && mount.ReadOnly }):
+		return 1
+	}
+	return 2
 }
 
 func (p *Plan) addService(desired, existing *api.ServiceSpec, newestVersions map[string]uint64) {

@@ -77,6 +77,9 @@ func (s Sealer) isUnchanged(stackName string, declared Secret, existing *api.Sec
 	}
 	ownFingerprint := s.computeOwnFingerprint(getNewestVersion(existing).GetDigest(), declared.Value)
 	switch {
+	case len(getNewestVersion(existing).GetManagerSetHashes()) == 0:
+		// After a restore with a new recovery key, no task can read the stored value.
+		return false, nil
 	case api.GetLabel(existing.Labels, ownFingerprintLabel) == ownFingerprint:
 		return true, nil
 	case s.CompareValue == nil:

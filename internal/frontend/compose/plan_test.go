@@ -65,6 +65,8 @@ func TestSecretIsWrittenOnlyIfItMayDiffer(t *testing.T) {
 	put := plan.Operations[0].GetPutSecret()
 	digest := secret.Digest(put.Payload)
 	stored := []*api.SecretInfo{{Name: put.Name, Labels: put.Labels, Versions: []*api.SecretVersionInfo{{Version: 1, Digest: digest[:]}}}}
+	version := stored[0].Versions[0]
+	version.ManagerSetHashes = [][]byte{put.Shares.ManagerSetHash}
 
 	plan, err = stack.PlanDeploy(nil, stored, sealer, false)
 	expectChanges(t, plan, err, "[{secret shop_key unchanged []}]")
@@ -74,6 +76,11 @@ func TestSecretIsWrittenOnlyIfItMayDiffer(t *testing.T) {
 	changed := &Stack{Name: "shop", Secrets: []Secret{{Name: "shop_key", Value: []byte("two")}}}
 	plan, err = changed.PlanDeploy(nil, stored, sealer, false)
 	expectChanges(t, plan, err, update)
+	// A restore with a new recovery key leaves no shares.
+	version.ManagerSetHashes = nil
+	plan, err = stack.PlanDeploy(nil, stored, sealer, false)
+	expectChanges(t, plan, err, update)
+	version.ManagerSetHashes = [][]byte{put.Shares.ManagerSetHash}
 	// A write by another command keeps the labels.
 	digest[0]++
 	plan, err = stack.PlanDeploy(nil, stored, sealer, false)

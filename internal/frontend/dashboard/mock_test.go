@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/dashboard"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
@@ -19,16 +20,19 @@ type mockReader struct {
 	isStalled atomic.Bool
 }
 
-func (r *mockReader) WaitForChange(ctx context.Context, _ *api.Query, height uint64) (*api.QueryResult, uint64, error) {
+func (r *mockReader) WaitForChange(ctx context.Context, query *api.Query, height uint64) (*api.QueryResult, uint64, error) {
 	if height != 0 || r.isStalled.Load() {
 		<-ctx.Done()
 		return nil, 0, ctx.Err()
+	}
+	if query.Signer != "" {
+		return nil, 1, &client.RejectedError{Code: api.ResultCode_RESULT_CODE_INVALID, Message: "the mock has no filter by signer"}
 	}
 	return r.result, 1, nil
 }
 
 func openMock(t *testing.T, result *api.QueryResult, suspicions []apijson.Object, claims *api.ManagerStatus) (*mockReader, *browser) {
-	result.Cluster = &api.ClusterInfo{Fleet: &api.FleetSummary{}, TimeMs: 1, FeatureLevel: 1}
+	result.Cluster = &api.ClusterInfo{Fleet: &api.FleetSummary{}, TimeMs: 1}
 	var managers []apijson.Object
 	for _, name := range []string{"a", "b", "c", markup} {
 		managers = append(managers, apijson.Object{"name": name, "address": markup, "unverified": apijson.ConvertMessage(claims)})
@@ -101,10 +105,11 @@ func TestStalledReadIsNotShownAsCurrent(t *testing.T) {
 	page.waitForText(".stale #banner:not([hidden])", "No quorum")
 }
 
-func TestFeatureLevel1RefusesFiltersThatItWouldIgnore(t *testing.T) {
+// The client rejects the filters that feature level 1 would ignore.
+func TestRejectedEventFilterIsShownInPlaceOfTheEvents(t *testing.T) {
 	t.Parallel()
 	result := &api.QueryResult{Events: []*api.Event{{Signer: "admin"}}}
 	_, page := openMock(t, result, []apijson.Object{}, &api.ManagerStatus{Phase: "voting"})
 	page.clickLink("#events", "admin")
-	page.waitForText("#events", "need feature level 2")
+	page.waitForText("#events", "no filter by signer")
 }

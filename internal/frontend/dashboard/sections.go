@@ -82,12 +82,7 @@ func (v *view) buildSections(current readings) map[string]any {
 		})
 	}
 	addSection("events", sourceEvents, func(result *api.QueryResult) any {
-		query := v.queries[sourceEvents]
-		// Level 1 would ignore these filters.
-		if cluster.FeatureLevel == 1 && (query.BeforeEvent != 0 || query.Signer != "") {
-			return notice{"Older events and the filter by signer need feature level 2."}
-		}
-		return describeEvents(result.Events, int(query.Limit)-1)
+		return describeEvents(result.Events, int(v.queries[sourceEvents].Limit)-1)
 	})
 	switch v.kind {
 	case "workers":

@@ -44,28 +44,59 @@ func (d *Dispatcher) authorizeWorker(worker *workerStream) (isRemoved bool, err 
 	return isRemoved, d.resources.streams.Acquire(key, 1)
 }
 
-// waitForSnapshot delays a greeting until the manager has a state. A refusal would cost both ends another handshake.
-func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
-	if d.config.States.GetLatest() == nil {
-		ctx, cancel := context.WithTimeout(ctx, maxGreetingDelay)
-		defer cancel()
-		_, _ = d.config.States.WaitUntil(ctx, func(*statestore.Committed) bool { return true })
-	}
+// canAuthorize reports whether authorizeWorker would decide on key from more than an outdated state.
+func (d *Dispatcher) canAuthorize(key certificate.PublicKey) bool {
+	committed := d.config.States.GetLatest()
+	return committed != nil && (d.config.GetStatus().Ready || hasEnrolled(committed, key))
 }
 
-// admitAgent returns the first request of the stream, unless another agent uses the worker's key.
-func (d *Dispatcher) admitAgent(worker *workerStream, receiver *workerReceiver) (*workerpb.WorkerRequest, error) {
-	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
-	request, err := receiver.receiveRequest()
-	if err != nil {
-		return nil, err
+// hasEnrolled reports whether key belongs to a current or a removed worker.
+func hasEnrolled(committed *statestore.Committed, key certificate.PublicKey) bool {
+	fleet := committed.State.Fleet()
+	_, found := fleet.FindWorkerByKey(key)
+	return found || fleet.IsRemovedWorker(key)
+}
+
+// waitForEnrolment delays a greeting until canAuthorize holds, for at most maxGreetingDelay. A manager that starts may
+// not have replayed or fetched the enrolment of key yet, and a refusal would cost both ends another handshake.
+func (d *Dispatcher) waitForEnrolment(ctx context.Context, key certificate.PublicKey) {
+	if d.canAuthorize(key) {
+		return
 	}
-	worker.instanceID = request.Agent.GetInstanceId()
-	if err = d.config.Witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now()); errors.Is(err, witness.ErrDuplicateAgent) {
+	ctx, cancel := context.WithTimeout(ctx, maxGreetingDelay)
+	defer cancel()
+	d.config.Freshness.WaitForStateOrReadiness(ctx, func(committed *statestore.Committed) bool {
+		return hasEnrolled(committed, key)
+	})
+}
+
+// waitForSnapshot delays the greeting of a trunk until the manager has a state.
+func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxGreetingDelay)
+	defer cancel()
+	_, _ = d.config.States.WaitUntil(ctx, func(*statestore.Committed) bool { return true })
+}
+
+// admitAgent registers the stream of worker, unless another agent uses its key. agent is from the first request.
+func (d *Dispatcher) admitAgent(worker *workerStream, agent *workerpb.AgentDescription) error {
+	key := worker.stream.PeerKey()
+	worker.instanceID = agent.GetInstanceId()
+	err := d.config.Witness.BindAgent(key, agent, time.Now())
+	if errors.Is(err, witness.ErrDuplicateAgent) {
 		d.config.Metrics.DuplicateAgents.Inc()
 		worker.stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true})
 	}
-	return request, err
+	if err != nil {
+		return err
+	}
+	worker.creditedChangeCounter = d.config.States.GetLatest().State.Fleet().GetChangeCounter(worker.index)
+	d.workers.add(worker)
+	// CloseInvalidStreams may have run between the authorization and the registration.
+	_, err = d.findWorker(key)
+	if err != nil || d.config.GetStatus().Trust.Current().Epoch() != worker.epoch {
+		return errStreamOutdated
+	}
+	return nil
 }
 
 var errStreamOutdated = errors.New("the key was revoked or the epoch changed while the stream opened")

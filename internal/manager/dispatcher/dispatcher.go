@@ -1,9 +1,11 @@
 // Package dispatcher is the side of a manager that faces the workers. It only reads committed states, and changes none.
 //
-// A worker's stream is admitted (admission.go) and then read by one goroutine (stream.go). Heartbeats and task status
-// updates go to the witness. A heartbeat reply renews the worker's lease (lease.go). After a commit, the changed workers
+// A worker's stream has its own connection (stream.go), or is one of many on the trunk of a concentrator
+// (concentrators.go). Either way it is admitted (admission.go), and a session handles its requests (session.go).
+// Heartbeats and task status updates go to the witness.
+// A heartbeat reply renews the worker's lease (lease.go). After a commit, the changed workers
 // are queued (push.go, bulk_push.go), and each gets an assignment update (update.go) with this manager's shares of its
-// new secrets (shares.go), as fast as package pacer allows. Requests for the directory of service networks
+// new secrets (shares.go) and a bounded part of its new specs (deferred_specs.go), as fast as package pacer allows. Requests for the directory of service networks
 // (directory.go) and clients' requests for task logs (relay.go) use the same stream. resources.go bounds each key's share.
 package dispatcher
 
@@ -23,6 +25,8 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/trunk"
 )
 
 // Config holds all that a Dispatcher uses of the rest of the manager.
@@ -41,6 +45,10 @@ type Config struct {
 	Metrics Metrics
 	// Throttling is optional.
 	Throttling *fairshare.Monitor
+	// Concentrators, if there are any, may open trunks, and workers are referred to them.
+	Concentrators []*streampb.Concentrator
+	// InterceptStream, if set, is called for each stream on a trunk.
+	InterceptStream func(*trunk.Stream) trunk.Interceptor
 }
 
 // Metrics holds the counters that a Dispatcher increments.
@@ -53,6 +61,7 @@ type Metrics struct {
 type Dispatcher struct {
 	config    Config
 	workers   *workerRegistry
+	trunks    trunkRegistry
 	resources resources
 
 	// pushSignal wakes the loop that pushes to changedWorkers, and bulkSignal the one that pushes to bulkWorkers.
@@ -95,6 +104,7 @@ func (d *Dispatcher) PushToAllWorkers(installed *state.State) {
 
 // CloseInvalidStreams ends the streams of removed workers, and those of an epoch before the current one of trust.
 func (d *Dispatcher) CloseInvalidStreams(trust *certificate.Trust) {
+	d.trunks.closeBefore(trust.Current().Epoch())
 	for _, worker := range d.workers.list() {
 		if index, err := d.findWorker(worker.stream.PeerKey()); err != nil || index != worker.index {
 			worker.stream.Close()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/internal/async/fairshare"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 )
 
@@ -19,16 +20,21 @@ const (
 	bulkPushInterval    = 10 * time.Millisecond
 	// A pushed assignment update of minChargedPushBytes counts toward responseByteLimits.
 	minChargedPushBytes = 32 << 10
+	// A push carries the specs of the oldest tasks up to maxOldestSpecBytes, which any one spec fits, and then the
+	// smallest ones up to maxSmallestSpecBytes. At responseByteLimits, it pauses the next push for at most 47 ms.
+	maxOldestSpecBytes   = spec.MaxServiceBytes
+	maxSmallestSpecBytes = 64 << 10
 	// An assignment update of up to typicalWorkerTasks lists its specs on the stack.
 	typicalWorkerTasks = 32
 
 	// removedWorkerStreamDuration is how long the stream of a removed worker lasts.
 	removedWorkerStreamDuration = 30 * time.Second
-	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker's timeout is
-	// 5 s.
+	// maxGreetingDelay is how long a greeting waits for a state that has its worker. The worker's timeout is 5 s.
 	maxGreetingDelay = 4 * time.Second
 	// firstWorkerRequestTimeout bounds the wait for the request that identifies a stream's agent.
 	firstWorkerRequestTimeout = 30 * time.Second
+	// maxInlineMessageBytes is the largest message that the goroutine of a trunk handles itself.
+	maxInlineMessageBytes = 1 << 10
 	// maxPushedShareBytes bounds the secrets that travel with one assignment update. The worker requests the others.
 	maxPushedShareBytes = 64 << 10
 	// maxUnpacedSecretBytes is the size above which a requested secret waits for the pacer.
@@ -46,8 +52,10 @@ const (
 	// A relayed request counts as one more for each relayRequestUnitBytes.
 	relayRequestUnitBytes = 8 << 10
 
-	// minParallelPushes is the number of assignment updates from which they are spread over all processors.
-	minParallelPushes = 32
+	// An assignment update weighs 1, and 1 more for each tasksPerPushWeight tasks. A push gets one more goroutine for
+	// each pushWeightPerHelper.
+	tasksPerPushWeight  = 100
+	pushWeightPerHelper = 16
 
 	// directoryBytesPerSecond bounds the updates to all workers together, and workerDirectoryBytesPerSecond those to one.
 	directoryBytesPerSecond       = 16 << 20

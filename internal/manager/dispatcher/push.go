@@ -69,7 +69,7 @@ func (d *Dispatcher) pushWithinWindow(indexes []uint32) []uint32 {
 		}
 	}
 	var group sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0)-1, 2*len(indexes)/minParallelPushes, d.pacer.GetFreeBytes(pacer.KindPush)/freeBytesPerPushGoroutine) {
+	for range min(d.countPushHelpers(indexes), d.pacer.GetFreeBytes(pacer.KindPush)/freeBytesPerPushGoroutine) {
 		group.Go(pushAssignments)
 	}
 	pushAssignments()
@@ -77,9 +77,22 @@ func (d *Dispatcher) pushWithinWindow(indexes []uint32) []uint32 {
 	return indexes[min(int(takenCount.Load()), len(indexes)):]
 }
 
+// countPushHelpers returns how many further goroutines the assignment updates of the workers with indexes are worth.
+func (d *Dispatcher) countPushHelpers(indexes []uint32) int {
+	fleet, limit := d.config.States.GetLatest().State.Fleet(), min(runtime.GOMAXPROCS(0), len(indexes))-1
+	weight := 0
+	for _, index := range indexes {
+		weight += 1 + fleet.CountAssignedTasks(index)/tasksPerPushWeight
+		if weight/pushWeightPerHelper >= limit {
+			break
+		}
+	}
+	return min(weight/pushWeightPerHelper, limit)
+}
+
 // pushAssignment sends the latest assignment, unless the stream has already carried it or the worker already runs it.
 // At most two pushed assignment updates are unacknowledged, so that changes coalesce for a worker that is slow or has
-// no lease.
+// no lease. Without an assignment update, it sends the next deferred specs.
 func (d *Dispatcher) pushAssignment(kind pacer.Kind, worker *workerStream) (isSent bool) {
 	worker.sendMutex.Lock()
 	defer worker.sendMutex.Unlock()
@@ -89,14 +102,15 @@ func (d *Dispatcher) pushAssignment(kind pacer.Kind, worker *workerStream) (isSe
 	}
 	changeCounter := committed.State.Fleet().GetChangeCounter(worker.index)
 	if worker.sentSpecs != nil && changeCounter == worker.sentChangeCounter {
-		return false
+		return d.pushDeferredSpecs(kind, worker)
 	}
 	if worker.startedChangeCounter != 0 && changeCounter <= worker.startedChangeCounter {
 		d.config.Metrics.SkippedAssignments.Inc()
+		worker.deferredSpecs = nil
 		return false
 	}
 	if worker.isPushHeld = worker.acknowledgedChangeCounter < worker.previousChangeCounter; worker.isPushHeld {
-		return false
+		return d.pushDeferredSpecs(kind, worker)
 	}
 	d.sendAssignmentUpdate(kind, worker, committed, &workerpb.WorkerResponse{})
 	d.config.Metrics.PushedAssignments.Inc()

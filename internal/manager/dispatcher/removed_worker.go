@@ -1,40 +1,24 @@
 package dispatcher
 
 import (
-	"context"
 	"math"
 
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// serveRemovedWorker responds to each heartbeat of a removed worker with its final assignment, which it verifies like any
-// other. The worker's key can do nothing else, and the stream ends after removedWorkerStreamDuration.
-func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerReceiver, epoch uint64) error {
-	stream := receiver.stream
-	ctx, cancel := context.WithTimeout(ctx, removedWorkerStreamDuration)
-	defer cancel()
-	context.AfterFunc(ctx, stream.Close)
-	for {
-		cost := removedWorkerMessageTime + receiver.takeCost()
-		err := d.resources.processingTime.ChargeAndWait(ctx, stream.PeerKey(), float64(cost))
-		if err != nil {
-			return err
-		}
-		request, err := receiver.receiveRequest()
-		if err != nil {
-			return err
-		}
-		committed := d.config.States.GetLatest()
-		if request.Heartbeat == nil || !committed.CanServeReads() || committed.Checkpoint.Epoch != epoch || !d.config.Freshness.IsCurrent(epoch) {
-			continue
-		}
-		if assignment, path := committed.State.Fleet().GetFinalAssignment(stream.PeerKey()); assignment != nil {
-			stream.Send(&workerpb.WorkerResponse{
-				AssignmentUpdate: &workerpb.AssignmentUpdate{Assignment: assignment, Path: path, Certificate: committed.Certificate},
-				Heartbeat: &workerpb.HeartbeatReply{
-					Number: request.Heartbeat.Number, Epoch: epoch, ChangeCounter: math.MaxUint64, ClockMs: d.config.Now().UnixMilli(),
-				},
-			})
-		}
+// serveRemovedWorker responds to a heartbeat of a removed worker with its final assignment, which it verifies like any
+// other. The worker's key can do nothing else.
+func (d *Dispatcher) serveRemovedWorker(worker *workerStream, request *workerpb.WorkerRequest) {
+	committed, epoch := d.config.States.GetLatest(), worker.epoch
+	if request.Heartbeat == nil || !committed.CanServeReads() || committed.Checkpoint.Epoch != epoch || !d.config.Freshness.IsCurrent(epoch) {
+		return
+	}
+	if assignment, path := committed.State.Fleet().GetFinalAssignment(worker.stream.PeerKey()); assignment != nil {
+		worker.stream.Send(&workerpb.WorkerResponse{
+			AssignmentUpdate: &workerpb.AssignmentUpdate{Assignment: assignment, Path: path, Certificate: committed.Certificate},
+			Heartbeat: &workerpb.HeartbeatReply{
+				Number: request.Heartbeat.Number, Epoch: epoch, ChangeCounter: math.MaxUint64, ClockMs: d.config.Now().UnixMilli(),
+			},
+		})
 	}
 }

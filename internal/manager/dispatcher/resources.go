@@ -1,13 +1,13 @@
 package dispatcher
 
 import (
-	"context"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/trunk"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -17,6 +17,8 @@ type resources struct {
 	streams *fairshare.Quota[certificate.PublicKey]
 	// processingTime is the estimated time that the messages of each worker cost.
 	processingTime *fairshare.Rate[certificate.PublicKey]
+	// trunkBytes counts the large messages that wait on a trunk, or for their worker's processingTime.
+	trunkBytes *trunk.Quota
 	// responseBytes counts the assignments and secrets that a worker has requested, and large pushes.
 	responseBytes *fairshare.Rate[certificate.PublicKey]
 	// largeSecretSlot admits one large secret at a time to the queue of the pacer.
@@ -38,6 +40,7 @@ func newResources(monitor *fairshare.Monitor) resources {
 	return resources{
 		streams:         fairshare.NewQuota[key](monitor.NewResource("worker_streams"), streamLimits),
 		processingTime:  fairshare.NewRate[key](monitor.NewResource("worker_time"), processingTimeLimits),
+		trunkBytes:      trunk.NewQuota(monitor),
 		responseBytes:   fairshare.NewRate[key](monitor.NewResource("worker_response_bytes"), responseByteLimits),
 		largeSecretSlot: fairshare.NewSemaphore[key](monitor.NewResource("large_secret_slot"), 1),
 
@@ -58,15 +61,6 @@ func estimateRequestTime(request *workerpb.WorkerRequest, size int) time.Duratio
 	return messageTime + link.EstimateMaxDecodeTime(size) + statusTime + directoryTime
 }
 
-// waitForProcessingTime charges cost to worker, and blocks while the worker is above its share.
-func (d *Dispatcher) waitForProcessingTime(ctx context.Context, worker *workerStream, cost time.Duration) error {
-	key := worker.stream.PeerKey()
-	if d.resources.processingTime.Charge(key, float64(cost), time.Now()) == 0 {
-		return nil
-	}
-	return d.resources.processingTime.ChargeAndWait(ctx, key, -float64(d.collectAssignmentCredit(worker)))
-}
-
 // collectAssignmentCredit returns the cost of the messages that the committed changes of the worker's assignment have
 // required since the last call. An operator has caused those, so they must not delay the worker's heartbeats.
 func (d *Dispatcher) collectAssignmentCredit(worker *workerStream) time.Duration {
@@ -77,11 +71,10 @@ func (d *Dispatcher) collectAssignmentCredit(worker *workerStream) time.Duration
 	}
 	credit := time.Duration(changeCounter-worker.creditedChangeCounter) * creditPerChange
 	worker.creditedChangeCounter = changeCounter
-	assignment, _, _ := fleet.GetAssignment(worker.index)
-	for _, task := range assignment.GetTasks() {
-		if task.Id > worker.creditedTaskID {
+	for taskID := range fleet.ListAssignedTasks(worker.index) {
+		if taskID > worker.creditedTaskID {
 			credit += creditPerTask
-			worker.creditedTaskID = task.Id
+			worker.creditedTaskID = taskID
 		}
 	}
 	return credit

@@ -44,6 +44,10 @@ func (d *Dispatcher) startSecretRequest(worker *workerStream, request *workerpb.
 func (d *Dispatcher) serveSecretRequest(ctx context.Context, worker *workerStream, id uint64, requested secretVersion) {
 	reply := &workerpb.SecretReply{Id: id}
 	_, err := d.config.Freshness.WaitForRead(ctx)
+	if ctx.Err() != nil {
+		// A refusal would count toward the failure of the worker's task.
+		return
+	}
 	if err != nil {
 		reply.Error = err.Error()
 		d.sendSecretReply(ctx, worker, reply)

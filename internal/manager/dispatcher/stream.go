@@ -2,23 +2,27 @@ package dispatcher
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/coroutine"
-	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
-	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
+// sender is the manager's end of a worker's own connection, or of its stream on a trunk.
+type sender interface {
+	PeerKey() certificate.PublicKey
+	Send(message api.Message)
+	Close()
+}
+
 // workerStream is the stream of one worker, in one epoch.
 type workerStream struct {
-	stream transport.Stream
+	stream sender
 	index  uint32
 	epoch  uint64
 	relays relayTable
@@ -26,7 +30,9 @@ type workerStream struct {
 	endEpoch func(*certificate.Trust)
 	// instanceID is that of the workerpb.AgentDescription.
 	instanceID uint64
-	// These belong to the goroutine that reads the stream. See collectAssignmentCredit.
+	// supportsDeferredSpecs is from the first request.
+	supportsDeferredSpecs bool
+	// These belong to the stream's session. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
 
 	// directoryRequest waits for its turn.
@@ -37,9 +43,11 @@ type workerStream struct {
 
 	sendMutex sync.Mutex
 	deltaBase delta.Base
-	// sentSpecs holds the sorted hashes of the last assignment update's specs that the stream has carried. It is nil
-	// before the first.
-	sentSpecs []certificate.Hash
+	// sentSpecs is nil before the first assignment update.
+	sentSpecs specSet
+	// deferredSpecs holds the specs that the last assignment update has left out and that have not been sent since, in the
+	// order of their tasks.
+	deferredSpecs []unsentSpec
 	// sentChangeCounter is that of the last assignment update, previousChangeCounter that of the assignment sent before
 	// it, and acknowledgedChangeCounter the highest in the worker's statuses.
 	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64
@@ -56,110 +64,29 @@ type workerStream struct {
 	isFirstPushQueued bool
 }
 
-// ServeWorker admits the worker of stream and handles its requests, until the stream ends.
+// ServeWorker admits the worker of stream and handles its requests, until the stream ends. A manager with concentrators
+// refers the worker to those instead.
 func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream) error {
-	status, key := d.config.GetStatus(), stream.PeerKey()
-	worker := &workerStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch}
-	var isRemoved bool
-	if err := stream.Accept(status.Trust, status.Keys.Signing, func() (err error) {
-		d.waitForSnapshot(ctx)
-		isRemoved, err = d.authorizeWorker(worker)
-		return err
-	}); err != nil {
-		return err
-	}
-	defer d.resources.streams.Release(key, 1)
-	receiver := newWorkerReceiver(stream)
-	// The message that ends a stream is charged too.
-	defer func() { d.resources.processingTime.Charge(key, float64(receiver.takeCost()), time.Now()) }()
-	if isRemoved {
-		return d.serveRemovedWorker(ctx, receiver, worker.epoch)
-	}
-	request, err := d.admitAgent(worker, receiver)
+	status := d.config.GetStatus()
+	served := d.newSession(ctx, &workerStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch})
+	defer served.close()
+	err := stream.AcceptOrRefer(status.Trust, status.Keys.Signing, d.config.Concentrators, func() error {
+		d.waitForEnrolment(ctx, stream.PeerKey())
+		return served.authorize()
+	})
 	if err != nil {
 		return err
 	}
-	worker.creditedChangeCounter = d.config.States.GetLatest().State.Fleet().GetChangeCounter(worker.index)
-	d.workers.add(worker)
-	defer d.workers.remove(worker)
-	// CloseInvalidStreams may have run between the authorization and the registration.
-	if _, err := d.findWorker(key); err != nil || d.config.GetStatus().Trust.Current().Epoch() != worker.epoch {
-		return errStreamOutdated
-	}
-
-	ctx, cancel := context.WithCancel(ctx)
-	requests := requestgroup.New(ctx, maxWorkerRequests)
-	defer requests.Wait()
-	defer cancel()
-	handleRequest := func() { err = d.handleWorkerRequest(worker, receiver, request, requests) }
-	for {
-		coroutine.RunJob(handleRequest)
-		if err != nil {
-			return err
+	receiver := newWorkerReceiver(served)
+	handleRequest := func() { err = served.handleRequest() }
+	for err == nil {
+		err = stream.Receive(receiver)
+		if err == nil {
+			coroutine.RunJob(handleRequest)
 		}
-		// The request must not stay in memory during the waits.
-		request = nil
-		err = d.waitForProcessingTime(ctx, worker, receiver.takeCost())
-		if err != nil {
-			return err
+		if err == nil && served.chargeTime() {
+			err = served.waitForShare()
 		}
-		request, err = receiver.receiveRequest()
-		if err != nil {
-			return err
-		}
-	}
-}
-
-func (d *Dispatcher) handleWorkerRequest(
-	worker *workerStream, receiver *workerReceiver, request *workerpb.WorkerRequest, requests requestgroup.Group,
-) error {
-	if request.ProbeReply != 0 {
-		d.pacer.RecordReply(request.ProbeReply)
-	}
-	if request.Status != nil {
-		// A superseded stream must not overwrite the complete status of its successor.
-		if d.workers.find(worker.index) != worker {
-			return errors.New("the worker has opened a newer stream")
-		}
-		if err := d.config.Witness.RecordStatus(worker.stream.PeerKey(), request.Status); err != nil {
-			return err
-		}
-		d.config.ReportSignal.Notify()
-		d.acknowledgeAssignment(worker, request.Status)
-	}
-	if heartbeat := request.Heartbeat; heartbeat != nil {
-		d.config.Metrics.Heartbeats.Inc()
-		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {
-			return err
-		}
-		if heartbeat.AcceptsPush && d.resources.responseBytes.GetDelay(worker.stream.PeerKey(), time.Now()) == 0 {
-			// The assignment update may have to wait for the pacer, and the lease must not.
-			d.queueRequestedPush(worker, requests)
-		}
-		if heartbeat.Read && !heartbeat.AcceptsPush {
-			// The copy drops unknown fields, which would stay in memory during the wait.
-			heartbeat := &workerpb.Heartbeat{Number: heartbeat.Number}
-			requests.TryStart(func(ctx context.Context) { d.serveAssignmentRead(ctx, worker, heartbeat) })
-		} else if reply := d.confirmLease(worker, heartbeat); reply != nil {
-			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
-		}
-	}
-	if request.Secret != nil {
-		d.startSecretRequest(worker, request.Secret, requests)
-	}
-	if request.Directory != nil {
-		err := d.startDirectoryRequest(worker, request.Directory, requests)
-		if err != nil {
-			return err
-		}
-	}
-	if request.Relay == nil {
-		return nil
-	}
-	isAwaited, err := worker.relays.deliverReply(request.Relay)
-	if isAwaited {
-		// A client has caused the reply, and relayToWorker bounds those.
-		receiver.unchargedTime = estimateRequestTime(request, max(receiver.size-request.Relay.SizeVT(), 0)) - messageTime
 	}
 	return err
 }

@@ -2,10 +2,8 @@ package dispatcher
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
-	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/state"
@@ -22,21 +20,30 @@ func (d *Dispatcher) sendAssignmentUpdate(
 	if !isFirst {
 		response.Shares = d.openSharesOfNewTasks(worker, committed)
 	}
-	response.AssignmentUpdate = worker.buildAssignmentUpdate(committed)
+	isCausedByWorker := isFirst || response.Heartbeat != nil
+	response.AssignmentUpdate = worker.buildAssignmentUpdate(committed, worker.supportsDeferredSpecs && !isCausedByWorker)
 	wholeSize := response.SizeVT()
 	worker.deltaBase.Compress(response)
 	size := response.SizeVT()
 	switch {
-	case isFirst || response.Heartbeat != nil:
+	case isCausedByWorker:
 		// The worker has caused the update, by a reconnection or a read. The whole size stands for the time to build it.
 		d.chargeResponse(worker, wholeSize)
 	case size >= minChargedPushBytes:
 		// Heartbeat replies wait behind the updates that the worker has not read.
 		d.chargeResponse(worker, size)
 	}
+	d.sendPacedResponse(kind, worker, response, size)
+}
+
+// sendPacedResponse sends response, which has size bytes, and queues the specs that remain. The caller holds sendMutex.
+func (d *Dispatcher) sendPacedResponse(kind pacer.Kind, worker *workerStream, response *workerpb.WorkerResponse, size int) {
 	response.Probe = d.pacer.RecordSend(kind, worker.index, size)
 	worker.stream.Send(response)
 	d.config.Metrics.AssignmentBytes.Add(float64(size))
+	if len(worker.deferredSpecs) > 0 {
+		d.queuePush(worker)
+	}
 }
 
 func (d *Dispatcher) chargeResponse(worker *workerStream, size int) {
@@ -53,39 +60,24 @@ func (w *workerStream) canReceiveAssignment(committed *statestore.Committed) boo
 
 // isMemberOf reports whether cluster has the worker's key at its index.
 func (w *workerStream) isMemberOf(cluster *state.State) bool {
-	index, found := cluster.Fleet().FindWorkerByKey(w.stream.PeerKey())
-	return found && index == w.index
+	key := w.stream.PeerKey()
+	return bytes.Equal(cluster.Fleet().GetWorkerSpec(w.index).GetKey(), key[:])
 }
 
 // buildAssignmentUpdate returns the worker's assignment update in committed. The caller holds sendMutex until it has
 // sent the assignment update.
-func (w *workerStream) buildAssignmentUpdate(committed *statestore.Committed) *workerpb.AssignmentUpdate {
-	update, specs := &workerpb.AssignmentUpdate{Certificate: committed.Certificate}, make([]certificate.Hash, 0, typicalWorkerTasks)
-	update.Assignment, update.Path = committed.State.Fleet().EncodeAssignment(w.index, func(assignment *workerpb.Assignment) {
-		for _, task := range assignment.Tasks {
-			if hash := certificate.Hash(task.SpecHash); task.Id > w.lastStartedTaskID || w.hasSentSpec(hash) {
-				specs = append(specs, hash)
-			}
-			w.lastTaskID = max(w.lastTaskID, task.Id)
-		}
-		if assignment.ChangeCounter != w.sentChangeCounter {
-			w.previousChangeCounter, w.sentChangeCounter = w.sentChangeCounter, assignment.ChangeCounter
-		}
-	})
-	slices.SortFunc(specs, compareHashes)
-	specs = slices.Compact(specs)
-	unsentSpecs := slices.DeleteFunc(slices.Clone(specs), w.hasSentSpec)
-	update.Specs = committed.State.Fleet().ListTaskSpecs(w.index, unsentSpecs)
-	if w.sentSpecs == nil {
-		w.sentSpecs = []certificate.Hash{}
+func (w *workerStream) buildAssignmentUpdate(committed *statestore.Committed, mayDeferSpecs bool) *workerpb.AssignmentUpdate {
+	fleet, update := committed.State.Fleet(), &workerpb.AssignmentUpdate{Certificate: committed.Certificate}
+	update.Assignment, update.Path = fleet.EncodeAssignment(w.index)
+	unsentHashes := w.sentSpecs.applyAssignment(fleet.ListAssignedTasks(w.index), w.lastStartedTaskID)
+	update.Specs, w.deferredSpecs = fleet.ListTaskSpecs(w.index, unsentHashes), nil
+	if mayDeferSpecs && exceedsOnePush(update.Specs) {
+		w.deferSpecs(fleet.ListAssignedTasks(w.index), unsentHashes, update.Specs)
+		update.Specs = w.takeDeferredSpecs()
 	}
-	w.sentSpecs = append(w.sentSpecs[:0], specs...)
+	w.lastTaskID = max(w.lastTaskID, fleet.GetLastAssignedTaskID(w.index))
+	if changeCounter := fleet.GetChangeCounter(w.index); changeCounter != w.sentChangeCounter {
+		w.previousChangeCounter, w.sentChangeCounter = w.sentChangeCounter, changeCounter
+	}
 	return update
 }
-
-func (w *workerStream) hasSentSpec(hash certificate.Hash) bool {
-	_, found := slices.BinarySearchFunc(w.sentSpecs, hash, compareHashes)
-	return found
-}
-
-func compareHashes(left, right certificate.Hash) int { return bytes.Compare(left[:], right[:]) }

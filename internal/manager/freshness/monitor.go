@@ -46,6 +46,17 @@ func (m *Monitor) WaitUntilReady(ctx context.Context) {
 	m.statusChanged.WaitUntil(ctx, func() bool { return m.replica.GetStatus().Ready })
 }
 
+// WaitForStateOrReadiness blocks until isSatisfied accepts the latest state, the manager is ready, or ctx ends.
+func (m *Monitor) WaitForStateOrReadiness(ctx context.Context, isSatisfied func(*statestore.Committed) bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		m.WaitUntilReady(ctx)
+	}()
+	_, _ = m.states.WaitUntil(ctx, isSatisfied)
+}
+
 // WaitForRead performs the read wait, and returns a state that reflects every command acknowledged before the call.
 func (m *Monitor) WaitForRead(ctx context.Context) (*statestore.Committed, error) {
 	start := time.Now()

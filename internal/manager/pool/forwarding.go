@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,12 +23,12 @@ func (p *Pool) SetForwardingBudget(admitCopy func(*state.Command, time.Time) boo
 }
 
 // HasRunnable reports whether Select would return a command.
-func (p *Pool) HasRunnable(parent *state.State) bool {
+func (p *Pool) HasRunnable(parent *state.State, bulkBudget int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, signer := range p.backlogs {
 		for key, pending := range signer.sessions {
-			if head := p.findHead(parent, key, pending); head != nil && !p.isHeldBack(head) {
+			if head := p.findProposableHead(parent, key, pending); head != nil && p.mayPropose(head, bulkBudget) {
 				return true
 			}
 		}
@@ -35,61 +36,133 @@ func (p *Pool) HasRunnable(parent *state.State) bool {
 	return false
 }
 
-// ForwardToLeader returns the oldest commands that are executable on parent and that the leader of view has not been
-// sent yet. oldest is from when it is timed for the first of those that parent still lacks, or zero. That time restarts
-// for a signer if isThrottled says that an honest leader could not have included more of its commands.
+// ForwardToLeader returns a few commands that are executable on parent and that the leader of view has not been sent
+// yet. oldest is from when it is timed for the first of those that parent still lacks, or zero. That time is no earlier
+// than getThrottleEnd, which is until when an honest leader could not have included more commands of a signer, or zero.
+// For bulk data and the commands behind it, it is no earlier than bulkTimedFrom.
+//
+// The leader is not timed for a command before that is forwarded. The signers therefore take turns, or one signer's
+// backlog would let it censor the others.
 func (p *Pool) ForwardToLeader(
-	parent *state.State, view uint64, now time.Time, isThrottled func(certificate.PublicKey) bool,
+	parent *state.State, view uint64, now, bulkTimedFrom time.Time, getThrottleEnd func(certificate.PublicKey) time.Time,
 ) (commands []*api.SignedCommand, oldest time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var unsent []*entry
+	var unsent []unsentCommand
 	epoch := parent.Managers().Epoch
 	for key, pending := range p.sampleSessions {
 		next := p.findHead(parent, key, pending)
-		for ; next != nil && next.leaderCopy.view == view && next.leaderCopy.epoch == epoch; next = pending.entries[next.command.Body.Sequence+1] {
-			if next.leaderCopy.sentAt.Before(now) && isThrottled(next.command.Signer) {
-				next.leaderCopy.sentAt = now
-			}
-			if oldest.IsZero() || next.leaderCopy.sentAt.Before(oldest) {
-				oldest = next.leaderCopy.sentAt
-			}
-		}
-		isDue := next != nil && (next.large == nil || (!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)))
-		if isDue {
-			unsent = append(unsent, next)
-		}
-	}
-	slices.SortFunc(unsent, compareArrival)
-	for _, selected := range unsent {
-		if len(commands) == maxLeaderCopies || !p.admitCopy(selected.command, now) {
+		if next == nil {
 			continue
 		}
-		sentAt := now.Add(selected.estimateTransferTime())
-		pending := p.backlogs[selected.command.Signer].sessions[selected.command.Session]
-		// A command waits for a large one before it.
-		if previous := pending.entries[selected.command.Body.Sequence-1]; previous != nil && previous.leaderCopy.sentAt.After(sentAt) {
-			sentAt = previous.leaderCopy.sentAt
+		throttleEnd := getThrottleEnd(key.Signer)
+		for ; next != nil && next.leaderCopy.isOfView(epoch, view); next = pending.entries[next.command.Body.Sequence+1] {
+			if next.leaderCopy.sentAt.Before(throttleEnd) {
+				next.leaderCopy.sentAt = throttleEnd
+			}
+			next.deferLeaderCopy(pending, bulkTimedFrom)
+			oldest = getEarlier(oldest, next.leaderCopy.sentAt)
 		}
-		selected.leaderCopy, commands = leaderCopy{epoch, view, sentAt}, append(commands, selected.command.Signed)
-		if oldest.IsZero() || sentAt.Before(oldest) {
-			oldest = sentAt
+		isDue := next != nil && (next.large == nil || (throttleEnd.Before(now) && p.isDueAtLeader(next, view, now)))
+		if isDue {
+			unsent = append(unsent, unsentCommand{next, p.backlogs[key.Signer]})
+		}
+	}
+	isNew := func(candidate unsentCommand) bool { return now.Sub(candidate.arrival) < lateCommandAge }
+	for len(commands) < maxLeaderCopies {
+		if len(commands) >= maxNewLeaderCopies {
+			unsent = slices.DeleteFunc(unsent, isNew)
+		}
+		if len(unsent) == 0 {
+			break
+		}
+		selected := slices.MinFunc(unsent, compareTurns)
+		if !p.admitCopy(selected.command, now) {
+			unsent = slices.DeleteFunc(unsent, func(other unsentCommand) bool { return other.signer == selected.signer })
+			continue
+		}
+		unsent = slices.DeleteFunc(unsent, func(other unsentCommand) bool { return other == selected })
+		selected.signer.lastTurn = p.takeTurn()
+		pending := selected.signer.sessions[selected.command.Session]
+		selected.leaderCopy = leaderCopy{epoch, view, now.Add(selected.estimateTransferTime())}
+		selected.deferLeaderCopy(pending, bulkTimedFrom)
+		commands = append(commands, selected.command.Signed)
+		oldest = getEarlier(oldest, selected.leaderCopy.sentAt)
+		next := pending.entries[selected.command.Body.Sequence+1]
+		if next != nil && next.large == nil && selected.large == nil && !next.leaderCopy.isOfView(epoch, view) {
+			unsent = append(unsent, unsentCommand{next, selected.signer})
 		}
 	}
 	return commands, oldest
 }
 
-// removeBlockedRival removes the pending command with the sequence number of forwarded, if only forwarded can run now.
-func (p *Pool) removeBlockedRival(forwarded *state.Command, now time.Time) {
+// deferLeaderCopy times the leader for e no earlier than for the previous command of its session, nor, if e may be bulk
+// data to the leader, before bulkTimedFrom.
+func (e *entry) deferLeaderCopy(pending *session, bulkTimedFrom time.Time) {
+	previous := pending.entries[e.command.Body.Sequence-1]
+	if previous != nil && e.leaderCopy.sentAt.Before(previous.leaderCopy.sentAt) {
+		e.leaderCopy.sentAt = previous.leaderCopy.sentAt
+	}
+	if e.large != nil && e.large.isHeldBack && e.leaderCopy.sentAt.Before(bulkTimedFrom) {
+		e.leaderCopy.sentAt = bulkTimedFrom
+	}
+}
+
+func (c leaderCopy) isOfView(epoch, view uint64) bool { return c.epoch == epoch && c.view == view }
+
+// unsentCommand is the first command of its session that the leader has not been sent.
+type unsentCommand struct {
+	*entry
+	signer *backlog
+}
+
+// compareTurns puts the signer first that has waited longest for its turn, and its oldest command.
+func compareTurns(left, right unsentCommand) int {
+	if left.signer != right.signer {
+		return cmp.Compare(left.signer.lastTurn, right.signer.lastTurn)
+	}
+	return compareArrival(left.entry, right.entry)
+}
+
+// takeTurn returns a backlog.lastTurn that follows those of all signers.
+func (p *Pool) takeTurn() uint64 {
+	p.turnCount++
+	return p.turnCount
+}
+
+// getEarlier returns the earlier of two times, of which first may be zero for none.
+func getEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || second.Before(first) {
+		return second
+	}
+	return first
+}
+
+// resolveRival removes the pending command with the sequence number of forwarded, if that may have to wait while
+// forwarded can run. It reports whether there was such a rival. A peer forwards a command only once, and then times this
+// manager until one of the two is in a block.
+func (p *Pool) resolveRival(forwarded *state.Command, now time.Time) (hasRival bool) {
 	signer := p.backlogs[forwarded.Signer]
-	if signer == nil || signer.sessions[forwarded.Session] == nil || p.isOverdue(p.committed, forwarded) {
-		return
+	if signer == nil || signer.sessions[forwarded.Session] == nil {
+		return false
 	}
 	rival := signer.sessions[forwarded.Session].entries[forwarded.Body.Sequence]
-	if rival != nil && (p.isHeldBack(rival) || p.isOverdue(p.committed, rival.command) ||
-		p.committed.Classify(forwarded) == state.Executable && p.committed.Classify(rival.command) != state.Executable) {
+	if rival == nil {
+		return false
+	}
+	if p.isOverdue(p.committed, forwarded) {
+		return true
+	}
+	isBlocked := rival.isBulk() || p.isOverdue(p.committed, rival.command) ||
+		(p.committed.Classify(forwarded) == state.Executable && p.committed.Classify(rival.command) != state.Executable)
+	// A command can be blocked later for acknowledging too few results, or when a peer withdraws its announcement.
+	order := cmp.Compare(forwarded.Body.AcknowledgedSequence, rival.command.Body.AcknowledgedSequence)
+	mayBeBlocked := !IsLarge(forwarded.Signed) && (order > 0 || (order == 0 && rival.large != nil))
+	rival.isContested = true
+	if isBlocked || mayBeBlocked {
 		p.remove(rival.command, now)
 	}
+	return true
 }
 
 // hasForwardingReserve admits a forwarded command beyond the pool's limits if it is executable, or follows a pending

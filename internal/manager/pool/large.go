@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -20,11 +21,11 @@ type largeCommand struct {
 	expectedAt time.Time
 	// isHeldBack is set if the signer's backlog is too large to travel in blocks.
 	isHeldBack bool
-	// isAwaited is set once a peer has forwarded the command, and so may be timing this manager as the leader.
-	isAwaited bool
+	// isDelayed is set once this manager, as the leader, has waited for announcements of the command.
+	isDelayed bool
 	// releasers are the peers whose allowance the command counts against.
 	releasers     [certificate.ManagerCount]bool
-	forwardAt     time.Time
+	forwardedAt   time.Time
 	restoreCounts [certificate.ManagerCount]int
 }
 
@@ -51,16 +52,18 @@ func (p *Pool) markIfLarge(inserted *entry, signer *backlog, now time.Time) {
 	signer.largeBytes += len(inserted.command.Signed.Command)
 	excessBytes := max(signer.largeBytes-maxInlineSignerBytes, 0)
 	expectedAt := now.Add(min(time.Duration(excessBytes)*time.Second/uploadBytesPerSecond, maxUploadDelay))
-	inserted.large = &largeCommand{expectedAt: expectedAt, isHeldBack: excessBytes > 0, forwardAt: expectedAt.Add(forwardDelay)}
+	inserted.large = &largeCommand{expectedAt: expectedAt, isHeldBack: excessBytes > 0}
 	// An honest leader may lack the command, or hold it back, until then.
 	inserted.arrival = expectedAt.Add(maxUploadDelay + 2*forwardingTimeout)
 	p.largeEntries[inserted.command.ID] = inserted
+	p.largeCommands[string(inserted.command.Signed.Signature)] = inserted.command
 }
 
 func (p *Pool) unmarkIfLarge(removed *entry, signer *backlog) {
 	if removed.large != nil {
 		signer.largeBytes -= len(removed.command.Signed.Command)
 		delete(p.largeEntries, removed.command.ID)
+		delete(p.largeCommands, string(removed.command.Signed.Signature))
 		for peer, isReleaser := range removed.large.releasers {
 			if isReleaser {
 				signer.releasedBytes[peer] -= len(removed.command.Signed.Command)
@@ -69,14 +72,26 @@ func (p *Pool) unmarkIfLarge(removed *entry, signer *backlog) {
 	}
 }
 
-// isHeldBack reports whether a leader waits for announcements of pending: for all three until the upload should have
-// ended or a peer awaits it, then for the two that a commit needs, and after forwardingTimeout for none.
-func (p *Pool) isHeldBack(pending *entry) bool {
-	if pending.large == nil || !pending.large.isHeldBack || slices.Contains(pending.large.releasers[:], true) {
-		return false
+// isBulk reports whether a leader may let e wait, since no follower expects it as soon as a small command.
+func (e *entry) isBulk() bool {
+	return e.large != nil && e.large.isHeldBack && !slices.Contains(e.large.releasers[:], true)
+}
+
+// mayPropose reports whether a leader includes the executable command pending in a block with bulkBudget.
+func (p *Pool) mayPropose(pending *entry, bulkBudget int) bool {
+	if !pending.isBulk() {
+		return true
 	}
+	isHeldBack := p.isHeldBack(pending)
+	pending.large.isDelayed = pending.large.isDelayed || isHeldBack
+	return bulkBudget > 0 && !isHeldBack
+}
+
+// isHeldBack reports whether a leader waits for announcements of the bulk command pending: for all three until the upload
+// should have ended, then for the two that a commit needs, and after forwardingTimeout for none.
+func (p *Pool) isHeldBack(pending *entry) bool {
 	holderCount, overdue := p.countHolders(pending.command.ID), time.Since(pending.large.expectedAt)
-	if overdue < 0 && !pending.large.isAwaited {
+	if overdue < 0 {
 		return holderCount < certificate.ManagerCount
 	}
 	return overdue < forwardingTimeout && holderCount < certificate.Quorum
@@ -109,8 +124,9 @@ func (e *entry) estimateTransferTime() time.Duration {
 }
 
 // MarkAwaited notes that peer has forwarded commands. A client must not be able to make this manager, as the leader, hold
-// them back for longer than peer waits. So each peer can release a few bytes of each signer without announcements.
-func (p *Pool) MarkAwaited(peer int, commands []*state.Command) (isAnyLarge bool) {
+// them back for longer than peer waits. So their upload ends within half of that time, and each peer can release a few
+// bytes of each signer without announcements.
+func (p *Pool) MarkAwaited(peer int, commands []*state.Command, now time.Time) (isAnyLarge bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, command := range commands {
@@ -118,7 +134,10 @@ func (p *Pool) MarkAwaited(peer int, commands []*state.Command) (isAnyLarge bool
 		if pending == nil || pending.large.releasers[peer] {
 			continue
 		}
-		isAnyLarge, pending.large.isAwaited = true, true
+		isAnyLarge = true
+		// No timer ends this wait, so an idle leader may notice its end forwardDelay late.
+		wait := max(pending.estimateTransferTime()/2-forwardDelay, 0)
+		pending.large.expectedAt = getEarlier(pending.large.expectedAt, now.Add(wait))
 		size, releasedBytes := len(command.Signed.Command), &p.backlogs[command.Signer].releasedBytes[peer]
 		// The peer may have seen its earlier commands commit before this manager has.
 		if size <= maxInlineSignerBytes && *releasedBytes+size <= 2*maxInlineSignerBytes {
@@ -153,6 +172,36 @@ func (p *Pool) RecordAnnouncements(peer int, held, missing []certificate.Hash) {
 	}
 }
 
+// getForwardingTime returns from when the large command pending is sent to the peers that have not announced it.
+func (p *Pool) getForwardingTime(pending *entry) time.Time {
+	large := pending.large
+	switch {
+	case !large.forwardedAt.IsZero():
+		return large.forwardedAt.Add(largeForwardInterval)
+	case large.isDelayed:
+		// The leader's copy precedes its block, which would otherwise delay the later ones by a transfer and a verification.
+		return large.expectedAt.Add(-2 * forwardDelay)
+	case p.countHolders(pending.command.ID) == certificate.ManagerCount-1:
+		// Unless the fourth manager leads, the command commits meanwhile.
+		return large.expectedAt.Add(forwardDelay + forwardingTimeout)
+	}
+	return large.expectedAt.Add(forwardDelay)
+}
+
+// identifyCommand returns the ID of the encoded command. A comparison is ten times as fast as a hash, so a large one is
+// first looked up by its signature.
+func (p *Pool) identifyCommand(command, signature []byte) certificate.Hash {
+	if len(command) >= MinLargeCommandBytes {
+		p.mutex.Lock()
+		known := p.largeCommands[string(signature)]
+		p.mutex.Unlock()
+		if known != nil && bytes.Equal(known.Signed.Command, command) {
+			return known.ID
+		}
+	}
+	return certificate.HashCommand(command)
+}
+
 // ListLargeToForward returns the large commands that peer should have announced by now, and has not. It returns each
 // at most once for each peer in largeForwardInterval.
 func (p *Pool) ListLargeToForward(now time.Time) (commands [certificate.ManagerCount][]*api.SignedCommand) {
@@ -163,18 +212,14 @@ func (p *Pool) ListLargeToForward(now time.Time) (commands [certificate.ManagerC
 		if byteCount >= maxForwardBytes {
 			break
 		}
-		key, forwardAt := pending.command.Session, pending.large.forwardAt
-		if p.countHolders(id) == certificate.ManagerCount-1 {
-			// Unless the fourth manager leads, the command commits meanwhile, and its block is the only copy sent.
-			forwardAt = forwardAt.Add(forwardingTimeout)
-		}
-		if now.Before(forwardAt) || p.findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
+		key := pending.command.Session
+		if now.Before(p.getForwardingTime(pending)) || p.findHead(p.committed, key, p.backlogs[key.Signer].sessions[key]) == nil {
 			continue
 		}
 		if p.countHolders(id) < certificate.ManagerCount && !p.admitCopy(pending.command, now) {
 			continue
 		}
-		pending.large.forwardAt = now.Add(largeForwardInterval)
+		pending.large.forwardedAt = now
 		byteCount += len(pending.command.Signed.Command)
 		for peer := range commands {
 			if !p.announced[peer].contains(id) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/quorate/quorate/api"
@@ -46,7 +47,7 @@ func TestLeaderHoldsBackALargeCommandUntilItsPeersHoldIt(t *testing.T) {
 		if test.isSelected {
 			expectedCount = 3
 		}
-		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes)); count != expectedCount {
+		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes, validity.MaxPayloadBytes)); count != expectedCount {
 			t.Errorf("%s: selected %d commands, expected %d", name, count, expectedCount)
 		}
 	}
@@ -79,6 +80,31 @@ func TestLargeCommandThatCanCommitIsForwardedOnlyIfItDoesNot(t *testing.T) {
 	if len(early) != 0 || len(late) != 1 {
 		t.Errorf("forwarded %d commands early and %d late, expected 0 and 1", len(early), len(late))
 	}
+}
+
+func TestLeaderSendsBulkDataAheadOfItsBlockWhateverAPeerForwards(t *testing.T) {
+	const faulty, starved = 1, 3
+	pool, chain := newPool(t)
+	large, start := signLargeCommand(chain, 1, 1<<20), time.Now()
+	pool.Add([]*state.Command{large}, nil, start)
+	for _, peer := range []int{faulty, 2} {
+		pool.RecordAnnouncements(peer, []certificate.Hash{large.ID}, nil)
+	}
+	pool.MarkAwaited(faulty, []*state.Command{large}, start.Add(time.Hour))
+	require.False(t, pool.HasRunnable(chain.State, 1))
+	pool.MarkAwaited(faulty, []*state.Command{large}, start)
+	require.Len(t, pool.ListLargeToForward(start.Add(2 * forwardDelay))[starved], 1)
+	pool.RecordAnnouncements(starved, []certificate.Hash{large.ID}, nil)
+	require.True(t, pool.HasRunnable(chain.State, 1))
+}
+
+func TestOtherBytesWithTheSignatureOfALargeCommandAreNotVerified(t *testing.T) {
+	pool, chain := newPool(t)
+	large := signLargeCommand(chain, 1, MinLargeCommandBytes)
+	pool.Add([]*state.Command{large}, nil, time.Now())
+	forged := large.Signed.CloneVT()
+	forged.Command[len(forged.Command)-1]++
+	require.Equal(t, []*state.Command{large, nil}, pool.FindVerified([]*api.SignedCommand{large.Signed.CloneVT(), forged}))
 }
 
 func TestRestoreCommandsUndoesOmitCommands(t *testing.T) {

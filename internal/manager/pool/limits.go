@@ -37,9 +37,13 @@ const (
 	stalledUnitBytes   = 16 << 10
 	// maxForwardBytes bounds one call of ListLargeToForward, apart from its last command.
 	maxForwardBytes = 1 << 20
-	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands.
+	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands. A faulty leader
+	// may serve a burst at that rate. An honest one soon includes what it has from the client, so only maxNewLeaderCopies
+	// of them are younger than lateCommandAge.
 	maxSampledSessions = 256
-	maxLeaderCopies    = 3
+	maxLeaderCopies    = 16
+	maxNewLeaderCopies = 3
+	lateCommandAge     = 20 * time.Millisecond
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.
 	gapTimeout = time.Minute
 

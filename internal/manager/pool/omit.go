@@ -24,7 +24,8 @@ func (p *Pool) OmitCommands(peer int, payload []byte) (shortened []byte, omitted
 		if len(command) < MinLargeCommandBytes {
 			continue
 		}
-		if id := certificate.HashCommand(command); p.isPendingAndAnnounced(peer, id) {
+		signature, _ := readBytesField(signed[commandEnd:])
+		if id := p.identifyCommand(command, signature); p.isPendingAndAnnounced(peer, id) {
 			end := offset - len(signed) + commandEnd
 			shortened, copiedBytes = append(shortened, payload[copiedBytes:end-len(command)]...), end
 			omitted = append(omitted, &peerpb.OmittedCommand{Offset: uint32(len(shortened)), Id: id[:]})

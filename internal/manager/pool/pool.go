@@ -29,7 +29,10 @@ type entry struct {
 	// arrival restarts when a blocked command becomes executable, since no leader could include it before.
 	arrival time.Time
 	// isBlocked is set while the command is next in its session and the state does not yet accept it.
-	isBlocked   bool
+	isBlocked bool
+	// isContested is set if a peer may be timing this manager for another command with the same sequence number. A leader
+	// then proposes this one even if it has become overdue since. Only a signer that equivocates causes that.
+	isContested bool
 	subscribers []Subscriber
 	leaderCopy  leaderCopy
 	// large is nil unless IsLarge holds for the command.
@@ -59,6 +62,8 @@ type backlog struct {
 	largeBytes   int
 	// releasedBytes is the part of largeBytes that each peer has released with MarkAwaited.
 	releasedBytes [certificate.ManagerCount]int
+	// lastTurn is Pool.turnCount when the backlog began, or when ForwardToLeader last returned one of its commands.
+	lastTurn uint64
 }
 
 // Pool is safe for concurrent use.
@@ -78,9 +83,12 @@ type Pool struct {
 	clockLeadMs   int64
 	// admitCopy is the function of SetForwardingBudget.
 	admitCopy func(*state.Command, time.Time) bool
+	turnCount uint64
 
-	largeEntries map[certificate.Hash]*entry
-	announced    [certificate.ManagerCount]announcements
+	// largeEntries is indexed by ID, and largeCommands by signature.
+	largeEntries  map[certificate.Hash]*entry
+	largeCommands map[string]*state.Command
+	announced     [certificate.ManagerCount]announcements
 }
 
 // New returns an empty pool, which drops all commands until the first call of Install.
@@ -91,8 +99,9 @@ func New() *Pool {
 		receipts: map[state.SessionKey]*sessionReceipts{},
 		now:      func() time.Time { return time.Time{} },
 
-		admitCopy:    func(*state.Command, time.Time) bool { return true },
-		largeEntries: map[certificate.Hash]*entry{},
+		admitCopy:     func(*state.Command, time.Time) bool { return true },
+		largeEntries:  map[certificate.Hash]*entry{},
+		largeCommands: map[string]*state.Command{},
 	}
 }
 
@@ -114,7 +123,7 @@ func (p *Pool) Size() int {
 func (p *Pool) FindVerified(signed []*api.SignedCommand) []*state.Command {
 	ids := make([]certificate.Hash, len(signed))
 	for index, command := range signed {
-		ids[index] = certificate.HashCommand(command.GetCommand())
+		ids[index] = p.identifyCommand(command.GetCommand(), command.GetSignature())
 	}
 	commands := make([]*state.Command, len(signed))
 	p.mutex.Lock()
@@ -176,13 +185,11 @@ func estimateMemory(command *state.Command) int {
 }
 
 func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Time, isTimed bool) bool {
-	if isTimed {
-		p.removeBlockedRival(command, now)
-	}
+	isContested := isTimed && p.resolveRival(command, now)
 	size := estimateMemory(command)
 	signer := p.backlogs[command.Signer]
 	if signer == nil {
-		signer = &backlog{sessions: map[state.SessionKey]*session{}}
+		signer = &backlog{sessions: map[state.SessionKey]*session{}, lastTurn: p.takeTurn()}
 	}
 	pending := signer.sessions[command.Session]
 	if pending == nil {
@@ -194,7 +201,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	if len(p.entries) == 0 {
 		p.progressAt = now
 	}
-	inserted := &entry{command: command, arrival: now}
+	inserted := &entry{command: command, arrival: now, isContested: isContested}
 	inserted.subscribe(subscriber)
 	p.backlogs[command.Signer], signer.sessions[command.Session] = signer, pending
 	p.entries[command.ID], pending.entries[command.Body.Sequence] = inserted, inserted

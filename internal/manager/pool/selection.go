@@ -26,25 +26,47 @@ func (p *Pool) findHead(parent *state.State, key state.SessionKey, pending *sess
 	return head
 }
 
-// listRunnable returns up to limit commands of signer that apply in this order on parent, oldest session first.
-func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
+// findProposableHead is findHead for a leader.
+func (p *Pool) findProposableHead(parent *state.State, key state.SessionKey, pending *session) *entry {
+	head := p.findHead(parent, key, pending)
+	if head != nil {
+		return head
+	}
+	nextSequence, _ := parent.GetSessionProgress(key)
+	head = pending.entries[nextSequence]
+	if head != nil && head.isContested && parent.Classify(head.command) == state.Executable {
+		return head
+	}
+	return nil
+}
+
+// candidate is what Select needs of an entry once it has released the mutex.
+type candidate struct {
+	command *state.Command
+	arrival time.Time
+	isBulk  bool
+}
+
+// listRunnable returns the commands of signer for one block that apply in this order on parent, oldest session first.
+func (p *Pool) listRunnable(parent *state.State, signer *backlog, bulkBudget int) []candidate {
 	var heads []*entry
 	for key, pending := range signer.sessions {
-		if head := p.findHead(parent, key, pending); head != nil {
+		if head := p.findProposableHead(parent, key, pending); head != nil {
 			heads = append(heads, head)
 		}
 	}
 	slices.SortFunc(heads, compareArrival)
-	var runnable []*entry
+	var runnable []candidate
 	chargedBytes := 0
 	for _, next := range heads {
 		pending := signer.sessions[next.command.Session]
-		for ; next != nil && len(runnable) < limit && !p.isHeldBack(next); next = pending.entries[next.command.Body.Sequence+1] {
-			charged := next.command.GetChargedBytes()
-			if p.isOverdue(parent, next.command) || charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer) {
+		for ; next != nil && len(runnable) < validity.MaxSignerCommandsPerBlock; next = pending.entries[next.command.Body.Sequence+1] {
+			charged := parent.GetChargedBytes(next.command)
+			isOverBudget := charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer)
+			if isOverBudget || !p.mayPropose(next, bulkBudget) || (!next.isContested && p.isOverdue(parent, next.command)) {
 				break
 			}
-			runnable, chargedBytes = append(runnable, next), chargedBytes+charged
+			runnable, chargedBytes = append(runnable, candidate{next.command, next.arrival, next.isBulk()}), chargedBytes+charged
 		}
 	}
 	return runnable
@@ -53,27 +75,33 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*
 func compareArrival(left, right *entry) int { return left.arrival.Compare(right.arrival) }
 
 // Select returns the commands of a block on parent, within byteBudget. Signers take turns, so a large backlog
-// displaces only itself.
-func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand {
-	var queues [][]*entry
+// displaces only itself. It adds bulk data only while that is below bulkBudget.
+func (p *Pool) Select(parent *state.State, byteBudget, bulkBudget int) []*api.SignedCommand {
+	var queues [][]candidate
 	p.mutex.Lock()
 	for _, signer := range p.backlogs {
-		if runnable := p.listRunnable(parent, signer, validity.MaxSignerCommandsPerBlock); len(runnable) > 0 {
+		if runnable := p.listRunnable(parent, signer, bulkBudget); len(runnable) > 0 {
 			queues = append(queues, runnable)
 		}
 	}
 	p.mutex.Unlock()
-	slices.SortFunc(queues, func(left, right []*entry) int { return compareArrival(left[0], right[0]) })
+	slices.SortFunc(queues, func(left, right []candidate) int { return left[0].arrival.Compare(right[0].arrival) })
 
 	var selected []*api.SignedCommand
 	fieldBudget := validity.MaxPayloadFields
 	for len(queues) > 0 {
 		remaining := queues[:0]
 		for _, queue := range queues {
-			signed, fieldCount := queue[0].command.Signed, queue[0].command.FieldCount
+			signed, fieldCount := queue[0].command.Signed, parent.CountFields(queue[0].command)
 			size := len(signed.Command) + commandOverheadBytes
 			if len(selected) == validity.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
 				continue
+			}
+			if queue[0].isBulk {
+				if bulkBudget <= 0 {
+					continue
+				}
+				bulkBudget -= size
 			}
 			selected, byteBudget, fieldBudget = append(selected, signed), byteBudget-size, fieldBudget-fieldCount
 			if len(queue) > 1 {

@@ -151,22 +151,32 @@ type page struct {
 	nextToken []byte
 }
 
+// pageBuffer is the memory in which one page is built.
+type pageBuffer struct {
+	items   state.QueryBuffer
+	encoded []byte
+}
+
+var pageBuffers = sync.Pool{New: func() any { return &pageBuffer{} }}
+
 // buildPage runs query within the shares of key.
 func (s *Server) buildPage(
 	ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State, isSent bool,
 ) (built page, _ error) {
-	var result *api.QueryResult
 	var slotError, queryError error
 	runQuery := func() {
 		s.config.BuiltPages.Inc()
-		result, queryError = source.QueryArchive(s.config.Archive, key, query)
+		buffer := pageBuffers.Get().(*pageBuffer)
+		defer pageBuffers.Put(buffer)
+		var result *api.QueryResult
+		result, queryError = source.QueryArchive(s.config.Archive, key, query, &buffer.items)
 		if queryError != nil {
 			return
 		}
-		encoded := api.Encode(result)
-		built.digest, built.nextToken = sha256.Sum256(encoded), result.NextPageToken
+		buffer.encoded = api.AppendEncoded(buffer.encoded[:0], result)
+		built.digest, built.nextToken = sha256.Sum256(buffer.encoded), result.NextPageToken
 		if isSent {
-			built.encoded = encoded
+			built.encoded = bytes.Clone(buffer.encoded)
 		}
 	}
 	resources := s.getResources(query)

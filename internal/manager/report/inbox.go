@@ -41,11 +41,20 @@ func (r *Inbox) Verify(managers *certificate.Managers, signed *statepb.SignedRep
 	if body := r.findVerified(managers.Epoch(), signed); body != nil {
 		return body, nil
 	}
-	if size := signed.SizeVT(); size > validity.MaxReportBytes {
-		return nil, fmt.Errorf("report of manager %d has %d bytes, limit %d", signed.Signer, size, validity.MaxReportBytes)
+	body, err := decodeReport(signed)
+	if err != nil {
+		return nil, err
 	}
 	if !managers.VerifySignature(signed.Signer, certificate.DomainReport, signed.Report, signed.Signature) {
 		return nil, fmt.Errorf("report is not signed by manager %d of epoch %d", signed.Signer, managers.Epoch())
+	}
+	return body, nil
+}
+
+// decodeReport applies the rules of Inbox.Verify other than that of the signature.
+func decodeReport(signed *statepb.SignedReport) (*statepb.Report, error) {
+	if size := signed.SizeVT(); size > validity.MaxReportBytes {
+		return nil, fmt.Errorf("report of manager %d has %d bytes, limit %d", signed.Signer, size, validity.MaxReportBytes)
 	}
 	body, err := state.DecodeReport(signed.Report, validity.MaxReportFields)
 	if err != nil {

@@ -4,9 +4,11 @@ package report
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -34,6 +36,9 @@ type Reporter struct {
 	EditReport func(*statepb.Report)
 
 	SignedReports, SignedBytes prometheus.Counter
+	Logger                     *slog.Logger
+
+	invalidReportLog rate.Sometimes
 }
 
 // Run signs a report every clockReportInterval. It signs one sooner, but at most every statusUpdateReportInterval,
@@ -41,6 +46,7 @@ type Reporter struct {
 func (r *Reporter) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	r.invalidReportLog.Interval = invalidReportLogInterval
 	var sequence uint64
 	var window reportWindow
 	// waitingSince is when the window last had space.
@@ -82,7 +88,7 @@ func (r *Reporter) Run(ctx context.Context) {
 			if !committed.State.IsBelowLevel3() {
 				report.RoundTripsUs = r.Replica.ListRoundTrips(status.Trust.Current().Epoch())
 			}
-			r.publishReport(status, report)
+			r.publishReport(status, report, committed.State.ActiveFeatureLevel())
 			timer.Reset(clockReportInterval)
 		}
 		select {
@@ -103,16 +109,20 @@ func getExitLimit(workerCount int, elapsed time.Duration) int {
 }
 
 // publishReport completes and signs report, and gives it to this manager and its peers.
-func (r *Reporter) publishReport(status replica.Status, report *statepb.Report) {
+func (r *Reporter) publishReport(status replica.Status, report *statepb.Report, featureLevel uint32) {
 	report.ClockMs = r.Now().UnixMilli()
 	report.FeatureLevel = state.FeatureLevel
 	liveness := r.Witness.GetLiveness(time.Now())
 	report.UnresponsiveWorkers, report.ResponsiveWorkers, report.WorkerConditions = liveness.UnresponsiveWorkers, liveness.ResponsiveWorkers, liveness.Conditions
+	signed, err := encodeOwnReport(status.Index, report, featureLevel)
+	if err != nil {
+		r.invalidReportLog.Do(func() { r.Logger.Error("left observations out of an invalid report", "error", err) })
+	}
 	if r.EditReport != nil {
 		r.EditReport(report)
+		signed.Report = api.Encode(report)
 	}
 	managers := status.Trust.Current()
-	signed := &statepb.SignedReport{Signer: uint32(status.Index), Report: api.Encode(report)}
 	signed.Signature = status.Keys.Signing.Sign(managers.Scope(certificate.DomainReport), signed.Report)
 	r.Replica.Gossip(api.Encode(&statepb.Gossip{Report: signed}))
 	r.Inbox.Add(managers.Epoch(), signed, report, true)

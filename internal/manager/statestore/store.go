@@ -161,7 +161,7 @@ func (s *Store) waitForCommit(ctx context.Context, height uint64) error {
 	}
 }
 
-// WaitForHeight returns the state at height, once it has committed.
+// WaitForHeight returns the state at height, once it has committed. It may serve only what state.ReduceToReads allows.
 func (s *Store) WaitForHeight(ctx context.Context, height uint64) (*state.State, error) {
 	err := s.waitForCommit(ctx, height)
 	if err != nil {

@@ -75,7 +75,11 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDesc
 	if now.Before(o.previousLeaseEndsAt) {
 		return ErrDuplicateAgent
 	}
-	o.instanceID, o.boundAt, o.tunnel = instanceID, now, agent.GetTunnel()
+	o.instanceID, o.boundAt, o.tunnel = instanceID, now, nil
+	if tunnel := agent.GetTunnel(); tunnel != nil {
+		// The copy drops unknown fields, with which the report would be invalid.
+		o.tunnel = &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port}
+	}
 	o.condition = statepb.WorkerCondition{WorkerKey: o.key[:], LacksEngine: o.condition.LacksEngine}
 	if agent != nil {
 		o.condition.CpuMillis, o.condition.MemoryMib = agent.CpuMillis, agent.MemoryMib

@@ -36,6 +36,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 	var result Liveness
 	workers, reporterMask, lateCount := committed.Fleet(), committed.GetRecentReporterMask(), 0
 	graceAge := now.Sub(w.graceStartedAt)
+	maxConditions := committed.GetMaxReportConditions()
 	for index, spec := range workers.ListWorkers() {
 		if index%scanBatchWorkers == 0 {
 			w.yieldMutex()
@@ -61,7 +62,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		} else if min(observedAge, max(lastSeenAge, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < validity.MaxReportWorkers {
 			result.UnresponsiveWorkers = append(result.UnresponsiveWorkers, index)
 		}
-		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {
+		if lastSeenAge <= recentHeartbeatAge && len(result.Conditions) < maxConditions {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == streampb.HeartbeatTimeout &&
 				min(observedAge, observed.lastSeenAt.Sub(observed.leaseLostAt), observed.lastSeenAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {

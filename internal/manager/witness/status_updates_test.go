@@ -157,11 +157,11 @@ func TestStatusUpdatesBeyondTheReportLimitFollowInTheNextReport(t *testing.T) {
 		r.sendStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, Message: message})
 	}
 	first := r.signReport(r.chain.State)
-	if size := first.SizeVT(); size > maxReportStatusUpdateBytes+16 || len(first.StatusUpdates) == taskCount {
+	if size := first.SizeVT(); size > maxReportStatusUpdateBytes+16 || len(first.StatusUpdates) == len(r.taskIDs) {
 		t.Fatalf("the report has %d status updates in %d bytes, limit %d bytes", len(first.StatusUpdates), size, maxReportStatusUpdateBytes)
 	}
 	r.commitReport(first)
-	r.commitReport(r.expectReport(taskCount-len(first.StatusUpdates), "after a full report"))
+	r.commitReport(r.expectReport(len(r.taskIDs)-len(first.StatusUpdates), "after a full report"))
 	r.expectSettled()
 }
 

@@ -40,6 +40,7 @@ func (n *Node) adoptTrust(trust *certificate.Trust) {
 		names[index] = manager.Name
 	}
 	n.policy.SetLogger(n.config.Logger, names)
+	n.excludeFaultySigners()
 	n.isRetired, n.journal.managerName = false, ""
 	if index >= 0 {
 		n.journal.managerName = managers.Set().Managers[index].Name
@@ -105,17 +106,28 @@ func (n *Node) enterNextEpoch(last *consensus.OpaqueCommitted) {
 	}
 	n.config.Logger.Info("entered an epoch", "epoch", managers.Epoch(), "height", last.Checkpoint.Height)
 	if !n.recovery.isReplaying {
-		n.recovery.firstStreamsDeadline = n.now.Add(firstStreamsGrace)
+		n.prepareFirstView(n.core.Managers().Set(), managers.Set())
 	}
 	n.startCore(managers, consensus.Root{
 		Checkpoint: last.Checkpoint, State: n.config.Application.EnterEpoch(last.Execution.State, managers),
 	})
 }
 
+// prepareFirstView starts the wait for the streams of the epoch of next, which follows that of previous.
+func (n *Node) prepareFirstView(previous, next *api.ManagerSet) {
+	const firstView = 1
+	leader := peerpb.GetLeader(firstView)
+	// The learner follows the commits at a distance, and connects several round trips after the others.
+	if before, after := previous.Managers[leader], next.Managers[leader]; after.Name != before.Name || after.Address != before.Address {
+		n.policy.RefuseFirstView(leader)
+		leader = peerpb.GetLeader(firstView + 1)
+	}
+	n.recovery.firstLeader, n.recovery.firstStreamsDeadline = leader, n.now.Add(firstStreamsGrace)
+}
+
 // isAwaitingFirstStreams reports whether the streams of a new epoch may still be in their handshakes. Those take three
 // round trips, so timeouts that ran meanwhile would depose an honest leader.
 func (n *Node) isAwaitingFirstStreams() bool {
-	const firstView = 1
 	deadline := &n.recovery.firstStreamsDeadline
 	if deadline.IsZero() {
 		return false
@@ -126,7 +138,7 @@ func (n *Node) isAwaitingFirstStreams() bool {
 			reachable |= consensus.SelectPeer(peer)
 		}
 	}
-	canCommit := reachable.Contains(peerpb.GetLeader(firstView)) && bits.OnesCount8(uint8(reachable)) >= certificate.Quorum
+	canCommit := reachable.Contains(n.recovery.firstLeader) && bits.OnesCount8(uint8(reachable)) >= certificate.Quorum
 	if canCommit || n.isDue(*deadline) {
 		*deadline = time.Time{}
 	}

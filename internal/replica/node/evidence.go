@@ -21,7 +21,17 @@ func (n *Node) addEvidence(evidence *api.Evidence) bool {
 		return false
 	}
 	n.evidence = append(n.evidence[max(len(n.evidence)+1-maxEvidence, 0):], evidence)
+	n.excludeFaultySigners()
 	return true
+}
+
+// excludeFaultySigners gives the policy the evidence of the current epoch.
+func (n *Node) excludeFaultySigners() {
+	for _, evidence := range n.evidence {
+		if evidence.Epoch == n.trust.Current().Epoch() {
+			n.policy.RecordEvidence(int(evidence.Signer))
+		}
+	}
 }
 
 func (n *Node) storeEvidence(evidence *api.Evidence) {

@@ -88,7 +88,7 @@ func (m *testManager) signFirstBlock(body string) (*peerpb.Block, certificate.Ch
 	application.Submit(time.Time{}, ledger.Command{Number: 1, Body: []byte(body)})
 	clusterID, managersHash := managers.ClusterID(), managers.Hash()
 	parentHash := certificate.HashTagged("quorate/epoch-start/v1", clusterID[:], managersHash[:], make([]byte, 8), make([]byte, 32), make([]byte, 32))
-	block := m.signers[1].SignProposal(certificate.Header{View: 1, Height: 1, ParentHash: parentHash}, application.BuildPayload(&ledger.State{}), &peerpb.Justification{View: 1})
+	block := m.signers[1].SignProposal(certificate.Header{View: 1, Height: 1, ParentHash: parentHash}, application.BuildPayload(&ledger.State{}, 0), &peerpb.Justification{View: 1})
 	return block, certificate.Checkpoint{
 		ClusterID: clusterID, Epoch: 1, View: 1, Height: 1, BlockHash: certificate.HashHeader(block.Header.Header), ParentHash: parentHash,
 		StateHash: lo.Must(application.Execute(&ledger.State{}, managers, 1, block.Payload)).StateHash,

@@ -64,6 +64,12 @@ func readMark(fs vfs.FS, keyDirectory string) (highWaterMark, error) {
 	}
 }
 
+// HasLevel1Files reports whether Open would migrate the files of release 0.1.0 in keyDirectory.
+func HasLevel1Files(fs vfs.FS, keyDirectory string) bool {
+	mark, err := readMark(fs, keyDirectory)
+	return err == nil && mark.isVersion1
+}
+
 func retireMark(fs vfs.FS, keyDirectory string) error {
 	file, err := storage.OpenMark(fs, getMarkPath(fs, keyDirectory))
 	if err != nil {

@@ -22,8 +22,9 @@ type recoveryState struct {
 	nonce     certificate.Hash
 	// floorSequence is that of the journal record which ends the last rejoin, or 0.
 	floorSequence uint64
-	// firstStreamsDeadline is set from a reconfiguration until the manager reaches a quorum with the first leader.
+	// firstStreamsDeadline is set from a reconfiguration until the manager reaches a quorum with firstLeader.
 	firstStreamsDeadline time.Time
+	firstLeader          int
 }
 
 // startupCheck collects the replies of the current manager set.

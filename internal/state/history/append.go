@@ -42,7 +42,17 @@ func (h *History) Append(event *api.Event) {
 		s = h.closeChunk(index)
 		h.sealed = append(h.sealed, s.sealTail())
 		s.expireSegments(uint64(h.limits.streams[event.Stream].retainedBytes))
+		h.yieldToOverflow()
 		h.sweepBudgets(event.TimeMs)
+	}
+}
+
+// yieldToOverflow keeps the commands and the overflow together within the size of the former.
+func (h *History) yieldToOverflow() {
+	const commands = api.EventStream_EVENT_STREAM_COMMANDS
+	if overflowBytes := h.streams[overflowIndex].info.RetainedBytes; overflowBytes > 0 {
+		limit := uint64(h.limits.streams[commands].retainedBytes)
+		h.editStream(int(commands) - 1).expireSegments(limit - min(limit, overflowBytes))
 	}
 }
 
@@ -77,7 +87,9 @@ func (h *History) EndBlock(hasher io.Writer) (sealed []*Segment) {
 		if h.openChunks[index] != nil {
 			s = h.closeChunk(index)
 		}
-		extents = binary.AppendUvarint(binary.AppendUvarint(extents, s.info.Expired.GetSequence()), uint64(s.segments.Len()))
+		if s.isListed() {
+			extents = binary.AppendUvarint(binary.AppendUvarint(extents, s.info.Expired.GetSequence()), uint64(s.segments.Len()))
+		}
 	}
 	_, _ = hasher.Write(extents)
 	sealed, h.sealed = h.sealed, nil

@@ -54,11 +54,19 @@ func (h *History) Fork() History {
 }
 
 // ListStreams describes each stream.
-func (h *History) ListStreams() (infos [StreamCount]*api.StreamInfo) {
-	for index, s := range h.streams {
-		infos[index] = s.info
+func (h *History) ListStreams() []*api.StreamInfo {
+	infos := make([]*api.StreamInfo, 0, StreamCount)
+	for _, s := range h.streams {
+		if s.isListed() {
+			infos = append(infos, s.info)
+		}
 	}
 	return infos
+}
+
+// isListed is false for an overflow stream without events. Hashes and exports are then those of release 0.2.0.
+func (s *stream) isListed() bool {
+	return s.info.Stream != api.EventStream_EVENT_STREAM_OVERFLOW || s.info.Head != nil
 }
 
 // ListSegments iterates over the retained segments of each stream, newest first.

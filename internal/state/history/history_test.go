@@ -153,7 +153,7 @@ func TestStreamsAreBoundedAndTheirChainsCoverAllEvents(t *testing.T) {
 func encodeSnapshot(t *testing.T, source *history.History) []byte {
 	var buffer bytes.Buffer
 	writer := table.NewWriter(&buffer)
-	source.WriteSnapshot(writer)
+	source.WriteSnapshot(writer, history.StreamCount)
 	require.NoError(t, writer.Flush())
 	return buffer.Bytes()
 }
@@ -164,7 +164,7 @@ func TestHistoryFromASnapshotSealsTheSameSegments(t *testing.T) {
 		original.appendBlocks(5)
 		reloaded.appendBlocks(5)
 		reader := table.NewReader(bytes.NewReader(encodeSnapshot(t, &reloaded.history)))
-		reloaded.history = history.ReadSnapshot(reader)
+		reloaded.history = history.ReadSnapshot(reader, history.StreamCount)
 		reloaded.history.CopyLimits(&original.history)
 		require.NoError(t, reader.Finish())
 	}
@@ -210,7 +210,7 @@ func TestBudgetLimitsOneKeyInOneStreamAndRefills(t *testing.T) {
 	event := &api.Event{Number: 1, TimeMs: 1, Stream: stream, Sequence: 1, Message: string(make([]byte, 1000))}
 	exhaustBudget := func() (byteCount int) {
 		for ; f.history.GetBudgetDelayMs(signer, stream, event.TimeMs) == 0; byteCount += event.SizeVT() {
-			f.history.ChargeBudget(signer, event)
+			f.history.ChargeBudget(signer, event, false)
 		}
 		return byteCount
 	}
@@ -229,4 +229,41 @@ func TestBudgetLimitsOneKeyInOneStreamAndRefills(t *testing.T) {
 		}
 		f.timeMs = event.TimeMs + 1000*burstBytes/bytesPerSecond
 	}
+}
+
+func TestKeyAtItsFullBudgetDisplacesNoEventOfAnotherKeyFor85Days(t *testing.T) {
+	const day, eventBytes = 24 * 3600 * 1000, 32 << 10
+	for stream, retainedBytes := range map[api.EventStream]int{
+		api.EventStream_EVENT_STREAM_ACCESS: 128 << 20, api.EventStream_EVENT_STREAM_COMMANDS: 2 << 30,
+	} {
+		h, signer, message := history.New(), certificate.PublicKey{1}, string(make([]byte, eventBytes))
+		bytesByStream := map[api.EventStream]int{}
+		for timeMs := int64(1); timeMs < 85*day; timeMs += 60_000 {
+			// More events in this minute could only go to the overflow stream too.
+			for hasOverflowed := false; !hasOverflowed && h.GetBudgetDelayMs(signer, stream, timeMs) == 0; {
+				event := &api.Event{Number: 1, TimeMs: timeMs, Stream: stream, Message: message}
+				h.ChargeBudget(signer, event, true)
+				bytesByStream[event.Stream] += eventBytes
+				hasOverflowed = event.Stream != stream
+			}
+		}
+		require.Less(t, bytesByStream[stream], retainedBytes, stream)
+		require.Greater(t, bytesByStream[api.EventStream_EVENT_STREAM_OVERFLOW], retainedBytes, stream)
+		require.True(t, h.HasShare(certificate.PublicKey{2}, stream, 1), "the share of another key")
+	}
+}
+
+func TestOverflowTakesItsSizeFromTheCommands(t *testing.T) {
+	const retainedBytes = 20_000
+	h := history.NewWithLimits(600, retainedBytes)
+	for number := range uint64(700) {
+		stream := api.EventStream_EVENT_STREAM_COMMANDS
+		if number >= 600 {
+			stream = api.EventStream_EVENT_STREAM_OVERFLOW
+		}
+		h.Append(&api.Event{Number: 1 + number, Stream: stream, Message: string(make([]byte, 100))})
+	}
+	h.EndBlock(io.Discard)
+	streams := h.ListStreams()
+	require.InDelta(t, retainedBytes, streams[1].RetainedBytes+streams[history.StreamCount-1].RetainedBytes, 700)
 }

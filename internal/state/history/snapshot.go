@@ -9,25 +9,25 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// WriteSnapshot writes the budgets and, for each stream, its description, its segment records and its tail.
-func (h *History) WriteSnapshot(writer *table.Writer) {
+// WriteSnapshot writes the budgets and, for the first streamCount streams, the description, the segment records and the tail.
+func (h *History) WriteSnapshot(writer *table.Writer, streamCount int) {
 	h.budgets.WriteSnapshot(writer)
-	for _, s := range h.streams {
+	for _, s := range h.streams[:streamCount] {
 		writer.WriteMessage(s.info)
 		writer.WriteUint(uint64(s.segments.Len()))
 		for _, record := range s.segments.All() {
 			writer.WriteMessage(record)
 		}
 		writer.WriteMessage(s.tailRecord)
-		writer.WriteBytes(bytes.Join(s.tail.listAfter(0), nil))
+		writer.WriteBytes(s.tail.listAfter(0)...)
 	}
 }
 
 // ReadSnapshot reverses WriteSnapshot. Failures are kept in reader.
-func ReadSnapshot(reader *table.Reader) History {
+func ReadSnapshot(reader *table.Reader, streamCount int) History {
 	h := New()
 	table.ReadSnapshot(reader, &h.budgets)
-	for index, s := range h.streams {
+	for index, s := range h.streams[:streamCount] {
 		if reader.ReadMessage(s.info); s.info.Stream != api.EventStream(index+1) {
 			reader.Fail(fmt.Errorf("event stream %d is at position %d", int32(s.info.Stream), index+1))
 		}

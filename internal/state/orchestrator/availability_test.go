@@ -138,7 +138,10 @@ func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *statepb.WorkerCond
 			if s.deployService(service); hasStarted {
 				s.runUntilSettled()
 			}
-			s.setCondition(fault)
+			if s.setCondition(fault); fault.LacksLease {
+				// The managers report a worker as unresponsive if its lease stays missing.
+				s.runBlock(func(o *Orchestrator) { o.SetWorkerDown(0) })
+			}
 			for _, image := range []string{"v1", "v2"} {
 				s.deployImage(service, image)
 				for range 10 {
@@ -147,10 +150,12 @@ func checkConditionBlocksNoScaleOrUpdate(t *testing.T, fault *statepb.WorkerCond
 						return store.GetWorkerIndex(statusUpdate.GetTaskId()) == 0
 					})...)
 				}
-				info := s.getService("web")
+				// A global service has no replica on an evicted worker.
+				info, expectedCount := s.getService("web"), uint32(3-store.CountIf(isGlobal && fault.LacksLease))
 				s.require(info.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_UPDATING && info.GetStoppingTasks() == 0 &&
-					info.GetUpdatedTasks()+info.GetPendingTasks() == 3 && info.GetPendingTasks() <= uint32(store.CountIf(isGlobal)), "service: %v", info)
+					info.GetUpdatedTasks()+info.GetPendingTasks() == expectedCount && info.GetPendingTasks() <= uint32(store.CountIf(isGlobal)), "service: %v", info)
 			}
+			s.runBlock(func(o *Orchestrator) { o.SetWorkerUp(0) })
 			s.setCondition(&statepb.WorkerCondition{})
 			s.runUntilSettled()
 			s.requireCounts(s.countImages(), map[string]int{"v2": 3})
@@ -178,4 +183,14 @@ func TestRemovedLabelStopsAReadyTaskOnlyAfterItsReplacementIsReady(t *testing.T)
 		return s.isSettled()
 	})
 	s.requireCounts(s.countTasksBy("web", (*api.WorkerSpec).GetName), map[string]int{"worker-1": 4})
+}
+
+func TestTaskWhoseWorkerLosesALabelDuringItsBatchMoves(t *testing.T) {
+	s, service := newRegionalSimulation(t, 2), makeServiceSpec("web", "v1", 1)
+	s.deployService(service)
+	service.Placement = &api.Placement{Constraints: []string{labelConstraint}}
+	s.deployService(service)
+	s.excludeWorkerByLabel("worker-0")
+	s.runUntilSettled()
+	s.requireCounts(s.countTasksBy("web", (*api.WorkerSpec).GetName), map[string]int{"worker-1": 1})
 }

@@ -49,7 +49,7 @@ func (c *rolloutController) fillBatches(s *store.Service) {
 		}
 		if r.BatchRemaining == 0 {
 			r.Cause = store.DeferCause(r.Cause)
-			if s.IsBatchUnfinished() || c.store.ClockMs < c.getRolloutWakeTime(s) {
+			if s.IsBatchUnfinished() || c.store.ClockMs < c.rules.getRolloutWakeTime(s) {
 				return
 			}
 			r.BatchRemaining, r.ProgressClockMs, r.FirstBatchMonitorMs = spec.GetBatchSize(s.GetRolloutPolicy()), c.store.ClockMs, 0
@@ -216,7 +216,7 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 		if c.store.UsesData(c.store.FindTask(next.PredecessorID)) || !c.holdBesidePredecessor(s, number, &next) {
 			c.store.WriteSlot(s, number, &next)
 		}
-	case c.tasks.canReinstate(&next) && !c.startsFirst(s) && !c.store.IsLevel1():
+	case c.tasks.canReinstate(&next) && !c.startsFirst(s):
 		// The predecessor is left from a start-first update or a move. It is replaced like any other task.
 		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
 		c.revisions.revisitSlot(s, number, r.Cause)
@@ -225,12 +225,12 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 		// The worker starts a task only after the previous one of its slot has exited. Replacing the task on the same
 		// worker is therefore stop-first, without the consensus round that would confirm the exit.
 		c.tasks.startTask(s, number, store.Slot{Cause: r.Cause, Revision: next.Revision, Rollout: r.Number}, store.GetWorkerIndex(next.PredecessorID))
-	case next.Phase == store.PhaseUnplaced && !c.store.IsLevel1():
+	case next.Phase == store.PhaseUnplaced:
 		c.store.WriteSlot(s, number, next.Vacate(r.Cause))
 	case next.Phase == store.PhaseSteady:
 		c.store.WriteSlot(s, number, next.Settle())
 	default:
-		next.Exempt = next.TaskID == 0 && !c.store.IsLevel1() && c.isExempt(s, number, &next, wasServing)
+		next.Exempt = next.TaskID == 0 && c.isExempt(s, number, &next, wasServing)
 		c.store.WriteSlot(s, number, &next)
 	}
 	c.countBatchSlot(r)
@@ -269,16 +269,12 @@ func (c *rolloutController) retireTask(s *store.Service, current store.Slot) sto
 		return *current.Vacate(cause)
 	}
 	usesData := c.store.UsesData(c.store.FindTask(current.TaskID))
-	if !c.store.GetWorkerOf(current.TaskID).IsOperable() && !usesData && (s.IsGlobal() || !c.startsFirst(s)) {
+	if c.store.IsBypassed(c.store.GetWorkerOf(current.TaskID)) && !usesData && (s.IsGlobal() || !c.startsFirst(s)) {
 		c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 		current.Exempt = true
 		return *current.Vacate(cause)
 	}
-	if c.startsFirst(s) && c.store.FindTask(current.TaskID).IsReady() ||
-		c.store.IsLevel1() && c.store.IsWorkerDown(store.GetWorkerIndex(current.TaskID)) {
-		return *current.Demote(cause)
-	}
-	if c.pullsBeforeStop(s, current.TaskID) {
+	if (c.startsFirst(s) && c.store.FindTask(current.TaskID).IsReady()) || c.pullsBeforeStop(s, current.TaskID) {
 		return *current.Demote(cause)
 	}
 	c.tasks.stopTask(current.TaskID, cause, reasonUpdated)

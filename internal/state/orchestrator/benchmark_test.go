@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -271,6 +272,22 @@ func BenchmarkListAllTasks(b *testing.B) {
 		w.deployAll()
 		for b.Loop() {
 			w.listTasks("")
+		}
+	})
+}
+
+// BenchmarkEncodePageOfLargeService is a manager's work for one page of a read, apart from its hash.
+func BenchmarkEncodePageOfLargeService(b *testing.B) {
+	runAtBothSizes(b, func(b *testing.B, w *workload) {
+		w.deployAll()
+		w.deployService(makeServiceSpec("large", "v0", 20_000))
+		w.runUntilIdle()
+		request := &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "large"}
+		var buffer query.Buffer
+		var encoded []byte
+		for b.Loop() {
+			result := newReader(w.fleet).QueryWithBuffer(request, "", &buffer)
+			encoded, request.PageToken = api.AppendEncoded(encoded[:0], result), result.NextPageToken
 		}
 	})
 }

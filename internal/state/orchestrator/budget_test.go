@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -84,6 +85,41 @@ func TestCommandsDoNotLiftTheBacklogOfALargeDeployIntoTheForeground(t *testing.T
 		changeCount := len(s.runBlock(submit).TaskChanges)
 		s.require(changeCount <= 500, "a block with one %s made %d changes", name, changeCount)
 	}
+}
+
+func TestScaleAndDrainDoNotWaitForTheBatchOfTheirOwnService(t *testing.T) {
+	s := newLargeSimulation(t)
+	service := makeServiceSpec("large", "v1", 4000)
+	service.Update = &api.UpdatePolicy{Parallelism: new(uint32(0))}
+	s.deployService(service)
+	s.runUntilSettled()
+	service.Task.Image = "v2"
+	s.deployService(service)
+	for name, submit := range map[string]func(*Orchestrator) certificate.Hash{
+		"drain": func(o *Orchestrator) certificate.Hash { return s.submitAvailability(o, "worker-399", drain) },
+		"scale": func(o *Orchestrator) certificate.Hash { return s.submitScale(o, "large", 4001) },
+	} {
+		var id certificate.Hash
+		changes := s.runBlock(func(o *Orchestrator) { id = submit(o) }).TaskChanges
+		changes = slices.DeleteFunc(changes, func(change TaskChange) bool { return change.Service != "large" })
+		s.require(countDirectChanges(changes, id) > 0, "the %s changed no task of the service in its block", name)
+	}
+	s.require(s.fleet.HasWork(), "the batch is full")
+}
+
+func TestDrainAtTheDeadlineOfARolloutHasTheDisruptionBudgetOfTheRollback(t *testing.T) {
+	s, service := newSimulation(t), makeServiceSpec("web", "v1", 12)
+	s.addWorkers(0, 2, nil)
+	service.MaxDisruptions = 1
+	s.deployService(service)
+	s.runUntilSettled()
+	service.Task.Image, service.MaxDisruptions = "v2", 3
+	service.Update = &api.UpdatePolicy{ProgressDeadlineMs: 1000, FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK}
+	s.deployService(service)
+	s.timeMs += 1000
+	s.setAvailability("worker-1", drain)
+	current := s.fleet.store.LookUpService("web")
+	s.require(current.Rollout.IsRollingBack() && current.MovingCount == 1, "%d slots move in state %v", current.MovingCount, current.Rollout.State)
 }
 
 func TestSmallCommandsTakeEffectInTheirOwnBlockBehindALostRegion(t *testing.T) {

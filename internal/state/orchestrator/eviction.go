@@ -31,12 +31,13 @@ func (c *workerController) evictWorkers() {
 	c.work.limit = c.store.Block.Cost + c.work.budget.eviction
 	for w := c.findEvictableWorker(); w != nil && c.work.hasBudget(); w = c.findEvictableWorker() {
 		c.store.EvictionCredit -= creditPerEviction
-		c.store.EvictionQueue.Delete(w.GetEvictionKey())
 		w = c.store.EditWorker(w.Index)
-		w.Evicted = true
-		if !c.store.IsLevel1() {
-			c.effects.emitEvent("worker.evicted", w.Spec.GetName(), fmt.Sprintf("assigned tasks: %d", w.AssignedCount))
-		}
+		c.store.MarkEvicted(w)
+		c.rules.emitEvictionEvent(w)
 		c.reconcileWorker(w, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()})
 	}
+}
+
+func (c *workerController) emitEvictionEvent(w *store.Worker) {
+	c.effects.emitEvent("worker.evicted", w.Spec.GetName(), fmt.Sprintf("assigned tasks: %d", w.AssignedCount))
 }

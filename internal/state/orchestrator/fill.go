@@ -12,6 +12,7 @@ type replicaController struct {
 	work      *workQueue
 	tasks     *taskController
 	rollouts  *rolloutController
+	rules     replicaRules
 }
 
 // fillSlots places the tasks of vacant slots and of missing replicas.
@@ -19,6 +20,7 @@ func (c *replicaController) fillSlots(s *store.Service) {
 	if !c.work.hasBudget() {
 		return
 	}
+	c.fillEarlierRevisionsBeforeHolds(s)
 	blocked := false
 	for r := range s.Config.ListSlotRevisions() {
 		blocked = c.fillSlotsOfRevision(s, r) || blocked
@@ -29,9 +31,32 @@ func (c *replicaController) fillSlots(s *store.Service) {
 		deferResizes(s)
 		c.tasks.deferSlots(s, store.PhaseVacant)
 	}
-	// A rollout does not wait for every pending replica.
-	if blocked && !wasBlocked && s.Rollout.IsActive() && !c.store.IsLevel1() {
+	if blocked && !wasBlocked {
+		c.rules.wakeBlockedRollout(s)
+	}
+}
+
+// wakeBlockedRollout queues a service that has just become blocked, because its rollout does not wait for every pending
+// replica.
+func (c *replicaController) wakeBlockedRollout(s *store.Service) {
+	if s.Rollout.IsActive() {
 		c.store.Queues.Enqueue(s)
+	}
+}
+
+// fillEarlierRevisionsBeforeHolds applies yieldsToMissingReplicas to the replicas that wait with an earlier revision.
+func (c *replicaController) fillEarlierRevisionsBeforeHolds(s *store.Service) {
+	if !s.Blocked || !s.Rollout.IsActive() {
+		return
+	}
+	current := s.Config.ParsedRevision
+	if _, vacant := findVacantSlot(s, current); vacant == nil || !c.rollouts.yieldsToMissingReplicas(s, vacant) {
+		return
+	}
+	for r := range s.Config.ListSlotRevisions() {
+		if r != current {
+			c.fillSlotsOfRevision(s, r)
+		}
 	}
 }
 

@@ -26,15 +26,19 @@ func (c *replicaController) scanWorkers(s *store.Service) {
 }
 
 // needsSlotChange reports whether a global service lacks a slot on w, or has one that must go.
-// A paused worker, and a down one until its eviction, keeps its slot but gets no new one. A finished slot outlasts a
-// drain or an eviction, so that its task does not run again when the worker returns.
+// A paused worker, and a down one until its eviction, keeps its slot but gets no new one.
 func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) bool {
 	admitted, sl := s.Config.Placement.Admits(w.Terms), s.GetSlot(w.Index+1)
 	if sl == nil {
 		return admitted && w.IsSchedulable()
 	}
-	isFinished := sl.Phase == store.PhaseFinished && sl.PredecessorID == 0 && !c.store.IsLevel1()
-	return !admitted || !isFinished && c.scheduler.ReleasesGlobalSlots(w)
+	return !admitted || (c.scheduler.ReleasesGlobalSlots(w) && !c.rules.outlastsDrain(sl))
+}
+
+// outlastsDrain reports whether the global slot sl stays on a drained or evicted worker. A finished one does, so that
+// its task does not run again when the worker returns.
+func (c *replicaController) outlastsDrain(sl *store.Slot) bool {
+	return sl.Phase == store.PhaseFinished && sl.PredecessorID == 0
 }
 
 // finishDrains stops the global tasks of each draining worker whose last other task has just exited.
@@ -81,17 +85,28 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 		return
 	}
 	w := c.store.Workers.Get(number - 1)
-	switch r := s.GetGlobalSlotRevision(&next, w); {
-	case c.scheduler.AcceptsInSlot(w, r, number):
+	if r := s.GetGlobalSlotRevision(&next, w); c.scheduler.AcceptsInSlot(w, r, number) {
 		next.Revision = r.Number
 		c.tasks.startTask(s, number, next, w.Index)
-	case c.scheduler.ReleasesGlobalSlots(w) && !c.store.IsLevel1():
+	} else {
+		c.rules.handleRejectedSlot(s, number, next)
+	}
+}
+
+// handleRejectedSlot removes a global slot whose worker does not accept its task, or makes it wait for that worker.
+func (c *replicaController) handleRejectedSlot(s *store.Service, number uint32, next store.Slot) {
+	if c.scheduler.ReleasesGlobalSlots(c.store.Workers.Get(number - 1)) {
 		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
-	default:
-		next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
-		if c.store.WriteSlot(s, number, &next); next.Exempt && s.Rollout.WaitsFor(&next) {
-			c.store.Queues.Enqueue(s)
-		}
+	} else {
+		c.markUnplaced(s, number, next)
+	}
+}
+
+func (c *replicaController) markUnplaced(s *store.Service, number uint32, next store.Slot) {
+	next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
+	c.store.WriteSlot(s, number, &next)
+	if next.Exempt && s.Rollout.WaitsFor(&next) {
+		c.store.Queues.Enqueue(s)
 	}
 }
 

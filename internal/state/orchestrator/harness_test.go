@@ -64,7 +64,8 @@ func getFeatureLevel(t reporter) uint32 {
 }
 
 func newSimulation(t reporter) *simulation {
-	return &simulation{t: t, fleet: New(store.New(getFeatureLevel(t))), budget: &blockBudget, timeMs: 1_800_000_000_000, checked: true, secretVersions: map[string]uint64{}}
+	st := store.New(getFeatureLevel(t))
+	return &simulation{t: t, fleet: New(st), budget: getBlockBudget(st), timeMs: 1_800_000_000_000, checked: true, secretVersions: map[string]uint64{}}
 }
 
 // newRegionalSimulation has workerCount workers, worker-0 and so on, that take turns among the four regions.
@@ -220,7 +221,7 @@ func (s *simulation) applyStatusUpdates(statusUpdates ...*statepb.TaskStatusUpda
 // image "hang" starts but never passes its health check. The image "missing" cannot be pulled.
 func (s *simulation) listStatusUpdates() (statusUpdates []*statepb.TaskStatusUpdate) {
 	for _, w := range s.fleet.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			switch image := t.Template.Spec.GetImage(); {
 			case w.Down:
 			case t.IsStopping():

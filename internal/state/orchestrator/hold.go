@@ -35,7 +35,7 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 		return true
 	}
 	needsPull := hasNewImage || !c.store.IsBelowLevel3()
-	return needsPull && !hasUnplacedReplicas(s) && c.findWorkerForUpdate(s, t.Slot) != nil
+	return needsPull && !c.hasUnplacedReplicas(s) && c.findWorkerForUpdate(s, t.Slot) != nil
 }
 
 // gainsNothingByStop reports whether the stop of t, whose worker does not take its successor, would leave that successor
@@ -53,9 +53,21 @@ func (c *rolloutController) gainsNothingByStop(s *store.Service, t *store.Task) 
 
 // hasUnplacedReplicas reports whether a task that is held on another worker than its predecessor's may take the room of a
 // replica. A hold begins and ends by this one condition, or else it could be discarded and repeated without end.
-func hasUnplacedReplicas(s *store.Service) bool {
-	// s.blocked does not cover the replicas that the scheduler has not tried yet.
-	return s.Blocked || s.GetMissingCount() > 0
+func (c *rolloutController) hasUnplacedReplicas(s *store.Service) bool {
+	// s.Blocked does not cover the replicas that the scheduler has not tried yet.
+	if s.GetMissingCount() > 0 {
+		return true
+	}
+	if !s.Blocked || c.store.IsBelowLevel3() {
+		return s.Blocked
+	}
+	// A slot whose predecessor still serves waits for a hold too. Counting it would let the holds discard each other.
+	for r := range s.Config.ListSlotRevisions() {
+		if s.FindUnreadySlot(store.ReadinessUnassigned, r) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // yieldsToMissingReplicas reports whether missing replicas are placed before the vacant slot, whose predecessor still
@@ -77,7 +89,7 @@ func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID u
 	}
 	w := c.store.GetWorkerOf(predecessorID)
 	if !c.scheduler.AcceptsInSlot(w.CopyWithoutTask(predecessorID), r, c.store.FindTask(predecessorID).Slot) ||
-		len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
+		w.Tasks.Len() >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
 		return nil
 	}
 	return w
@@ -131,7 +143,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		cause = store.DeferCause(t.Cause)
 	}
 	vacant := current.Vacate(cause)
-	c.revisions.recordProgress(s, current, false)
+	c.revisions.rules.recordProgress(s, *current, false)
 	c.store.Queues.Enqueue(s)
 	switch {
 	case current.PredecessorID == t.ID:
@@ -169,7 +181,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		next := *current
 		next.PredecessorID, next.AwaitedTaskID = 0, predecessor.ID
 		c.store.WriteSlot(s, t.Slot, next.Settle())
-		if c.store.GetWorkerOf(predecessor.ID).IsEvictedOrInoperable() {
+		if c.store.IsEvictedOrBypassed(c.store.GetWorkerOf(predecessor.ID)) {
 			c.tasks.releaseAwaitingSlot(predecessor)
 			c.endHold(s, t)
 		}
@@ -182,7 +194,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 // canStopPredecessor repeats the checks with which the rollout took a slot, without counting that slot as unready.
 func (c *rolloutController) canStopPredecessor(s *store.Service, sl *store.Slot) bool {
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
-	mayDisplace := hasUnplacedReplicas(s) && store.GetWorkerIndex(sl.TaskID) != store.GetWorkerIndex(sl.PredecessorID) &&
+	mayDisplace := c.hasUnplacedReplicas(s) && store.GetWorkerIndex(sl.TaskID) != store.GetWorkerIndex(sl.PredecessorID) &&
 		!c.gainsNothingByStop(s, c.store.FindTask(sl.PredecessorID))
 	return !mayDisplace && s.Rollout.IsActive() && s.Rollout.WaitsFor(sl) && c.findUnreadyOutdatedSlot(s) == 0 && c.canStopReadyTask(s, 1)
 }

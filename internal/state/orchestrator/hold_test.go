@@ -139,6 +139,24 @@ func TestHoldsBesideMissingReplicasAreNotRepeatedWithoutEnd(t *testing.T) {
 	s.requireCounts(s.countImages(), map[string]int{"v2": 11})
 }
 
+// Only some of the holds fit on the new worker. The rollout must see that the service is blocked when it takes a slot again.
+func TestHoldsOnAWorkerWithoutRoomForAllAreNotRepeatedWithoutEnd(t *testing.T) {
+	for _, available := range []*budget{&blockBudget, &tinyBudget} {
+		s, service := newSimulation(t), makeServiceSpec("web", "v1", 3)
+		s.addWorkers(0, 2, func(_ int, worker *api.WorkerSpec) {
+			worker.Runtime, worker.CpuMillis = api.Runtime_RUNTIME_CONTAINER, 3000
+		})
+		service.Task.UnresolvedImage, service.Task.CpuMillis, service.Update = true, 1000, &api.UpdatePolicy{Parallelism: new(uint32(0))}
+		service.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-0"}}
+		s.deployService(service)
+		s.runUntilSettled()
+		s.budget, service.Task.Image, service.Task.CpuMillis, service.Placement = available, "v2", 1500, nil
+		s.deployService(service)
+		s.runUntilSettled()
+		s.requireCounts(s.countImages(), map[string]int{"v2": 3})
+	}
+}
+
 func TestHoldsYieldCapacityToMissingReplicas(t *testing.T) {
 	s := newContainerSimulation(t, 2)
 	// Two jobs reserve all CPU of worker-0. The exit of the first frees enough for one task of db.
@@ -167,4 +185,20 @@ func TestHoldsYieldCapacityToMissingReplicas(t *testing.T) {
 	s.runUntilSettled()
 	s.requireAssigned(0, "v2 v2")
 	s.requireAssigned(1, "v1 v1 v1 v1")
+}
+
+func TestHoldsThatCompeteForAnotherWorkerDoNotDiscardEachOther(t *testing.T) {
+	s, service := newContainerSimulation(t, 2), makeServiceSpec("web", "v1", 3)
+	service.Task.UnresolvedImage, service.Task.CpuMillis = true, 10_000
+	service.Update = &api.UpdatePolicy{Parallelism: new(uint32(0))}
+	s.setAvailability("worker-1", pause)
+	s.deployService(service)
+	s.runUntilSettled()
+	s.setAvailability("worker-1", active)
+
+	// Two successors fit on worker-1, and the third fits on worker-0 once the others have left.
+	service.Task.Image, service.Task.CpuMillis = "v2", 16_000
+	s.deployService(service)
+	s.runUntilSettled()
+	s.requireCounts(s.countImages(), map[string]int{"v2": 3})
 }

@@ -2,27 +2,37 @@ package orchestrator
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-const (
-	// level1BusyBlockCount is the number of blocks, from one with a command on, in which the backlog gets the smaller budget.
-	level1BusyBlockCount = 8
-	// level1MaxVersion stands for the versions of the services that were removed at feature level 1, which kept no record.
-	level1MaxVersion = 1_000_000_000
-)
+// selectRules gives each controller the rules of the store's feature level. A type of level 1 embeds the controller whose
+// methods it replaces, and its comments say how that level differs.
+func (o *Orchestrator) selectRules() {
+	if o.store.IsLevel1() {
+		o.rules, o.workers.rules, o.replicas.rules = level1Operations{o}, level1Workers{&o.workers}, level1Replicas{&o.replicas}
+		o.rollouts.rules, o.tasks.rules, o.revisions.rules = level1Rollouts{&o.rollouts}, level1Tasks{&o.tasks}, level1Revisions{&o.revisions}
+		return
+	}
+	o.rules, o.workers.rules, o.replicas.rules = o, &o.workers, &o.replicas
+	o.rollouts.rules, o.tasks.rules, o.revisions.rules = &o.rollouts, &o.tasks, &o.revisions
+}
 
-// migrateLevel1 adapts the records of feature level 1 to level 2.
-func (o *Orchestrator) migrateLevel1() {
+// level1MaxVersion stands for the versions of the services that were removed at feature level 1, which kept no record.
+const level1MaxVersion = 1_000_000_000
+
+// migrateLevel1 adapts the records to level 2 if the store has just left feature level 1.
+func (o *Orchestrator) migrateLevel1(previousLevel uint32) {
+	if previousLevel > 1 || o.store.IsLevel1() {
+		return
+	}
 	o.store.Level1BusyBlocks = 0
 	if o.store.ServiceSequence > uint64(o.store.ServicesByName.Len()) {
 		o.store.RemovedServiceVersion = level1MaxVersion
 	}
 	for index := range o.store.WorkerSets.All.All() {
-		if w := o.store.Workers.Get(index); slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return t.Lost != w.Down }) {
+		if w := o.store.Workers.Get(index); w.Tasks.ContainsFunc(func(t *store.Task) bool { return t.Lost != w.Down }) {
 			next := w.WorkerStatus
 			next.ReconcileCause = cmp.Or(w.ReconcileCause, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()})
 			o.store.SetWorkerStatus(o.store.EditWorker(index), next)
@@ -72,16 +82,4 @@ func (o *Orchestrator) migrateLevel1Service(s *store.Service) {
 		}
 		o.store.WriteSlot(s, index+1, &next)
 	}
-}
-
-// countLevel1BusyBlock is updateBusyPeriod at feature level 1, which counts blocks instead of time.
-func (o *Orchestrator) countLevel1BusyBlock() bool {
-	if o.work.commandCount > 0 {
-		o.store.Level1BusyBlocks = level1BusyBlockCount
-	}
-	if o.store.Level1BusyBlocks == 0 {
-		return false
-	}
-	o.store.Level1BusyBlocks--
-	return true
 }

@@ -11,14 +11,13 @@ import (
 // RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and
 // EndBlock.
 func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
-	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3
+	previousLevel, reachesLevel3 := o.store.FeatureLevel, o.store.IsBelowLevel3() && level >= 3
 	if reachesLevel3 {
 		o.store.UnblockServices()
 	}
 	o.store.FeatureLevel = level
-	if reachesLevel2 {
-		o.migrateLevel1()
-	}
+	o.selectRules()
+	o.migrateLevel1(previousLevel)
 	if reachesLevel3 {
 		o.store.MigrateLevel2Directory()
 		o.migrateLevel2()
@@ -66,7 +65,7 @@ func (o *Orchestrator) migrateLevel2() {
 func (o *Orchestrator) migrateLevel2RemovedSlots(s *store.Service) {
 	highestSlot := findHighestSlot(s)
 	// Later calls replace the locations of earlier ones, so the tasks come in the order of their IDs.
-	tasks := slices.Clone(s.Stopped.List())
+	tasks := s.Stopped.List()
 	for _, exit := range s.Exits {
 		if exit.GetExitCode() >= 0 {
 			tasks = append(tasks, store.StoppedTask{ID: exit.GetId(), Slot: exit.GetSlot()})
@@ -138,3 +137,10 @@ func (c *rolloutController) endLevel2Hold(s *store.Service, t *store.Task, cause
 		Rollout: current.Rollout,
 	})
 }
+
+// level2BlockBudget is blockBudget below level 3.
+var level2BlockBudget = func() budget {
+	earlier := blockBudget
+	earlier.foreground, earlier.busyBacklog, earlier.backlogQuantum = 1536*taskChangeCost, 256*taskChangeCost, 96*taskChangeCost
+	return earlier
+}()

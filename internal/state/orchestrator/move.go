@@ -55,9 +55,8 @@ func (c *replicaController) advanceRebalance(s *store.Service) {
 
 func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, current *store.Slot) {
 	c.store.Block.Cost += store.SlotWriteCost
-	// The replacement of a task that cannot become ready would hold the disruption budget for good.
 	r, t := s.GetSlotRevision(current), c.store.FindTask(current.TaskID)
-	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || (!t.IsReady() && !c.store.IsLevel1()) || isPinned(c.store, t) {
+	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || !c.rules.mayRebalance(t) {
 		return
 	}
 	source := c.store.GetWorkerOf(current.TaskID)
@@ -75,4 +74,10 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 		c.rollouts.startSuccessor(s, number, *next, target)
 		s.Scan.Moved, s.Scan.ResumeClockMs = true, c.store.ClockMs+rebalanceIntervalMs
 	}
+}
+
+// mayRebalance reports whether a rebalance may move t. The replacement of a task that cannot become ready would hold the
+// disruption budget for good.
+func (c *replicaController) mayRebalance(t *store.Task) bool {
+	return t.IsReady() && !isPinned(c.store, t)
 }

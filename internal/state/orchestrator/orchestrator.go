@@ -13,7 +13,7 @@
 //	revisionController  the desired spec and replica count (revision.go, resize.go)
 //
 // volumes.go has the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
-// branches on Store.IsLevel1 and Store.IsBelowLevel3.
+// branches on Store.IsBelowLevel3. rules.go lists the methods that an earlier level replaces.
 package orchestrator
 
 import (
@@ -34,6 +34,7 @@ type Orchestrator struct {
 	scheduler scheduler.Scheduler
 	// signer is that of the command that is executing.
 	signer string
+	rules  operationRules
 
 	// Each of these uses only those that precede it.
 	effects   effectRecorder
@@ -73,6 +74,7 @@ func (o *Orchestrator) connectControllers() {
 	o.rollouts = rolloutController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks}
 	o.replicas = replicaController{store: st, scheduler: sc, work: work, tasks: tasks, rollouts: &o.rollouts}
 	o.workers = workerController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks, replicas: &o.replicas}
+	o.selectRules()
 }
 
 // BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
@@ -85,7 +87,7 @@ func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 		o.store.TimeMs, o.store.ClockMs = clusterTimeMs, o.store.ClockMs+stepMs
 		o.workers.refillEvictionCredit(stepMs)
 		if hasManagerOutageEnded && o.store.EvictionQueue.Len() > 0 || o.store.AreEvictionsPaused() {
-			o.workers.beginRecovery()
+			o.workers.rules.beginRecovery()
 		}
 	}
 }
@@ -93,17 +95,25 @@ func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 // EndBlock fires the timers, and reconciles within the block's budget. It adds jobs that update the assignments tree,
 // and write a self-delimiting encoding of everything that the block wrote to hasher, which must not fail.
 func (o *Orchestrator) EndBlock(jobs *parallel.Group, hasher io.Writer) Effects {
-	return o.endBlock(jobs, hasher, &blockBudget)
+	return o.endBlock(jobs, hasher, getBlockBudget(o.store))
+}
+
+func getBlockBudget(st *store.Store) *budget {
+	if st.IsBelowLevel3() {
+		return &level2BlockBudget
+	}
+	return &blockBudget
 }
 
 func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, available *budget) Effects {
 	o.work.budget = available
+	o.store.Log.Flush(jobs, hasher)
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
 	o.workers.checkTimeouts()
 	o.rollouts.endHolds()
 	o.fireTimers()
-	o.reconcileServices()
+	o.reconcileServices(func() { o.store.Log.Flush(jobs, hasher) })
 
 	effects := Effects{ChangedWorkers: o.store.SealBlock(jobs, hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
 	o.scheduler.ReleaseMemory()
@@ -122,15 +132,13 @@ func (o *Orchestrator) HasWork() bool {
 // used after the backup, and keeps every assignment, so that no task restarts.
 func (o *Orchestrator) PrepareRestore() {
 	o.store.TaskSequence += restoreSequenceStep
-	o.workers.beginRestoreRecovery()
+	o.workers.rules.beginRestoreRecovery()
 }
 
 // BeginCommand names the signer of the operations that follow, for the causes of their task changes.
-func (o *Orchestrator) BeginCommand(signer string) {
-	if !o.store.IsLevel1() {
-		o.signer = signer
-	}
-}
+func (o *Orchestrator) BeginCommand(signer string) { o.rules.setSigner(signer) }
+
+func (o *Orchestrator) setSigner(signer string) { o.signer = signer }
 
 // acceptCommand adds a command's allowance to the budget, and returns the cause of its direct effects.
 func (o *Orchestrator) acceptCommand(commandID certificate.Hash) *api.Cause {

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"math"
 
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -10,15 +11,17 @@ import (
 // budget. What they leave undone joins the backlog, a persistent round-robin queue with a budget of its own, as do
 // the services that status updates, timers and evictions changed.
 
-func (o *Orchestrator) reconcileServices() {
+// reconcileServices runs both classes, and calls flushLog between them.
+func (o *Orchestrator) reconcileServices(flushLog func()) {
 	o.store.Block.Cost, o.store.Block.SearchCost = 0, 0
 	available := o.work.budget
 	fullShares := min(o.work.commandCount, available.fullShareCount)
 	allowance := fullShares*available.perCommand + (o.work.commandCount-fullShares)*available.perFurtherCommand
 	o.reconcileForeground(available.foreground + allowance)
+	flushLog()
 
-	limit, roundCount := available.idleBacklog*o.getBacklogFactor(), math.MaxInt
-	if o.updateBusyPeriod() {
+	limit, roundCount := available.idleBacklog*o.rules.getBacklogFactor(), math.MaxInt
+	if o.rules.updateBusyPeriod() {
 		limit, roundCount = min(available.idleBacklog, available.busyBacklog+allowance), busyRoundCount
 	}
 	o.reconcileBacklog(max(limit, o.store.Block.Cost+available.busyBacklog), roundCount)
@@ -27,17 +30,11 @@ func (o *Orchestrator) reconcileServices() {
 // getBacklogFactor lets the blocks of a large fleet without commands grow, so that each assignment update carries more
 // changes.
 func (o *Orchestrator) getBacklogFactor() int {
-	if o.store.IsLevel1() {
-		return 1
-	}
 	return min(max(o.store.Workers.Len()/workersPerBacklogFactor, 1), maxBacklogFactor)
 }
 
 // updateBusyPeriod reports whether this block or a recent one had a command.
 func (o *Orchestrator) updateBusyPeriod() bool {
-	if o.store.IsLevel1() {
-		return o.countLevel1BusyBlock()
-	}
 	if o.work.commandCount > 0 {
 		o.store.BusyUntilClockMs = o.store.ClockMs + busyPeriodMs
 	}
@@ -51,7 +48,10 @@ func (o *Orchestrator) reconcileForeground(limit int) {
 	remaining := o.work.foregroundServices
 	for quantum := o.work.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
-		for _, changed := range remaining {
+		for position, changed := range remaining {
+			if position%store.PrefetchBatchSize == 0 && o.store.Block.Cost < limit {
+				o.prefetchForeground(remaining[position:])
+			}
 			if s := o.store.EditService(changed.index); o.store.Block.Cost >= limit || changed.isBehind && quantum > o.work.budget.backlogQuantum {
 				o.store.Queues.Enqueue(s)
 			} else if !o.reconcileService(s, min(o.store.Block.Cost+quantum, limit)) {
@@ -66,13 +66,34 @@ func (o *Orchestrator) reconcileForeground(limit int) {
 func (o *Orchestrator) reconcileBacklog(limit, roundCount int) {
 	for o.workers.wakeWaiters(); o.store.Queues.Backlog.Len() > 0 && o.store.Block.Cost < limit && roundCount > 0; o.workers.wakeWaiters() {
 		roundCount--
-		for count := o.store.Queues.Backlog.Len(); count > 0 && o.store.Block.Cost < limit; count-- {
+		for turn, count := 0, o.store.Queues.Backlog.Len(); turn < count && o.store.Block.Cost < limit; turn++ {
+			if turn%store.PrefetchBatchSize == 0 {
+				o.prefetchBacklog()
+			}
 			_, index, _ := o.store.Queues.Backlog.Min()
 			if s := o.store.EditService(index); !o.reconcileService(s, o.store.Block.Cost+o.work.budget.backlogQuantum) {
 				o.store.Queues.Enqueue(s)
 			}
 		}
 	}
+}
+
+// prefetchForeground prepares the turns of the first services.
+func (o *Orchestrator) prefetchForeground(services []foregroundService) {
+	indexes := make([]uint32, 0, store.PrefetchBatchSize)
+	for _, changed := range services[:min(len(services), cap(indexes))] {
+		indexes = append(indexes, changed.index)
+	}
+	o.store.PrefetchTurns(indexes)
+}
+
+// prefetchBacklog prepares the turns of the first services of the backlog.
+func (o *Orchestrator) prefetchBacklog() {
+	indexes := make([]uint32, min(o.store.Queues.Backlog.Len(), store.PrefetchBatchSize), store.PrefetchBatchSize)
+	for position := range indexes {
+		_, indexes[position], _ = o.store.Queues.Backlog.GetAt(position)
+	}
+	o.store.PrefetchTurns(indexes)
 }
 
 // reconcileService runs the steps of a service until block.spent reaches limit, and reports whether all finished.
@@ -90,6 +111,11 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 		o.replicas.fillGlobalSlots(s)
 	default:
 		o.replicas.removeExcessSlots(s)
+		if o.hasCommandBehindBatch(s) && !o.store.IsBelowLevel3() {
+			// A batch can take many turns, and must not delay a drain or a new replica until it is full.
+			o.replicas.moveDisplacedTasks(s)
+			o.replicas.fillSlots(s)
+		}
 		o.rollouts.advanceRollout(s)
 		o.replicas.moveDisplacedTasks(s)
 		o.replicas.releaseDueRestarts(s)
@@ -104,9 +130,29 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 	return finished
 }
 
+// hasCommandBehindBatch reports whether s is filling a batch while a command waits for a move or a placement.
+//
+// Only such work may precede the rollout, because it ends. fillSlots also resets Service.Blocked, and a rollout that never
+// saw that flag would repeat a canceled hold without end.
+func (o *Orchestrator) hasCommandBehindBatch(s *store.Service) bool {
+	if !s.Rollout.IsActive() || s.Rollout.Stage != store.StageScanning {
+		return false
+	}
+	if o.store.ClockMs >= s.Rollout.ProgressClockMs+spec.GetProgressDeadlineMs(s.GetRolloutPolicy()) {
+		// The rollout may fail in this turn, and restore a spec with fewer replicas or disruptions.
+		return false
+	}
+	for _, phase := range [...]store.Phase{store.PhaseDisplaced, store.PhaseVacant} {
+		if _, first := s.FindFirstSlot(phase); first != nil && store.IsDirect(first.Cause) {
+			return true
+		}
+	}
+	return s.GetMissingCount() > 0 && store.IsDirect(s.Resizes[0].Cause)
+}
+
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.
 func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
-	dueTimes := [3]int64{o.rollouts.getRolloutWakeTime(s)}
+	dueTimes := [3]int64{o.rollouts.rules.getRolloutWakeTime(s)}
 	if s.Scan.Cause != nil {
 		dueTimes[1] = s.Scan.ResumeClockMs
 	}

@@ -1,8 +1,6 @@
 package orchestrator
 
 import (
-	"slices"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/store"
@@ -18,6 +16,7 @@ type workerController struct {
 	revisions *revisionController
 	tasks     *taskController
 	replicas  *replicaController
+	rules     workerRules
 }
 
 // reconcileChangedWorkers reconciles the workers that this block's commands changed, and then those of earlier blocks.
@@ -37,55 +36,60 @@ func (c *workerController) reconcileChangedWorkers() {
 // reconcileWorker brings the slots of a worker's tasks in line with its status. It depends only on that status,
 // so one reconciliation covers any number of changes.
 func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
-	c.store.Block.Cost += store.SlotWriteCost + len(w.Tasks)*slotReadCost
+	c.store.Block.Cost += store.SlotWriteCost + w.Tasks.Len()*slotReadCost
+	c.store.PrefetchWorkerTasks(w)
 	c.replicas.reconcileGlobalSlots(w, cause)
-	for _, t := range slices.Clone(w.Tasks) {
-		t = c.updateLostFlag(w, t)
+	for _, t := range w.Tasks.Collect() {
+		t = c.rules.updateLostFlag(w, t)
 		switch s := c.store.FindService(t.Template.ServiceID); {
 		case t.IsStopping():
-			if w.IsEvictedOrInoperable() {
+			if c.store.IsEvictedOrBypassed(w) {
 				c.tasks.releaseAwaitingSlot(t)
 			}
-		case !w.IsOperable() && !t.Started:
+		case c.store.IsBypassed(w) && !t.Started:
 			// cause may be a command, such as an activation, that only shares this reconciliation.
 			c.tasks.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.Template.Global:
 		case w.Relabeled && !s.Config.Placement.Admits(w.Terms):
 			c.reconcileExcludedTask(w, t, cause)
 		default:
-			c.reconcileTask(w, t, cause)
+			c.rules.reconcileTask(w, t, cause)
 		}
 	}
 	if w.Relabeled {
 		c.store.MatchWaitGroups(w)
 	}
-	// Labels decide whether a slot inherits a volume on w. A task with discarded data restricts only while w can act.
-	if w.Relabeled || slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return t.DataDiscarded }) {
+	// Labels decide whether a slot inherits a volume on w. Whether w can act decides how its tasks restrict their slots,
+	// which may be waiting for another worker.
+	if w.Relabeled || (c.store.Volumes.HasUsers() && w.Tasks.ContainsFunc(c.store.UsesData)) {
 		c.store.Block.HasAffinityChange = true
 	}
 	next := w.WorkerStatus
-	next.ReconcileCause, next.Relabeled = nil, false
-	if !w.IsDraining() {
-		next.DrainCause = nil
-	} else if w.DrainCause == nil && !c.store.IsLevel1() {
-		next.DrainCause = store.DeferCause(cause)
-	}
+	next.ReconcileCause, next.DrainCause, next.Relabeled = nil, c.rules.getDrainCause(w, cause), false
 	c.store.SetWorkerStatus(w, next)
 	c.store.MarkFreed(w)
 }
 
+// getDrainCause returns the DrainCause of w after a reconciliation for cause.
+func (c *workerController) getDrainCause(w *store.Worker, cause *api.Cause) *api.Cause {
+	switch {
+	case !w.IsDraining():
+		return nil
+	case w.DrainCause != nil:
+		return w.DrainCause
+	}
+	return store.DeferCause(cause)
+}
+
 // updateLostFlag makes a task lost while its worker is down, and returns its current record.
 func (c *workerController) updateLostFlag(w *store.Worker, t *store.Task) *store.Task {
-	if c.store.IsLevel1() {
-		return t
-	}
 	t = c.store.FindTask(t.ID)
-	if lost := w.Down || !w.IsOperable() && t.IsStopping(); t.Lost != lost {
+	if lost := w.Down || (c.store.IsBypassed(w) && t.IsStopping()); t.Lost != lost {
 		t = c.tasks.setLostFlag(t, lost)
 		c.revisions.wakeRollout(c.store.EditServiceOf(t))
 	}
 	if sl := c.store.FindService(t.Template.ServiceID).GetSlot(t.Slot); t.IsServing() && sl.Phase != store.PhaseSteady {
-		c.tasks.completeSlot(c.store.EditServiceOf(t), t)
+		c.tasks.rules.completeSlot(c.store.EditServiceOf(t), t)
 	}
 	return t
 }
@@ -96,9 +100,9 @@ func (c *workerController) reconcileExcludedTask(w *store.Worker, t *store.Task,
 	switch s := c.store.EditServiceOf(t); {
 	case s.Config.ResolveRevision(t.Revision).Placement.Admits(w.Terms):
 		c.revisions.revisitSlot(s, t.Slot, cause)
-		c.reconcileTask(w, t, cause)
-	case t.IsServing() && c.tasks.isExcluded(w, t):
-		c.reconcileTask(w, t, cause)
+		c.rules.reconcileTask(w, t, cause)
+	case t.IsServing() && c.tasks.rules.isExcluded(w, t):
+		c.rules.reconcileTask(w, t, cause)
 	default:
 		c.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_CONSTRAINT_VIOLATED)
 	}
@@ -106,24 +110,21 @@ func (c *workerController) reconcileExcludedTask(w *store.Worker, t *store.Task,
 
 // reconcileTask reconciles an assigned task of a replicated service.
 func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *api.Cause) {
-	if c.store.IsLevel1() && t.Lost != w.Evicted {
-		c.tasks.setLostFlag(t, w.Evicted)
-	}
 	s := c.store.FindService(t.Template.ServiceID)
 	current := s.GetSlot(t.Slot)
 	next, reinstates, usesData := *current, false, c.store.UsesData(t)
 	// A task that uses data outlasts an eviction, and moves only if its data can follow and its stop can be confirmed.
 	isEvicted := w.Evicted && !usesData
 	isMovable := !usesData || (!isPinned(c.store, t) && w.CanAct())
-	mustMove := isMovable && (w.IsDraining() || c.tasks.isExcluded(w, t))
+	mustMove := isMovable && (w.IsDraining() || c.tasks.rules.isExcluded(w, t))
 	hasPredecessor := current.PredecessorID != 0 || current.AwaitedTaskID != 0
 	switch isCurrent := current.TaskID == t.ID; {
-	case isCurrent && (isEvicted || mustMove) && (hasPredecessor || c.canMoveAtOnce(s, w, t)):
+	case isCurrent && (isEvicted || mustMove) && (hasPredecessor || c.rules.canMoveAtOnce(s, w, t)):
 		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
 		// keeps a task that never becomes ready from blocking a drain.
 		c.tasks.stopTask(t.ID, cause, reasonOfWorker)
 		next = *current.Vacate(cause)
-		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.shouldReinstate(s, &next)
+		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.rules.shouldReinstate(s, next)
 	case isCurrent && isEvicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.Demote(cause)
@@ -134,9 +135,9 @@ func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *
 		next = *current.Settle()
 	case !isCurrent && isEvicted && current.Phase == store.PhaseFinished:
 		next = *current.Vacate(cause)
-	case !isCurrent && w.Evicted && (current.Moving || current.Phase == store.PhaseVacant && !current.Exempt && !c.store.IsLevel1()):
+	case !isCurrent && w.Evicted && (current.Moving || (current.Phase == store.PhaseVacant && !current.Exempt)):
 		next.Moving, next.Exempt = false, current.Phase == store.PhaseVacant
-	case !isCurrent && c.shouldReinstate(s, current):
+	case !isCurrent && c.rules.shouldReinstate(s, *current):
 		reinstates = true
 	default:
 		return
@@ -146,7 +147,7 @@ func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *
 		next = *c.tasks.reinstate(&next)
 	}
 	c.store.WriteSlot(s, t.Slot, &next)
-	if reinstates && !c.store.IsLevel1() && c.tasks.isOutdated(s, next.TaskID) {
+	if reinstates && c.tasks.isOutdated(s, next.TaskID) {
 		c.revisions.revisitSlot(s, t.Slot, cause)
 	}
 	c.work.scheduleService(s, cause)
@@ -154,12 +155,12 @@ func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *
 
 // canMoveAtOnce reports whether t, on the draining worker w, is unready and has another worker to go to.
 func (c *workerController) canMoveAtOnce(s *store.Service, w *store.Worker, t *store.Task) bool {
-	return !c.store.IsLevel1() && !w.Down && !t.IsReady() && c.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
+	return !w.Down && !t.IsReady() && c.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
 }
 
 // shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has
 // ended. An outdated one does too if no replacement has been placed; a rollout then replaces it as the policy says.
-func (c *workerController) shouldReinstate(s *store.Service, sl *store.Slot) bool {
-	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(sl)) && !s.Removed && !c.store.IsLevel1()
-	return c.tasks.canReinstate(sl) && (isUnplacedMove || !c.tasks.isOutdated(s, sl.PredecessorID))
+func (c *workerController) shouldReinstate(s *store.Service, sl store.Slot) bool {
+	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(&sl)) && !s.Removed
+	return c.tasks.canReinstate(&sl) && (isUnplacedMove || !c.tasks.isOutdated(s, sl.PredecessorID))
 }

@@ -7,9 +7,6 @@ import (
 
 // beginRecovery gives every worker that is down a full grace period from now.
 func (c *workerController) beginRecovery() {
-	if c.store.IsLevel1() {
-		return
-	}
 	if !c.store.IsRecovering() {
 		c.store.Recovery.GraceMs = store.RecoveryGraceMs
 	}
@@ -18,10 +15,8 @@ func (c *workerController) beginRecovery() {
 
 // beginRestoreRecovery allows for the time that it takes to point each worker at the restored cluster.
 func (c *workerController) beginRestoreRecovery() {
-	if !c.store.IsLevel1() {
-		c.store.Recovery = store.Recovery{
-			StartClockMs: c.store.ClockMs + store.RecoveryGraceMs, EndClockMs: c.store.ClockMs + restoreGraceMs, GraceMs: restoreGraceMs,
-		}
+	c.store.Recovery = store.Recovery{
+		StartClockMs: c.store.ClockMs + store.RecoveryGraceMs, EndClockMs: c.store.ClockMs + restoreGraceMs, GraceMs: restoreGraceMs,
 	}
 }
 
@@ -32,7 +27,7 @@ func (c *workerController) recordReturn(returning *store.Worker) {
 	if isAffected {
 		c.store.Recovery.EndClockMs = c.store.ClockMs + c.store.Recovery.GraceMs
 	}
-	if c.store.IsLevel1() || c.store.Totals.DownWorkers == 1 || isAffected && !returning.Evicted {
+	if c.store.Totals.DownWorkers == 1 || (isAffected && !returning.Evicted) {
 		return
 	}
 	var peers []*store.Worker
@@ -43,7 +38,7 @@ func (c *workerController) recordReturn(returning *store.Worker) {
 		}
 	}
 	for _, w := range peers {
-		c.beginRecovery()
+		c.rules.beginRecovery()
 		if w.Evicted {
 			// The reconciliation cancels each replacement that has found no worker so far.
 			next := w.WorkerStatus

@@ -14,9 +14,8 @@ func (c *revisionController) setReplicas(s *store.Service, replicas uint32, caus
 	if replicas == s.Replicas {
 		return false
 	}
-	if replicas == 0 && !c.store.IsLevel1() {
-		// No task will be left to show that the revision works.
-		s.Proven = s.Proven || c.evaluateRevision(s) == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
+	if replicas == 0 {
+		c.rules.recordProof(s)
 	}
 	c.store.Totals.Replicas += int(replicas) - int(s.Replicas)
 	s.Replicas, s.Rollout.Replicas = replicas, min(s.Rollout.Replicas, replicas)
@@ -37,6 +36,11 @@ func (c *revisionController) setReplicas(s *store.Service, replicas uint32, caus
 	}
 	s.Resizes = path
 	return true
+}
+
+// recordProof records whether the current revision works, before s loses the tasks that show it.
+func (c *revisionController) recordProof(s *store.Service) {
+	s.Proven = s.Proven || c.evaluateRevision(s) == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
 }
 
 // finishResizeStep drops the first resize once its target is reached.

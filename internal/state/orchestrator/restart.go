@@ -13,7 +13,7 @@ import (
 func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *store.RestartState, exitCode int32) (*store.RestartState, store.Phase) {
 	policy, next := s.Config.Spec.GetRestart(), store.RestartState{WindowClockMs: o.store.ClockMs}
 	isCurrent := t.Template.RunsLike(s.Config.Template)
-	if previous != nil && (isCurrent || !o.store.IsLevel1()) {
+	if previous != nil {
 		next = *previous
 	}
 	next.ExitRollout = s.Rollout.Number * uint32(store.CountIf(isCurrent))
@@ -23,9 +23,7 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 	if t.HasBeenReady() && o.store.ClockMs-t.RunningClockMs >= backoffResetMs {
 		next.ConsecutiveExits = 0
 	}
-	if !o.store.IsLevel1() {
-		recordOutcome(&next, store.GetWorkerIndex(t.ID), exitCode)
-	}
+	recordOutcome(&next, store.GetWorkerIndex(t.ID), exitCode)
 	if condition := policy.GetCondition(); condition == api.RestartCondition_RESTART_CONDITION_NONE ||
 		condition == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && exitCode == 0 ||
 		policy.GetMaxAttempts() != 0 && next.WindowAttempts >= policy.GetMaxAttempts() {

@@ -13,6 +13,7 @@ import (
 type revisionController struct {
 	store *store.Store
 	work  *workQueue
+	rules revisionRules
 }
 
 // hasSlotsOf reports whether a slot, or a predecessor that a slot may reinstate, has a revision other than the oldest.
@@ -32,8 +33,9 @@ func listRetainedRevisions(s *store.Service) []*store.ParsedRevision {
 	return retained
 }
 
-// addRevision makes nextSpec the current spec. If that replaces tasks, the caller starts a rollout.
-func (c *revisionController) addRevision(s *store.Service, nextSpec *api.ServiceSpec, isRollback bool, cause *api.Cause) {
+// appendRevision returns a copy of the config of s in which nextSpec is the current spec. It has the workers of a global
+// service scanned if their slots may change.
+func (c *revisionController) appendRevision(s *store.Service, nextSpec *api.ServiceSpec, cause *api.Cause) *store.ServiceConfig {
 	previous := s.Config
 	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || s.PhaseCounts[store.PhaseUnplaced] > 0) {
 		s.Scan = store.Scan{Cause: cause}
@@ -45,11 +47,13 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 	}
 	next := *previous
 	next.ParsedRevision, next.Revisions = store.ParseRevision(s.ID, added), append(slices.Clip(kept), added)
-	if c.store.IsLevel1() {
-		next.Fallback, s.LastFailure = selectLevel1Fallback(s, nextSpec, isRollback), ""
-		c.store.SetConfig(s, &next)
-		return
-	}
+	return &next
+}
+
+// addRevision makes nextSpec the current spec. If that replaces tasks, the caller starts a rollout.
+func (c *revisionController) addRevision(s *store.Service, nextSpec *api.ServiceSpec, cause *api.Cause) {
+	previous, next := s.Config, c.appendRevision(s, nextSpec, cause)
+	kept := next.Revisions[:len(next.Revisions)-1]
 	replaced := &api.Revision{
 		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: kept[len(kept)-1].GetCreatedAtMs(), Outcome: c.evaluateRevision(s),
 	}
@@ -64,7 +68,7 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 		}
 		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(s), false, "", store.FailureEvent{}
 	}
-	c.store.SetConfig(s, &next)
+	c.store.SetConfig(s, next)
 	retryUnplacedSlots(c.store, s)
 }
 
@@ -140,17 +144,21 @@ func (c *revisionController) incrementVersion(s *store.Service) {
 	c.store.UpdateFootprint(s, false)
 }
 
-// startRollout supersedes any unfinished rollout by one from previous to the current spec.
-func (c *revisionController) startRollout(s *store.Service, previous *api.ServiceSpec, state api.RolloutState, cause *api.Cause) {
+// resetRollout replaces the rollout of s by one from previous to the current spec, at its first stage.
+func (c *revisionController) resetRollout(s *store.Service, previous *api.ServiceSpec, state api.RolloutState, cause *api.Cause) {
 	c.store.MarkPolicyChanged(s)
-	r, followsFailure := &s.Rollout, s.Rollout.IsPaused()
+	r := &s.Rollout
 	*r = store.Rollout{
 		Number: r.Number + 1, State: state, Stage: store.StageRepairing, Cause: cause, ProgressClockMs: c.store.ClockMs,
 		PlacementChanged: r.PlacementChanged || !store.RestrictsEqually(s.Config.Spec, previous),
 	}
-	if r.BatchRemaining = spec.GetBatchSize(s.GetRolloutPolicy()); c.store.IsLevel1() {
-		return
-	}
+	r.BatchRemaining = spec.GetBatchSize(s.GetRolloutPolicy())
+}
+
+// startRollout supersedes any unfinished rollout by one from previous to the current spec.
+func (c *revisionController) startRollout(s *store.Service, previous *api.ServiceSpec, state api.RolloutState, cause *api.Cause) {
+	r, followsFailure := &s.Rollout, s.Rollout.IsPaused()
+	c.resetRollout(s, previous, state, cause)
 	r.Replicas = s.Replicas
 	// A task that crashes soon after its start is ready for a moment, which must not let the update take further batches.
 	monitorMs, task, isNew := spec.GetMonitorMs(s.GetRolloutPolicy()), s.Config.Spec.GetTask(), store.ReplacesTasks(previous, s.Config.Spec)
@@ -177,7 +185,7 @@ func (c *revisionController) revisitSlot(s *store.Service, number uint32, cause 
 	case r.IsPaused():
 		return
 	case !r.IsActive():
-		c.startRollout(s, s.Config.Spec, api.RolloutState_ROLLOUT_STATE_UPDATING, store.DeferCause(cmp.Or(r.Cause, cause)))
+		c.rules.startRollout(s, s.Config.Spec, api.RolloutState_ROLLOUT_STATE_UPDATING, store.DeferCause(cmp.Or(r.Cause, cause)))
 	case r.Stage != store.StageRepairing:
 		r.Stage, r.Cursor = store.StageScanning, min(r.Cursor, uint64(number-1))
 	}
@@ -193,9 +201,9 @@ func (c *revisionController) wakeRollout(s *store.Service) {
 }
 
 // recordProgress notes that the task of sl has become ready or has exited, if sl is in the batch.
-func (c *revisionController) recordProgress(s *store.Service, sl *store.Slot, succeeded bool) {
-	if r := &s.Rollout; r.WaitsFor(sl) {
-		r.ProgressClockMs, r.HasReadyTask = c.store.ClockMs, r.HasReadyTask || succeeded && !c.store.IsLevel1()
+func (c *revisionController) recordProgress(s *store.Service, sl store.Slot, succeeded bool) {
+	if r := &s.Rollout; r.WaitsFor(&sl) {
+		r.ProgressClockMs, r.HasReadyTask = c.store.ClockMs, r.HasReadyTask || succeeded
 	}
 }
 
@@ -203,11 +211,11 @@ func (c *revisionController) recordProgress(s *store.Service, sl *store.Slot, su
 // replica count that came with an unfinished update, as far as the quota allows.
 func (c *revisionController) rollBack(s *store.Service, target *api.ServiceSpec, cause *api.Cause) {
 	previous := s.Config.Spec
-	c.addRevision(s, target, true, cause)
+	c.rules.addRevision(s, target, cause)
 	if replicas := s.FallbackReplicas; replicas != nil {
 		s.FallbackReplicas = nil
 		c.setReplicas(s, min(*replicas, s.Replicas+uint32(max(0, store.MaxTotalReplicas-c.store.CountReplicas()))), cause)
 	}
-	c.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
+	c.rules.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
 	c.work.scheduleService(s, cause)
 }

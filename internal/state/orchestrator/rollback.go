@@ -14,13 +14,7 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 	if err != nil {
 		return 0, err
 	}
-	number := operation.GetRevision()
-	if o.store.IsLevel1() {
-		number = cmp.Or(number, s.Config.Number-1)
-	} else {
-		secrets = preferWorkingSecrets(s.Config, secrets)
-	}
-	target, err := s.FindRollbackTarget(number)
+	target, secrets, err := o.rules.findRollbackTarget(s, operation.GetRevision(), secrets)
 	if err != nil {
 		return 0, err
 	}
@@ -29,10 +23,16 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 		return 0, err
 	}
 	s = o.store.EditService(s.GetIndex())
-	o.revisions.rollBack(s, next, o.acceptCommand(commandID))
+	o.revisions.rules.rollBack(s, next, o.acceptCommand(commandID))
 	o.revisions.incrementVersion(s)
 	o.store.PublishService(s)
 	return s.Version, nil
+}
+
+// findRollbackTarget returns the revision with number, or the default target if that is 0, and the resolver of its secrets.
+func (o *Orchestrator) findRollbackTarget(s *store.Service, number uint64, newest SecretResolver) (*api.Revision, SecretResolver, error) {
+	target, err := s.FindRollbackTarget(number)
+	return target, preferWorkingSecrets(s.Config, newest), err
 }
 
 // DiscardFallback makes the unfinished update of a service pause if it fails, instead of rolling back.

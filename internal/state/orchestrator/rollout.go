@@ -19,26 +19,25 @@ type rolloutController struct {
 	work      *workQueue
 	revisions *revisionController
 	tasks     *taskController
+	rules     rolloutRules
 }
 
 func (c *rolloutController) advanceRollout(s *store.Service) {
-	r := &s.Rollout
-	if !r.IsActive() || !c.work.hasBudget() {
-		return
+	if s.Rollout.IsActive() && c.work.hasBudget() {
+		c.rules.advanceActiveRollout(s)
 	}
-	if c.store.IsLevel1() {
-		c.advanceLevel1Rollout(s)
-		return
-	}
+}
+
+func (c *rolloutController) advanceActiveRollout(s *store.Service) {
 	c.repairSlots(s)
 	c.fillBatches(s)
 	switch {
-	case !c.work.hasBudget() || c.store.ClockMs < c.getRolloutWakeTime(s):
+	case !c.work.hasBudget() || c.store.ClockMs < c.rules.getRolloutWakeTime(s):
 	case awaitsReadiness(s):
 		c.failStalledRollout(s)
 		// A failure can change the number of slots, and a rollback must repair slots before they are filled.
 		c.work.endTurn()
-	case r.Stage == store.StageMonitoring:
+	case s.Rollout.Stage == store.StageMonitoring:
 		c.completeRollout(s)
 	}
 }
@@ -56,8 +55,6 @@ func (c *rolloutController) getRolloutWakeTime(s *store.Service) int64 {
 	switch {
 	case !r.IsActive():
 		return 0
-	case c.store.IsLevel1():
-		return r.ProgressClockMs + getLevel1WaitMs(s)
 	case awaitsReadiness(s):
 		return r.ProgressClockMs + spec.GetProgressDeadlineMs(policy)
 	case r.Stage != store.StageMonitoring:
@@ -71,14 +68,12 @@ func (c *rolloutController) getRolloutWakeTime(s *store.Service) int64 {
 
 // isMonitored reports whether the exit of t, the task of sl, counts against the active rollout: the first exit of each
 // updated slot does, until the rollout has completed.
-func (c *rolloutController) isMonitored(s *store.Service, t *store.Task, sl *store.Slot) bool {
+func isMonitored(s *store.Service, t *store.Task, sl *store.Slot) bool {
 	switch r := &s.Rollout; {
 	case !r.IsActive():
 		return false
 	case r.WaitsFor(sl):
 		return true
-	case c.store.IsLevel1():
-		return t.Rollout == r.Number && c.store.ClockMs-t.RunningClockMs <= getLevel1MonitorMs(s.GetRolloutPolicy())
 	default:
 		// A slot of a superseded revision with the same task spec is updated too, although the rollout passes over it.
 		return s.GetSlotRevision(sl) != s.Config.GetStableRevision() && t.Template.RunsLike(s.Config.Template) &&
@@ -94,9 +89,8 @@ func (c *rolloutController) countRolloutFailure(s *store.Service, description st
 }
 
 func (c *rolloutController) failStalledRollout(s *store.Service) {
-	deadline := stable.FormatDuration(spec.GetProgressDeadlineMs(s.GetRolloutPolicy()))
-	reason := fmt.Sprintf("no progress for %s: %s", deadline, c.explainStalledRollout(s))
-	if s.Tasks.Lost > 0 && c.store.AreEvictionsPaused() && !c.store.IsLevel1() {
+	reason := c.explainStalledRollout(s, c.explainUnreadySlot)
+	if s.Tasks.Lost > 0 && c.store.AreEvictionsPaused() {
 		// A rollback would wait for the same workers.
 		c.failRollout(s, reason+"; "+c.store.ExplainPausedEvictions(), nil)
 		return
@@ -119,56 +113,78 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 		return
 	}
 	message := fmt.Sprintf("revision %d failed, so the service returns to revision %d: %s", s.Config.Number, fallback.GetRevision(), reason)
-	c.revisions.rollBack(s, fallback.GetSpec(), store.DeferCause(r.Cause))
-	if r.Message = message; !c.store.IsLevel1() {
-		c.revisions.incrementVersion(s)
-	}
+	c.revisions.rules.rollBack(s, fallback.GetSpec(), store.DeferCause(r.Cause))
+	r.Message = message
+	c.rules.versionRollback(s)
 	c.effects.emitEvent("rollout.rollback", s.GetName(), message)
 }
 
+// versionRollback gives an automatic rollback a spec version, so that a compare-and-set with the failed one is rejected.
+func (c *rolloutController) versionRollback(s *store.Service) { c.revisions.incrementVersion(s) }
+
 func (c *rolloutController) completeRollout(s *store.Service) {
+	r := c.markCompleted(s)
+	hasFailed := 2*r.Failures > s.GetDesiredCount()
+	s.Rollout.Cause, s.FallbackReplicas = r.Cause, nil
+	s.Proven = s.Proven || ((r.HasReadyTask || s.GetUpdatedCount() > 0) && !hasFailed)
+	if s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
+		s.Scan = store.Scan{Cause: r.Cause}
+		c.store.Queues.Enqueue(s)
+	}
+	c.releaseEarlierRevisions(s, hasFailed)
+}
+
+// markCompleted replaces the active rollout of s by its outcome, and returns it.
+func (c *rolloutController) markCompleted(s *store.Service) store.Rollout {
 	c.store.MarkPolicyChanged(s)
-	r, next := s.Rollout, *s.Config
+	r := s.Rollout
 	s.Rollout = store.Rollout{Number: r.Number, State: api.RolloutState_ROLLOUT_STATE_COMPLETED, Message: r.Message, Batch: r.Batch}
 	if r.IsRollingBack() {
 		s.Rollout.State = api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
 	} else if r.Failures > 0 {
 		s.Rollout.Message = fmt.Sprintf("completed with %d failed tasks", r.Failures)
 	}
-	hasFailed := 2*r.Failures > s.GetDesiredCount() && !c.store.IsLevel1()
-	if !c.store.IsLevel1() {
-		s.Rollout.Cause, s.FallbackReplicas = r.Cause, nil
-		s.Proven = s.Proven || (r.HasReadyTask || s.GetUpdatedCount() > 0) && !hasFailed
-		if s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
-			s.Scan = store.Scan{Cause: r.Cause}
-			c.store.Queues.Enqueue(s)
-		}
-	}
-	if next.Fallback != nil || next.Retained != nil {
-		if !hasFailed {
-			next.Fallback = nil
-		}
-		next.Retained, s.RevisedSlots = nil, table.Set{}
-		c.store.SetConfig(s, &next)
-		retryUnplacedSlots(c.store, s)
-	}
 	c.effects.emitEvent("rollout.completed", s.GetName(), fmt.Sprintf("revision %d", s.Config.Number))
+	return r
 }
 
-// explainStalledRollout says what the first slot of the current batch waits for, or else an unready slot outside it.
-func (c *rolloutController) explainStalledRollout(s *store.Service) string {
+// releaseEarlierRevisions drops the revisions that s kept for its rollout.
+func (c *rolloutController) releaseEarlierRevisions(s *store.Service, keepsFallback bool) {
+	if s.Config.Fallback == nil && s.Config.Retained == nil {
+		return
+	}
+	next := *s.Config
+	if !keepsFallback {
+		next.Fallback = nil
+	}
+	next.Retained, s.RevisedSlots = nil, table.Set{}
+	c.store.SetConfig(s, &next)
+	retryUnplacedSlots(c.store, s)
+}
+
+// explainStalledRollout says what the first slot of the current batch waits for. Without such a slot, it asks explainOthers.
+func (c *rolloutController) explainStalledRollout(s *store.Service, explainOthers func(*store.Service) string) string {
+	prefix := fmt.Sprintf("no progress for %s: ", stable.FormatDuration(spec.GetProgressDeadlineMs(s.GetRolloutPolicy())))
 	for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseUnplaced)) {
 		if number := store.GetSlotNumber(key); s.Rollout.WaitsFor(s.GetSlot(number)) {
-			return c.scheduler.ExplainSlot(s, number)
+			return prefix + c.scheduler.ExplainSlot(s, number)
 		}
 	}
-	if key, found := s.UnreadySlots.Max(); found && !c.store.IsLevel1() {
-		number := store.GetSlotNumber(key)
-		reason := c.scheduler.ExplainSlot(s, number)
-		if id := s.GetSlot(number).TaskID; id != 0 {
-			reason = c.scheduler.ExplainUnreadyTask(c.store.FindTask(id))
-		}
-		return "unready replicas use up the update parallelism: " + reason
+	return prefix + explainOthers(s)
+}
+
+const defaultStallReason = "waiting for the scheduler"
+
+// explainUnreadySlot says what an unready slot outside the batch waits for.
+func (c *rolloutController) explainUnreadySlot(s *store.Service) string {
+	key, found := s.UnreadySlots.Max()
+	if !found {
+		return defaultStallReason
 	}
-	return "waiting for the scheduler"
+	number := store.GetSlotNumber(key)
+	reason := c.scheduler.ExplainSlot(s, number)
+	if id := s.GetSlot(number).TaskID; id != 0 {
+		reason = c.scheduler.ExplainUnreadyTask(c.store.FindTask(id))
+	}
+	return "unready replicas use up the update parallelism: " + reason
 }

@@ -16,11 +16,7 @@ type SecretResolver func(name string) (version uint64, digest []byte, found bool
 
 // DeployService creates a service or replaces its spec, and returns its spec version.
 func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.DeployService, secrets SecretResolver) (version uint64, err error) {
-	normalize := spec.NormalizeService
-	if o.store.IsLevel1() {
-		normalize = spec.NormalizeServiceAtLevel1
-	}
-	next, err := normalize(operation.GetSpec())
+	next, err := o.rules.normalizeService(operation.GetSpec())
 	if err != nil {
 		return 0, rejection.WrapInvalid(err)
 	}
@@ -44,12 +40,10 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		return created.Version, nil
 	}
 	s := o.store.EditService(existing.GetIndex())
-	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1()
+	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next)
 	revised, resized := o.updateSpec(s, next, cause), o.revisions.setReplicas(s, replicas, cause)
-	if resized && beginsUpdate {
-		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
-	} else if resized {
-		s.FallbackReplicas = nil
+	if resized {
+		o.rules.recordResize(s, previousReplicas, beginsUpdate)
 	}
 	if revised || resized {
 		o.revisions.incrementVersion(s)
@@ -58,6 +52,19 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	// A later deploy in this block must see the ingress ports.
 	o.store.PublishService(s)
 	return s.Version, nil
+}
+
+func (o *Orchestrator) normalizeService(service *api.ServiceSpec) (*api.ServiceSpec, error) {
+	return spec.NormalizeService(service)
+}
+
+// recordResize keeps previousReplicas for a rollback if the deploy that has changed that count also begins an update.
+func (o *Orchestrator) recordResize(s *store.Service, previousReplicas uint32, beginsUpdate bool) {
+	if beginsUpdate {
+		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
+	} else {
+		s.FallbackReplicas = nil
+	}
 }
 
 func checkWriteMode(operation *api.DeployService, existing *store.Service) error {
@@ -114,10 +121,10 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 func (o *Orchestrator) updateSpec(s *store.Service, next *api.ServiceSpec, cause *api.Cause) (changed bool) {
 	previous := s.Config.Spec
 	if changed = !next.EqualVT(previous); changed {
-		o.revisions.addRevision(s, next, false, cause)
+		o.revisions.rules.addRevision(s, next, cause)
 	}
 	if r := &s.Rollout; store.ReplacesTasks(previous, next) || r.IsPaused() {
-		o.revisions.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_UPDATING, cause)
+		o.revisions.rules.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_UPDATING, cause)
 	} else if !r.IsActive() {
 		r.State, r.Message = api.RolloutState_ROLLOUT_STATE_NONE, ""
 	}
@@ -167,15 +174,18 @@ func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.
 		s.Resizes = []store.Resize{{Cause: cause}}
 	}
 	s.Removed, s.Rollout, s.Scan = true, store.Rollout{Number: s.Rollout.Number + 1}, store.Scan{}
-	if !o.store.IsLevel1() {
-		o.store.RemovedServiceVersion = max(o.store.RemovedServiceVersion, s.Version)
-	}
+	o.rules.reserveVersions(s)
 	o.store.IndexName(s, true)
 	o.store.UpdateFootprint(s, false)
 	// The volume locations of s are orphaned from now on.
 	o.store.Block.HasAffinityChange = true
 	o.work.scheduleService(s, cause)
 	return nil
+}
+
+// reserveVersions keeps later services from reusing the versions of the removed service s.
+func (o *Orchestrator) reserveVersions(s *store.Service) {
+	o.store.RemovedServiceVersion = max(o.store.RemovedServiceVersion, s.Version)
 }
 
 // RebalanceService starts to move tasks, at a limited rate, to the workers that the scheduler would choose now.

@@ -20,10 +20,10 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 	switch {
 	case t == nil:
 	case statusUpdate.GetExited() && t.IsStopping():
-		o.recordStoppedTask(t)
+		o.rules.recordStoppedTask(t)
 		o.tasks.deleteStoppedTask(t.ID)
 	case statusUpdate.GetExited():
-		o.applyExit(t, statusUpdate)
+		o.rules.applyExit(o.deleteExitedTask(t, statusUpdate))
 	case t.Held:
 		if statusUpdate.GetPrepared() {
 			o.work.preparedTasks = append(o.work.preparedTasks, t.ID)
@@ -45,9 +45,9 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		if becameReady {
 			next.RunningClockMs = o.store.ClockMs
 		}
-		o.store.WriteTask(t, &next)
+		stored := o.store.WriteTask(t, &next)
 		if becameReady && !t.IsStopping() {
-			o.tasks.completeSlot(o.store.EditServiceOf(t), &next)
+			o.tasks.rules.completeSlot(o.store.EditServiceOf(t), stored)
 		}
 	}
 }
@@ -58,23 +58,38 @@ func mayHaveRun(statusUpdate *statepb.TaskStatusUpdate) bool {
 	return statusUpdate.GetStarted() || statusUpdate.GetHealthy() || statusUpdate.GetFailing() || statusUpdate.GetExitCode() > 0
 }
 
-// applyExit handles the exit of a task that was not told to stop.
-func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatusUpdate) {
-	s := o.store.EditServiceOf(t)
+// taskExit is the exit of a task that was not told to stop.
+type taskExit struct {
+	service     *store.Service
+	task        *store.Task
+	cause       *api.Cause
+	description string
+	code        int32
+	// isCompletion is set if the task is meant to run to completion, and so has not failed by doing so.
+	isCompletion bool
+}
+
+// deleteExitedTask deletes t and records its exit. It leaves the slot of t to applyExit.
+func (o *Orchestrator) deleteExitedTask(t *store.Task, statusUpdate *statepb.TaskStatusUpdate) taskExit {
+	s, code := o.store.EditServiceOf(t), statusUpdate.GetExitCode()
 	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: o.store.GetWorkerOf(t.ID).Spec.GetName()}
 	description := o.recordExit(s, t, statusUpdate)
-	if statusUpdate.GetExitCode() == 0 {
+	if code == 0 {
 		o.tasks.recordVolumes(t)
 	}
 	o.store.WriteTask(t, nil)
 	o.effects.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
 	o.store.Queues.Enqueue(s)
+	isCompletion := code == 0 && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
+	return taskExit{service: s, task: t, cause: cause, description: description, code: code, isCompletion: isCompletion}
+}
 
-	// A task that is meant to run to completion has not failed by doing so.
-	completed := statusUpdate.GetExitCode() == 0 && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
+// applyExit continues the slot and the rollout of a task that has exited.
+func (o *Orchestrator) applyExit(exit taskExit) {
+	s, t := exit.service, exit.task
 	previous := *s.GetSlot(t.Slot)
 	if previous.PredecessorID == t.ID {
-		if !completed || !spec.EqualsExceptSecretVersions(t.Template.Spec, s.GetSlotRevision(&previous).Template.Spec) || o.store.IsLevel1() {
+		if !exit.isCompletion || !spec.EqualsExceptSecretVersions(t.Template.Spec, s.GetSlotRevision(&previous).Template.Spec) {
 			o.tasks.dropPredecessor(s, t.Slot)
 			return
 		}
@@ -82,27 +97,31 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		previous.PredecessorID = previous.TaskID
 	}
 	previous.AwaitedTaskID = 0
-	next := previous.Vacate(cause)
-	next.Rollout, next.Exempt = 0, false
-	next.Restart, next.Phase = o.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())
-	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
-	if !o.store.IsLevel1() {
-		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
-			o.tasks.stopTask(next.PredecessorID, cause, reasonOfWorker)
-			next.PredecessorID = 0
-		}
-		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
-		o.emitFailureEvent(s, next, description)
+	next := o.vacateExitedSlot(previous, exit)
+	if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (exit.isCompletion || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
+		o.tasks.stopTask(next.PredecessorID, exit.cause, reasonOfWorker)
+		next.PredecessorID = 0
 	}
-	o.store.WriteSlot(s, t.Slot, next)
+	s.Proven = s.Proven || (!s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t))
+	o.emitFailureEvent(s, &next, exit.description)
+	o.store.WriteSlot(s, t.Slot, &next)
 
-	o.revisions.recordProgress(s, &previous, completed)
-	if !completed && o.rollouts.isMonitored(s, t, &previous) {
-		o.rollouts.countRolloutFailure(s, description)
+	o.revisions.rules.recordProgress(s, previous, exit.isCompletion)
+	if !exit.isCompletion && isMonitored(s, t, &previous) {
+		o.rollouts.countRolloutFailure(s, exit.description)
 	}
-	if next.PredecessorID != 0 && s.Rollout.IsPaused() && !o.store.IsLevel1() {
-		o.revertSlot(s, t.Slot, cause)
+	if next.PredecessorID != 0 && s.Rollout.IsPaused() {
+		o.revertSlot(s, t.Slot, exit.cause)
 	}
+}
+
+// vacateExitedSlot returns previous without its task, in the phase that the restart policy selects.
+func (o *Orchestrator) vacateExitedSlot(previous store.Slot, exit taskExit) store.Slot {
+	next := *previous.Vacate(exit.cause)
+	next.Rollout, next.Exempt = 0, false
+	next.Restart, next.Phase = o.planRestart(exit.service, exit.task, previous.Restart, exit.code)
+	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
+	return next
 }
 
 // revertSlot returns a slot whose start-first update has failed to the revision of its predecessor.
@@ -119,7 +138,7 @@ func (o *Orchestrator) revertSlot(s *store.Service, number uint32, cause *api.Ca
 
 // recordExit adds a task to the service's bounded history, and returns a description of its exit.
 func (o *Orchestrator) recordExit(s *store.Service, t *store.Task, statusUpdate *statepb.TaskStatusUpdate) string {
-	info := o.store.DescribeTask(t)
+	info := o.store.DescribeTask(t, &api.TaskInfo{})
 	message := statusUpdate.GetMessage()
 	info.Message = strings.ToValidUTF8(message[:min(len(message), statepb.MaxStatusUpdateMessageBytes)], "?")
 	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, statusUpdate.GetExitCode(), o.store.TimeMs
@@ -139,7 +158,5 @@ func (o *Orchestrator) recordExit(s *store.Service, t *store.Task, statusUpdate 
 }
 
 func (o *Orchestrator) recordStoppedTask(t *store.Task) {
-	if !o.store.IsLevel1() {
-		o.store.EditServiceOf(t).RecordStoppedTask(store.StoppedTask{ID: t.ID, Slot: t.GetPublicSlot()})
-	}
+	o.store.EditServiceOf(t).RecordStoppedTask(store.StoppedTask{ID: t.ID, Slot: t.GetPublicSlot()})
 }

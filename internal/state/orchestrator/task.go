@@ -11,6 +11,7 @@ type taskController struct {
 	effects   *effectRecorder
 	work      *workQueue
 	revisions *revisionController
+	rules     taskRules
 }
 
 // canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
@@ -19,7 +20,7 @@ func (c *taskController) canReinstate(sl *store.Slot) bool {
 		return false
 	}
 	w := c.store.GetWorkerOf(sl.PredecessorID)
-	return c.mayKeepTasks(w) && !c.isExcluded(w, c.store.FindTask(sl.PredecessorID))
+	return c.mayKeepTasks(w) && !c.rules.isExcluded(w, c.store.FindTask(sl.PredecessorID))
 }
 
 // reinstate returns the slot with its predecessor as its task again.
@@ -62,7 +63,7 @@ func (c *taskController) releaseAwaitingSlot(t *store.Task) {
 	sl := s.GetSlot(t.Slot)
 	if sl != nil && sl.AwaitedTaskID == t.ID {
 		next := *sl
-		next.AwaitedTaskID = c.findStoppingTask(w, s, t.Slot)
+		next.AwaitedTaskID = c.rules.findStoppingTask(w, s, t.Slot)
 		c.store.WriteSlot(c.store.EditServiceOf(t), t.Slot, next.Settle())
 		if next.AwaitedTaskID == 0 {
 			c.work.preparedTasks = append(c.work.preparedTasks, sl.TaskID)
@@ -72,9 +73,9 @@ func (c *taskController) releaseAwaitingSlot(t *store.Task) {
 	if sl == nil || sl.Phase != store.PhaseAwaitingExit || sl.PredecessorID != t.ID {
 		return
 	}
-	next := store.Slot{Revision: sl.Revision, Rollout: sl.Rollout, Exempt: sl.Exempt || w.IsEvictedOrInoperable()}.Vacate(sl.Cause)
+	next := store.Slot{Revision: sl.Revision, Rollout: sl.Rollout, Exempt: sl.Exempt || c.store.IsEvictedOrBypassed(w)}.Vacate(sl.Cause)
 	next.Moving, next.Restart = sl.Moving, sl.Restart
-	if id := c.findStoppingTask(w, s, t.Slot); id != 0 {
+	if id := c.rules.findStoppingTask(w, s, t.Slot); id != 0 {
 		next.Phase, next.PredecessorID = store.PhaseAwaitingExit, id
 	}
 	s = c.store.EditServiceOf(t)
@@ -85,11 +86,11 @@ func (c *taskController) releaseAwaitingSlot(t *store.Task) {
 // findStoppingTask returns the newest task on w that a slot still has to wait for, or 0. The slot's last task may never
 // have started, because an earlier one is still stopping.
 func (c *taskController) findStoppingTask(w *store.Worker, s *store.Service, number uint32) (id uint64) {
-	if w.IsEvictedOrInoperable() || c.store.IsLevel1() {
+	if c.store.IsEvictedOrBypassed(w) {
 		return 0
 	}
-	for _, earlier := range w.Tasks {
-		if earlier.IsStopping() && earlier.Slot == number && earlier.Template.ServiceID == s.ID && !c.isOverdue(earlier) {
+	for earlier := range w.Tasks.All() {
+		if earlier.IsStopping() && earlier.Slot == number && earlier.BelongsTo(s.ID) && !c.isOverdue(earlier) {
 			id = earlier.ID
 		}
 	}
@@ -110,13 +111,12 @@ func (c *taskController) dropPredecessor(s *store.Service, number uint32) {
 func (c *taskController) startTask(s *store.Service, number uint32, next store.Slot, workerIndex uint32) {
 	c.store.TaskSequence++
 	r := s.GetSlotRevision(&next)
-	t := &store.Task{
+	t := c.store.WriteTask(nil, &store.Task{
 		ID: c.store.TaskSequence<<store.WorkerIndexBits | uint64(workerIndex), Template: r.Template, Cause: next.Cause,
 		Revision: r.Number, UpdatedAtMs: c.store.TimeMs, Slot: number, Rollout: next.Rollout,
 		Address: c.store.AllocateAddress(workerIndex, r.Template.Spec),
 		Held:    c.holdsSuccessor(s, next.PredecessorID, r),
-	}
-	c.store.WriteTask(nil, t)
+	})
 	c.effects.recordStart(t, c.store.LocateNewestTask(s.GetSlot(number)))
 	next.TaskID, next.Revision, next.Exempt = t.ID, r.Number, false
 	c.store.WriteSlot(s, number, next.Settle())
@@ -135,7 +135,7 @@ func (c *taskController) stopTask(id uint64, cause *api.Cause, reason api.EndRea
 	c.store.MarkAssignmentChanged(w)
 	next := *t
 	next.RemovedAt, next.Cause, next.UpdatedAtMs = w.ChangeCounter, cause, c.store.TimeMs
-	next.Lost = t.Lost || !w.IsOperable()
+	next.Lost = t.Lost || c.store.IsBypassed(w)
 	c.store.WriteTask(t, &next)
 	c.effects.recordEnd(t, cause, reason)
 }
@@ -156,7 +156,7 @@ func (c *taskController) mayKeepTasks(w *store.Worker) bool {
 // current ones admit its worker w.
 func (c *taskController) isExcluded(w *store.Worker, t *store.Task) bool {
 	config := c.store.FindService(t.Template.ServiceID).Config
-	return !c.store.IsLevel1() && !t.Template.Global && !config.Placement.Admits(w.Terms) && !config.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
+	return !t.Template.Global && !config.Placement.Admits(w.Terms) && !config.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
 }
 
 // isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes.
@@ -181,7 +181,7 @@ func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, 
 		return false
 	}
 	// An update of only the placement rules takes the task to a worker that may lack the image.
-	changesWorker := !c.store.IsBelowLevel3() && c.isOutdated(s, predecessorID) && !c.isExcluded(c.store.GetWorkerOf(predecessorID), predecessor)
+	changesWorker := !c.store.IsBelowLevel3() && c.isOutdated(s, predecessorID) && !c.rules.isExcluded(c.store.GetWorkerOf(predecessorID), predecessor)
 	return changesWorker || !predecessor.Template.RunsLike(r.Template)
 }
 
@@ -208,7 +208,7 @@ func (c *taskController) awaitLastTask(s *store.Service, number uint32, next sto
 	if w == nil || w.Index == workerIndex {
 		return false
 	}
-	if next.PredecessorID = c.findStoppingTask(w, s, number); next.PredecessorID == 0 {
+	if next.PredecessorID = c.rules.findStoppingTask(w, s, number); next.PredecessorID == 0 {
 		return false
 	}
 	next.Phase, next.Cause = store.PhaseAwaitingExit, store.DeferCause(next.Cause)
@@ -230,32 +230,40 @@ func (c *taskController) stopTaskImmediately(t *store.Task, cause *api.Cause, re
 	c.work.scheduleService(s, cause)
 }
 
-// completeSlot stops the predecessor of a task that has become ready, and lets the next move or batch begin.
+// completeSlot continues the slot and the rollout of a task that has become ready.
 func (c *taskController) completeSlot(s *store.Service, t *store.Task) {
-	if !c.store.IsLevel1() {
-		if c.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
-			// The reconciliation that follows the worker's return calls completeSlot again.
-			return
-		}
-		c.revisions.wakeRollout(s)
+	if c.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
+		// The reconciliation that follows the worker's return calls completeSlot again.
+		return
 	}
+	c.revisions.wakeRollout(s)
+	c.finishReplacement(s, t)
+}
+
+// finishReplacement stops the predecessor of the ready task t, and lets the next move or batch begin.
+func (c *taskController) finishReplacement(s *store.Service, t *store.Task) {
 	next := *s.GetSlot(t.Slot)
 	if next.TaskID != t.ID || (next.PredecessorID == 0 && next.Rollout == 0 && !next.Moving) {
 		return
 	}
 	c.stopTask(next.PredecessorID, store.DeferCause(t.Cause), getReplacementReason(t))
-	c.revisions.recordProgress(s, &next, true)
+	// The rollout has passed over the slot while it was in the batch, when its worker may have lost a label.
+	w := c.store.GetWorkerOf(t.ID)
+	isMisplaced := !c.store.IsBelowLevel3() && s.Rollout.WaitsFor(&next) && !s.Config.Placement.Admits(w.Terms) && !c.rules.isExcluded(w, t)
+	c.revisions.rules.recordProgress(s, next, true)
 	next.PredecessorID, next.Moving, next.Rollout = 0, false, 0
 	if next.Phase == store.PhaseStarting {
 		next.Phase = store.PhaseSteady
 	}
 	c.store.WriteSlot(s, t.Slot, &next)
+	if isMisplaced {
+		c.revisions.revisitSlot(s, t.Slot, t.Cause)
+	}
 	c.store.Queues.Enqueue(s)
 }
 
 func (c *taskController) setLostFlag(t *store.Task, lost bool) *store.Task {
 	next := *t
 	next.Lost = lost
-	c.store.WriteTask(t, &next)
-	return &next
+	return c.store.WriteTask(t, &next)
 }

@@ -35,7 +35,7 @@ func (c *workerController) checkTimeouts() {
 
 func (c *workerController) checkTimeoutsOf(w *store.Worker) {
 	var waitingIDs []uint64
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.IsStopping() || !t.IsReady() {
 			waitingIDs = append(waitingIDs, t.ID)
 		}

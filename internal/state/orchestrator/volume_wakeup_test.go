@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // deployWithMounts deploys one replica of the service name, whose image is name too.
@@ -97,4 +98,17 @@ func TestUnplacedSlotWakesWhenThePauseOfARollbackChangesTheOrder(t *testing.T) {
 	s.runFor(10)
 	count = newReader(s.fleet).Summarize().GetTasksAwaitingData()
 	s.require(count == 0, "%d tasks await data after the pause, expected 0", count)
+}
+
+func TestSlotWithTasksOnTwoWorkersWakesWhenEitherCanActAgain(t *testing.T) {
+	s := newDatabaseSimulation(t, sharedMount)
+	s.setCondition(&statepb.WorkerCondition{LacksLease: true})
+	reader := makeDatabaseSpec("v2", 1, readOnlyMount)
+	reader.Update = &api.UpdatePolicy{StartFirst: true}
+	s.deployService(reader)
+	s.requireAssigned(1, "v2")
+	s.deployService(makeDatabaseSpec("v3", 1, sharedMount))
+	s.require(len(s.listAssignedTasks("db")) == 1, "v3 starts while v1 cannot be stopped")
+	s.setCondition(&statepb.WorkerCondition{})
+	s.requireAssigned(1, "v3(held)")
 }

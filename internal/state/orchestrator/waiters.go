@@ -36,7 +36,7 @@ func (c *workerController) wakeHolds(w *store.Worker) {
 	if c.store.IsBelowLevel3() || c.store.WaitGroups.Len() == 0 {
 		return
 	}
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		s := c.store.FindService(t.Template.ServiceID)
 		if !s.Blocked || t.IsStopping() {
 			continue

@@ -24,12 +24,22 @@ func TestWorkerWithoutALeaseKeepsItsTasksAndGetsNoNewOnes(t *testing.T) {
 	s.requireChanges(s.setCondition(&statepb.WorkerCondition{}), 2, 0, continuation)
 }
 
-func TestStopForAMissingLeaseIsNotAttributedToACommandOfTheSameBlock(t *testing.T) {
+func TestMissingLeaseStopsNoTaskAndEndsNoWaitForAnExit(t *testing.T) {
+	s, service := newRegionalSimulation(t, 2), makeServiceSpec("web", "v1", 1)
+	s.deployService(service)
+	s.requireChanges(s.setCondition(&statepb.WorkerCondition{LacksLease: true}), 0, 0, 0)
+	s.runUntilSettled()
+	s.requireChanges(s.deployImage(service, "v2"), 0, 1, byCommand)
+	s.requireChanges(s.setCondition(&statepb.WorkerCondition{}), 0, 0, 0)
+	s.requireChanges(s.setCondition(&statepb.WorkerCondition{LacksLease: true}), 0, 0, 0)
+}
+
+func TestStopForAMissingEngineIsNotAttributedToACommandOfTheSameBlock(t *testing.T) {
 	s := newRegionalSimulation(t, 1)
 	s.deployService(makeServiceSpec("web", "v1", 1))
 	s.setAvailability("worker-0", pause)
 	s.requireChanges(s.runBlock(func(o *Orchestrator) {
-		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: newReader(o).GetWorkerSpec(0).GetKey(), LacksLease: true})
+		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: newReader(o).GetWorkerSpec(0).GetKey(), LacksEngine: true})
 		s.submitAvailability(o, "worker-0", active)
 	}).TaskChanges, 0, 1, api.CauseKind_CAUSE_KIND_WORKER_UP)
 }

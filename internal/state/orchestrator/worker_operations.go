@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -102,14 +103,14 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 		return 0, err
 	}
 	// A removal stops all tasks at once, whatever their disruption budgets.
-	if !operation.GetForce() && !w.Down && len(w.Tasks) > 0 {
+	if !operation.GetForce() && !w.Down && w.Tasks.Len() > 0 {
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
-			"worker %q is up and has %d tasks; drain it and wait for them to stop, or force the removal", w.Spec.GetName(), len(w.Tasks))
+			"worker %q is up and has %d tasks; drain it and wait for them to stop, or force the removal", w.Spec.GetName(), w.Tasks.Len())
 	}
 	cause := o.acceptCommand(commandID)
 	w = o.store.EditWorker(w.Index)
 	var writers []*store.Task
-	for _, t := range slices.Clone(w.Tasks) {
+	for _, t := range w.Tasks.Collect() {
 		// The task may have run without a confirmed start.
 		o.tasks.recordVolumes(t)
 		if !t.IsStopping() {
@@ -129,12 +130,15 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 		}
 	}
 	o.store.MarkAssignmentChanged(w)
-	o.store.RecordRemoval(w)
+	o.workers.rules.revokeKey(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})
 	o.finishTunnelUpgrade()
 	o.store.Block.HasAffinityChange = true
 	return w.Index, nil
 }
+
+// revokeKey publishes the final assignment of the removed worker w.
+func (c *workerController) revokeKey(w *store.Worker) { c.store.RecordRemoval(w) }
 
 // SetWorkerDown stops placing tasks on a worker, and queues it for eviction after EvictionDelayMs. It ignores an
 // unknown or down worker.
@@ -149,14 +153,17 @@ func (o *Orchestrator) SetWorkerDown(index uint32) {
 	if !o.store.IsBelowLevel3() {
 		next.DownAtMs = o.store.TimeMs
 	}
-	if next.ReconcileCause == nil && !o.store.IsLevel1() {
-		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()}
-	}
+	next.ReconcileCause = cmp.Or(w.ReconcileCause, o.workers.rules.makeDownCause(w))
 	o.store.SetWorkerStatus(o.store.EditWorker(index), next)
 	o.effects.emitEvent("worker.down", w.Spec.GetName(), "")
 	if !wasPaused && o.store.AreEvictionsPaused() {
 		o.effects.emitEvent("evictions.paused", "", fmt.Sprintf("%d of %d workers are down", o.store.Totals.DownWorkers, o.store.Workers.Len()))
 	}
+}
+
+// makeDownCause returns the cause of the reconciliation that marks the tasks of the down worker w as lost.
+func (c *workerController) makeDownCause(w *store.Worker) *api.Cause {
+	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()}
 }
 
 // SetWorkerUp reverses SetWorkerDown. The worker keeps each task whose replacement is not running yet.
@@ -165,7 +172,7 @@ func (o *Orchestrator) SetWorkerUp(index uint32) {
 	if w == nil || !w.Down {
 		return
 	}
-	o.workers.recordReturn(w)
+	o.workers.rules.recordReturn(w)
 	next := w.WorkerStatus
 	next.Down, next.Evicted, next.EvictionClockMs, next.DownAtMs = false, false, 0, 0
 	if next.ReconcileCause == nil {

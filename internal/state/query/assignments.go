@@ -1,6 +1,7 @@
 package query
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -12,13 +13,47 @@ import (
 // GetAssignment returns a worker's assignment with its encoding and its path to AssignmentsRoot. All are nil if no
 // worker has index.
 func (q *Reader) GetAssignment(index uint32) (assignment *workerpb.Assignment, encoded []byte, path *api.MerkleProof) {
-	encoded, path = q.EncodeAssignment(index, func(borrowed *workerpb.Assignment) { assignment = borrowed.CloneVT() })
+	encoded, path = q.EncodeAssignment(index)
+	if encoded == nil {
+		return nil, nil, nil
+	}
+	assignment = &workerpb.Assignment{}
+	// The store has just encoded this message.
+	_ = assignment.UnmarshalVT(encoded)
 	return assignment, encoded, path
 }
 
-// EncodeAssignment is GetAssignment, but passes the assignment to inspect, which must neither modify nor retain it.
-func (q *Reader) EncodeAssignment(index uint32, inspect func(*workerpb.Assignment)) (encoded []byte, path *api.MerkleProof) {
-	return q.store.EncodeAssignment(index, inspect)
+// EncodeAssignment is GetAssignment without the decoded message.
+func (q *Reader) EncodeAssignment(index uint32) (encoded []byte, path *api.MerkleProof) {
+	return q.store.EncodeAssignment(index)
+}
+
+// ListAssignedTasks iterates over the ID and the spec hash of each task in a worker's assignment, in order. The hashes
+// must not be modified.
+func (q *Reader) ListAssignedTasks(index uint32) iter.Seq2[uint64, *certificate.Hash] {
+	return func(yield func(taskID uint64, specHash *certificate.Hash) bool) {
+		w := q.store.Workers.Get(index)
+		if w == nil {
+			return
+		}
+		for t := range w.Tasks.All() {
+			if !t.IsStopping() && !yield(t.ID, &t.Template.Hash) {
+				return
+			}
+		}
+	}
+}
+
+// GetLastAssignedTaskID returns the highest ID in a worker's assignment, or 0.
+func (q *Reader) GetLastAssignedTaskID(index uint32) uint64 {
+	if w := q.store.Workers.Get(index); w != nil {
+		for t := range w.Tasks.Backward() {
+			if !t.IsStopping() {
+				return t.ID
+			}
+		}
+	}
+	return 0
 }
 
 // CountAssignedTasks returns the size of a worker's assignment, or 0 if no worker has index.
@@ -46,7 +81,7 @@ func (q *Reader) ListTaskSpecs(index uint32, hashes []certificate.Hash) [][]byte
 	}
 	specs, missingCount := make([][]byte, len(hashes)), len(hashes)
 	// The specs that a worker lacks are those of its newest tasks.
-	for _, t := range slices.Backward(w.Tasks) {
+	for t := range w.Tasks.Backward() {
 		position, found := slices.BinarySearchFunc(hashes, t.Template.Hash, func(a, b certificate.Hash) int {
 			return slices.Compare(a[:], b[:])
 		})

@@ -17,8 +17,8 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 		DesiredTasks: s.GetDesiredCount(), PendingTasks: s.GetPendingCount(), PendingReason: q.scheduler.ExplainPending(s),
 		RolloutState: s.Rollout.State, RolloutMessage: s.Rollout.Message,
 		RunningTasks: uint32(s.Tasks.Running), UpdatedTasks: s.GetUpdatedCount(), StartingTasks: uint32(s.Tasks.Starting),
-		StoppingTasks: q.getStoppingCount(s.Tasks), LostTasks: uint32(s.Tasks.Lost), RestartingTasks: s.PhaseCounts[store.PhaseDelayed],
-		CompletedTasks: s.GetCompletedCount(), FailedTasks: s.FailedCount, LastFailure: q.getUnresolvedFailure(s),
+		StoppingTasks: q.getRules().getStoppingCount(s.Tasks), LostTasks: uint32(s.Tasks.Lost), RestartingTasks: s.PhaseCounts[store.PhaseDelayed],
+		CompletedTasks: s.GetCompletedCount(), FailedTasks: s.FailedCount, LastFailure: q.getRules().getUnresolvedFailure(s),
 		Rebalancing: !s.IsGlobal() && s.Scan.Cause != nil,
 	}
 	if !s.IsGlobal() {
@@ -29,7 +29,7 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 
 // getUnresolvedFailure returns the last failure of a service, unless each slot that failed has had a ready task since.
 func (q *Reader) getUnresolvedFailure(s *store.Service) string {
-	if s.LastFailure == "" || s.FailedCount > 0 || s.Rollout.IsPaused() || q.store.IsLevel1() {
+	if s.LastFailure == "" || s.FailedCount > 0 || s.Rollout.IsPaused() {
 		return s.LastFailure
 	}
 	remaining := maxFailureSearchSlots
@@ -118,7 +118,7 @@ func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
 	}
 	// The tasks that are being moved hold the disruption budget, so they explain more than those that wait for it.
 	var example *store.Task
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if q.scheduler.IsPinnedTask(t) {
 			continue
 		}

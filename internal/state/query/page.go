@@ -42,6 +42,7 @@ type pageBuilder struct {
 	scope  spec.Scope
 	start  pagePosition
 	result *api.QueryResult
+	buffer *Buffer
 	// remainingItems and remainingBytes are the room left on the page.
 	remainingItems, remainingBytes int
 }
@@ -49,9 +50,15 @@ type pageBuilder struct {
 // Query returns one page for a query of kind SERVICES, SERVICE, TASKS, WORKERS or ENDPOINTS, for a reader who sees only the
 // services that servicePrefix covers. The result must not be modified.
 func (q *Reader) Query(query *api.Query, servicePrefix string) *api.QueryResult {
+	return q.QueryWithBuffer(query, servicePrefix, &Buffer{})
+}
+
+// QueryWithBuffer is Query, with a result that is valid until the next use of buffer.
+func (q *Reader) QueryWithBuffer(query *api.Query, servicePrefix string, buffer *Buffer) *api.QueryResult {
+	buffer.usedCount = 0
 	page := &pageBuilder{
 		Reader: q, query: query, scope: q.store.GetScope(servicePrefix), result: &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED},
-		remainingItems: int(min(cmp.Or(query.GetLimit(), maxPageItems), maxPageItems)), remainingBytes: maxPageBytes,
+		remainingItems: int(min(cmp.Or(query.GetLimit(), maxPageItems), maxPageItems)), remainingBytes: maxPageBytes, buffer: buffer,
 	}
 	if rejected, isRejected := errors.AsType[*rejection.Error](page.build()); isRejected {
 		return &api.QueryResult{Code: rejected.Code, Message: rejected.Message}
@@ -207,7 +214,7 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 				id, found := s.StoppingTasks.Seek(first)
 				return id, found
 			},
-			func(id uint64) { addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(id))) },
+			func(id uint64) { p.addTask(p.store.FindTask(id)) },
 		},
 		sectionExits: {
 			func(first uint64) (uint64, bool) { return first, first < uint64(len(s.Exits)) },
@@ -229,18 +236,27 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 	return true
 }
 
+func (p *pageBuilder) addTask(t *store.Task) {
+	info := p.store.DescribeTask(t, p.buffer.allocateTask())
+	info.Message = cmp.Or(info.Message, p.scheduler.ExplainPinnedTask(t))
+	addItem(p, &p.result.Tasks, info)
+}
+
 func (p *pageBuilder) addSlotTasks(s *store.Service, number uint32, pendingReason string) {
+	if number%store.PrefetchBatchSize == 1 {
+		p.store.PrefetchSlotTasks(s, number)
+	}
 	sl := s.GetSlot(number)
 	switch {
 	case sl.TaskID != 0:
-		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.TaskID)))
+		p.addTask(p.store.FindTask(sl.TaskID))
 	case sl.Phase == store.PhaseVacant:
 		addItem(p, &p.result.Tasks, describePendingTask(s, number, sl.Cause, pendingReason))
 	case sl.Phase != store.PhaseFinished:
 		addItem(p, &p.result.Tasks, describePendingTask(s, number, sl.Cause, p.scheduler.ExplainSlot(s, number)))
 	}
 	if sl.PredecessorID != 0 && sl.Phase != store.PhaseAwaitingExit {
-		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.PredecessorID)))
+		p.addTask(p.store.FindTask(sl.PredecessorID))
 	}
 }
 
@@ -261,15 +277,16 @@ func (p *pageBuilder) addEndpoints(s *store.Service, start pagePosition) bool {
 
 // addWorkerTasks lists the assigned and stopping tasks of one worker, in ID order.
 func (p *pageBuilder) addWorkerTasks(w *store.Worker) {
-	first, _ := w.SeekTask(p.start.key)
-	for _, t := range w.Tasks[first:] {
+	first, _ := w.Tasks.Seek(p.start.key)
+	for index := first; index < w.Tasks.Len(); index++ {
+		t := w.Tasks.Get(index)
 		if !p.selects(p.store.FindService(t.Template.ServiceID)) {
 			continue
 		}
 		if !p.reserve(pagePosition{name: w.Spec.GetName(), key: t.ID}) {
 			return
 		}
-		addItem(p, &p.result.Tasks, p.describeTask(t))
+		p.addTask(t)
 	}
 }
 
@@ -288,7 +305,7 @@ func (p *pageBuilder) addNamedWorkers(names []string) error {
 		}
 		w := p.store.Workers.Get(index)
 		info := p.describeWorker(w, p.scope)
-		info.StoppingTaskCount = new(uint32(len(w.Tasks)) - w.AssignedCount)
+		info.StoppingTaskCount = new(uint32(w.Tasks.Len()) - w.AssignedCount)
 		addItem(p, &p.result.Workers, info)
 	}
 	return nil
@@ -310,7 +327,7 @@ func (p *pageBuilder) addWorkers(selected *store.Worker) {
 
 // addStoppedTask omits a task whose worker is down or has been removed, because its log cannot be read.
 func (p *pageBuilder) addStoppedTask(s *store.Service, position uint64) {
-	task := s.Stopped.List()[position]
+	task := s.Stopped.Get(int(position))
 	if w := p.store.GetWorkerOf(task.ID); w != nil && !w.Down {
 		addItem(p, &p.result.Tasks, &api.TaskInfo{
 			Id: task.ID, Service: s.GetName(), Slot: task.Slot, Worker: w.Spec.GetName(), State: api.TaskState_TASK_STATE_SHUTDOWN,
@@ -319,5 +336,5 @@ func (p *pageBuilder) addStoppedTask(s *store.Service, position uint64) {
 }
 
 func (p *pageBuilder) hasStoppedTask(s *store.Service, position uint64) bool {
-	return p.query.GetIncludeStoppedTasks() && position < uint64(len(s.Stopped.List()))
+	return p.query.GetIncludeStoppedTasks() && position < uint64(s.Stopped.Len())
 }

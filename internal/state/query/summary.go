@@ -7,9 +7,6 @@ import (
 
 // getStoppingCount leaves out the tasks on down workers, whose exit nothing can confirm.
 func (q *Reader) getStoppingCount(tasks store.TaskTally) uint32 {
-	if q.store.IsLevel1() {
-		return uint32(tasks.Stopping)
-	}
 	return uint32(tasks.Stopping - tasks.LostStopping)
 }
 
@@ -17,7 +14,7 @@ func (q *Reader) getStoppingCount(tasks store.TaskTally) uint32 {
 func (q *Reader) addTaskCounts(summary *api.FleetSummary) *api.FleetSummary {
 	tasks, services := q.store.Totals.Tasks, q.store.Totals.Services
 	summary.RunningTasks, summary.StartingTasks = uint64(tasks.Running), uint64(tasks.Starting)
-	summary.StoppingTasks, summary.LostTasks = uint64(q.getStoppingCount(tasks)), uint64(tasks.Lost)
+	summary.StoppingTasks, summary.LostTasks = uint64(q.getRules().getStoppingCount(tasks)), uint64(tasks.Lost)
 	summary.DesiredTasks, summary.PendingTasks = uint64(services.DesiredTasks), uint64(services.PendingTasks)
 	summary.RestartingTasks, summary.FailedTasks = uint64(services.RestartingTasks), uint64(services.FailedTasks)
 	summary.DegradedServices, summary.PausedRollouts = uint64(services.Degraded), uint64(services.Paused)

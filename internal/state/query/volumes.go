@@ -1,20 +1,11 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
-
-// describeTask is Store.DescribeTask with the reason for which the task stays on a worker that is draining or down.
-func (q *Reader) describeTask(t *store.Task) *api.TaskInfo {
-	info := q.store.DescribeTask(t)
-	info.Message = cmp.Or(info.Message, q.scheduler.ExplainPinnedTask(t))
-	return info
-}
 
 // countPinnedTasks returns the number of tasks that stay on w because of their data, although it is draining or down.
 func (q *Reader) countPinnedTasks(w *store.Worker) uint32 {
@@ -32,7 +23,7 @@ func (q *Reader) explainPinnedTasks(w *store.Worker, scope spec.Scope) string {
 		return ""
 	}
 	summary := fmt.Sprintf("tasks that stay because of their volumes: %d", count)
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if q.scheduler.IsPinnedTask(t) && scope.Covers(t.Template.ServiceName) {
 			return fmt.Sprintf("%s; %s.%d: %s", summary, t.Template.ServiceName, t.Slot,
 				q.scheduler.ExplainPinnedTask(t))

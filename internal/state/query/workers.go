@@ -11,7 +11,7 @@ import (
 // ListWorkerNetworks returns the networks of the tasks of an existing worker, stopping ones included.
 func (q *Reader) ListWorkerNetworks(index uint32) map[string]bool {
 	networks := map[string]bool{}
-	for _, t := range q.store.Workers.Get(index).Tasks {
+	for t := range q.store.Workers.Get(index).Tasks.All() {
 		for _, network := range t.Template.Spec.GetNetworks() {
 			networks[network.GetName()] = true
 		}

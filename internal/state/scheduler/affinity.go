@@ -78,16 +78,18 @@ func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) 
 	return sc.findInheritedAffinity(r, number)
 }
 
-// findInheritedAffinity returns the restriction by a local volume that a removed service has left, so that a service keeps
-// its data when it is renamed. Constraints that exclude the volume's worker show that another volume is meant.
+// findInheritedAffinity returns the restriction by a local volume that another service has used, so that a service keeps
+// its data when it is renamed, and a backup job finds that of its database. Constraints that exclude the volume's worker
+// show that another volume is meant.
 func (sc *Scheduler) findInheritedAffinity(r *store.ParsedRevision, number uint32) (affinity Affinity) {
 	for _, volume := range r.Template.Data.LocalVolumes {
-		location := sc.store.FindOrphanedLocation(number, volume)
-		w := sc.findWorkerOf(location)
-		if w == nil || !r.Placement.Admits(w.Terms) {
-			continue
+		w := sc.findWorkerOf(sc.store.FindOrphanedLocation(number, volume))
+		if w == nil {
+			w = sc.store.FindJoinedWorker(r, number, volume)
 		}
-		affinity.addVolume(volume.Name, w.Spec.GetName(), w)
+		if w != nil && r.Placement.Admits(w.Terms) {
+			affinity.addVolume(volume.Name, w.Spec.GetName(), w)
+		}
 	}
 	return affinity
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/prefetch"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -70,6 +71,7 @@ var selectorPool = sync.Pool{New: func() any { return new(Selector) }}
 func (sc *Scheduler) ReleaseMemory() {
 	if sc.selector != nil {
 		sc.selector.scheduler, sc.selector.service = nil, nil
+		sc.selector.arena.Reset()
 		selectorPool.Put(sc.selector)
 		sc.selector = nil
 	}
@@ -84,7 +86,7 @@ func (sc *Scheduler) resetSelector(s *store.Service, r *store.ParsedRevision) *S
 	}
 	p := sc.selector
 	*p = Selector{scheduler: sc, service: s, revision: r, arena: p.arena, groups: p.groups[:0]}
-	p.arena.Reset()
+	p.arena.Trim()
 	return p
 }
 
@@ -214,7 +216,9 @@ func (p *Selector) rankLeaf(g *group) {
 			}
 		}
 		index := g.ties[0].First()
-		if p.Removing || p.scheduler.HasRoom(p.scheduler.store.Workers.Get(index), p.revision, 0) {
+		w := p.scheduler.store.Workers.Get(index)
+		prefetch.Object(w)
+		if p.Removing || p.scheduler.HasRoom(w, p.revision, 0) {
 			g.best = g.best>>rankFieldBits<<rankFieldBits | rank(index)
 			return
 		}
@@ -231,6 +235,10 @@ func (p *Selector) dropCandidate(g *group, index uint32) {
 		p.scheduler.store.IndexFreeResources(g.candidates)
 		p.scheduler.store.FilterByResources(g.candidates, p.revision.Template.Demand)
 		g.filtered, g.ties = true, nil
+		if !p.scheduler.store.IsBelowLevel3() {
+			// In a full fleet, this filter is most of the cost of each woken service.
+			p.scheduler.store.Block.SearchCost += len(g.candidates)
+		}
 	}
 	position, _ := slices.BinarySearchFunc(g.candidates, index/bitmap.WordSize, func(word bitmap.Word, index uint32) int {
 		return int(word.Index) - int(index)

@@ -20,6 +20,7 @@ const (
 	permissionCapability     = "capability:"
 	permissionBind           = "bind:"
 	permissionBindReadOnly   = "bind-read-only:"
+	permissionSocket         = "socket:"
 	permissionExternalVolume = "external-volume:"
 	permissionVolumeDriver   = "volume-driver:"
 	permissionSysctl         = "sysctl:"
@@ -85,7 +86,7 @@ func normalizePermission(permission string) (string, error) {
 		return kind, nil
 	case permissionCapability:
 		return kind + normalizeCapability(argument), checkCapability(argument)
-	case permissionBind, permissionBindReadOnly:
+	case permissionBind, permissionBindReadOnly, permissionSocket:
 		return kind + path.Clean(argument), cmp.Or(checkAbsolutePath("host path", argument), checkText("host path", argument, maxImageLength))
 	case permissionExternalVolume:
 		return permission, ValidateName("volume", argument)
@@ -99,8 +100,8 @@ func normalizePermission(permission string) (string, error) {
 		return normalizePortPermission(argument)
 	}
 	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, long-stop, "+
-		"capability:NAME, bind:PATH, bind-read-only:PATH, external-volume:NAME, volume-driver:NAME, sysctl:NAME, "+
-		"ulimit:NAME or port:NUMBER[/udp]", Quote(permission))
+		"capability:NAME, bind:PATH, bind-read-only:PATH, socket:PATH, external-volume:NAME, volume-driver:NAME, "+
+		"sysctl:NAME, ulimit:NAME or port:NUMBER[/udp]", Quote(permission))
 }
 
 func normalizePortPermission(argument string) (string, error) {
@@ -136,6 +137,8 @@ func ListMissingPermissions(task *api.TaskSpec, granted []string) (missing []str
 		// Propagation lets later mounts of the host appear in the container, writable, and if shared also the reverse.
 		isReadOnly := mount.GetReadOnly() && strings.HasSuffix(cmp.Or(mount.GetPropagation(), "private"), "private")
 		requireAny(isBind && isReadOnly, permissionBindReadOnly+source, permissionBind+source)
+		// A socket accepts connections through a read-only mount too.
+		requireAny(isReadOnly && mount.NamesSockets(), permissionSocket+source, permissionBind+source)
 		requireAny(isBind && !isReadOnly, permissionBind+source)
 		requireAny(mount.GetExternal(), permissionExternalVolume+mount.GetSource())
 		// With options, the local driver mounts any host path or device.

@@ -34,7 +34,7 @@ func (st *Store) AllocateAddress(workerIndex uint32, taskSpec *api.TaskSpec) uin
 	}
 	w := st.EditWorker(workerIndex)
 	var isUsed [directory.SubnetSize]bool
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		isUsed[t.Address%directory.SubnetSize] = true
 	}
 	for range HostNumberCount {
@@ -66,7 +66,7 @@ func (st *Store) ListContainerWorkers() iter.Seq[*Worker] {
 func (st *Store) FindServiceInPreviousRange() string {
 	for w := range st.ListContainerWorkers() {
 		subnet := st.GetSubnet(w.Index)
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if t.Address != 0 && t.Address/directory.SubnetSize != subnet/directory.SubnetSize {
 				return t.Template.ServiceName
 			}

@@ -17,9 +17,8 @@ import (
 // publication is a service's part of the directory.
 type publication struct {
 	endpoints *directory.Node
-	// The directory has publishedEndpoints under each of names, which are those of template.
+	// The directory has publishedEndpoints under each name of template.
 	publishedEndpoints *directory.Node
-	names              []directory.Selection
 	template           *Template
 }
 
@@ -32,11 +31,16 @@ func listIngressPorts(taskSpec *api.TaskSpec) (ports []*api.Port) {
 	return ports
 }
 
-// listNames returns the names under which a service with template t, which may be nil, is reachable.
-func (t *Template) listNames() (names []directory.Selection) {
+// getNames returns t.names. t may be nil.
+func (t *Template) getNames() []directory.Selection {
 	if t == nil {
 		return nil
 	}
+	return t.names
+}
+
+// listNames returns the names under which a service with template t is reachable.
+func (t *Template) listNames() (names []directory.Selection) {
 	for _, network := range t.Spec.GetNetworks() {
 		for _, name := range append([]string{t.ServiceName}, network.GetAliases()...) {
 			names = append(names, directory.Selection{Scope: network.GetName(), Name: stable.ToLower(name)})
@@ -113,9 +117,8 @@ func (st *Store) PublishService(s *Service) {
 	}
 	key := directory.EncodeID(s.ID)
 	if current != p.template {
-		names := current.listNames()
-		if !slices.Equal(names, p.names) {
-			st.Trees.writeNames(key, p.names, nil, nil)
+		if !slices.Equal(current.getNames(), p.template.getNames()) {
+			st.Trees.writeNames(key, p.template.getNames(), nil, nil)
 		}
 		if !st.IsBelowLevel3() {
 			// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
@@ -123,10 +126,10 @@ func (st *Store) PublishService(s *Service) {
 			st.Trees.writeNames(internalKey, p.template.listInternalNames(), nil, nil)
 			st.Trees.writeNames(internalKey, current.listInternalNames(), []byte{}, nil)
 		}
-		p.template, p.names = current, names
+		p.template = current
 	}
 	p.publishedEndpoints = p.endpoints
-	st.Trees.writeNames(key, p.names, []byte{}, p.endpoints)
+	st.Trees.writeNames(key, current.getNames(), []byte{}, p.endpoints)
 }
 
 func (tr *trees) writeNames(serviceKey string, all []directory.Selection, value []byte, endpoints *directory.Node) {
@@ -205,7 +208,7 @@ func (st *Store) checkHostPorts(existing *Service, next *api.ServiceSpec) error 
 func (st *Store) findHostPortOwner(port spec.Term, exceptID uint64) string {
 	workers, _ := st.WorkerSets.ByTerm.Get(port)
 	for index := range workers.All() {
-		for _, t := range st.Workers.Get(index).Tasks {
+		for t := range st.Workers.Get(index).Tasks.All() {
 			if t.Template.ServiceID != exceptID && !t.IsStopping() && slices.Contains(t.Template.Ports, port) {
 				return t.Template.ServiceName
 			}

@@ -41,5 +41,5 @@ func (st *Store) AwaitsRecovery(w *Worker) bool {
 func (st *Store) AreEvictionsPaused() bool {
 	down := st.Totals.DownWorkers - st.Totals.drainedDownWorkers
 	total := st.Workers.Len() - st.Totals.drainedDownWorkers
-	return down >= minPauseWorkers && 2*down > total || down > 1 && down == total && !st.IsLevel1()
+	return (down >= minPauseWorkers && 2*down > total) || (down == total && down >= st.getMinOutageWorkers())
 }

@@ -27,12 +27,12 @@ func (st *Store) MigrateLevel2Directory() {
 		st.SetNetwork(&api.NetworkSettings{})
 	}
 	for w := range st.ListContainerWorkers() {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			st.publishEndpoint(st.EditServiceOf(t), t, t)
 		}
 	}
 	for _, index := range st.ServicesByName.All() {
-		if len(st.Services.Get(index).publication.names) > 0 {
+		if len(st.Services.Get(index).publication.template.getNames()) > 0 {
 			s := st.EditService(index)
 			s.publication.template = nil
 			st.PublishService(s)

@@ -40,8 +40,11 @@ const (
 const (
 	pathCostUs       = 3
 	hashedTasksPerUs = 12
-	logRecordsPerUs  = 6
+	logRecordsPerUs  = 3
 	maxTreeJobCostUs = 40
+	// A job encodes logChunkEntryCount records. Its buffer is reused unless large specs have grown it beyond maxReusedLogBytes.
+	logChunkEntryCount = 128
+	maxReusedLogBytes  = 1 << 20
 )
 
 // PrefetchBatchSize is the number of tasks or services whose records are loaded together. They fit in the first-level cache.
@@ -50,8 +53,13 @@ const PrefetchBatchSize = 32
 // nameHintCount is the number of hints for the lookup of services by name.
 const nameHintCount = 1 << 16
 
-// maxFingerprintedTasks is the number of tasks of a worker above which a lookup is a binary search.
-const maxFingerprintedTasks = 32
+// The layout of a TaskList. It affects no result.
+const (
+	// inlineTaskCount is the number of entries that fit in the worker's own record.
+	inlineTaskCount = 21
+	// maxScannedTasks is the number of tasks above which a lookup is a binary search.
+	maxScannedTasks = 256
+)
 
 // Bit widths of the fields that are packed into IDs and index keys.
 const (
@@ -73,6 +81,8 @@ const (
 	EvictionDelayMs = 3000
 	// Evictions pause while more than half of the workers, and at least minPauseWorkers, are down.
 	minPauseWorkers = 3
+	// They also pause while all workers, and at least minOutageWorkers, are down.
+	minOutageWorkers = 2
 	// RecoveryGraceMs is the heartbeat timeout plus EvictionDelayMs: the time that any worker has before its eviction.
 	RecoveryGraceMs = 10_000 + EvictionDelayMs
 )

@@ -33,10 +33,8 @@ func encodeFinalAssignment(key certificate.PublicKey) []byte {
 
 // RecordRemoval revokes the key of w. The state hash has covered that key since the worker was added.
 func (st *Store) RecordRemoval(w *Worker) {
-	if !st.IsLevel1() {
-		st.Trees.Removals.setKey(uint32(st.Trees.Removals.count%MaxRemovedWorkers), certificate.PublicKey(w.Spec.GetKey()))
-		st.Trees.Removals.count++
-	}
+	st.Trees.Removals.setKey(uint32(st.Trees.Removals.count%MaxRemovedWorkers), certificate.PublicKey(w.Spec.GetKey()))
+	st.Trees.Removals.count++
 }
 
 func (r *removals) setKey(index uint32, key certificate.PublicKey) {

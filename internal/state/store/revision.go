@@ -158,7 +158,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	st.retainConfig(s, s.Config, -1)
 	s.Config = next
 	if next != nil {
-		s.name = next.Template.ServiceName
+		s.name, s.isGlobal = next.Template.ServiceName, next.Template.Global
 		st.Log.logConfig(s)
 	}
 }

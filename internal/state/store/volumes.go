@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -38,7 +39,11 @@ type Volume struct {
 	MayBeShared bool
 	// isInheritable is set if a service of another name finds the same data under Name.
 	isInheritable bool
-	hash          string
+	// isJoinable is set for an inheritable named volume. Unlike a host path, it has only the data that tasks wrote, so
+	// a service that names it must run where those tasks ran.
+	isJoinable bool
+	isReadOnly bool
+	hash       string
 }
 
 // IsPinned reports whether the task has a local mount.
@@ -75,10 +80,13 @@ func identifyVolume(mount *api.Mount) Volume {
 	hash := sha256.Sum256([]byte(name))
 	isBind := mount.GetType() == api.MountType_MOUNT_TYPE_BIND
 	isOpaque := isBind || mount.GetExternal() || mount.UsesPlugin() || len(mount.GetVolumeOptions()) > 0
+	isInheritable := mount.GetSource() != "" && !strings.Contains(name, ".Service.")
 	return Volume{
 		Name:          name,
 		MayBeShared:   isOpaque && mount.GetScope() == api.MountScope_MOUNT_SCOPE_AUTO,
-		isInheritable: mount.GetSource() != "" && !strings.Contains(name, ".Service."),
+		isInheritable: isInheritable,
+		isReadOnly:    mount.GetReadOnly(),
+		isJoinable:    isInheritable && !isBind && !strings.Contains(name, ".Node."),
 		hash:          string(hash[:volumeHashBytes]),
 	}
 }
@@ -92,6 +100,7 @@ type volumes struct {
 	// Derived.
 
 	// users holds the stateful tasks of replicated services that may have a process, by makeSlotPrefix and task ID.
+	// It also holds each under makeJoinKey of its joinable volumes.
 	users table.Map[string, struct{}]
 	// waiters holds the unplaced slots of replicated services, by awaited worker, service index and slot number.
 	waiters table.Set
@@ -118,18 +127,35 @@ func isVolumeUser(t *Task) bool {
 	return t != nil && !t.Held && !t.Template.Global && t.Template.Data.IsStateful()
 }
 
-func (v *volumes) replaceUser(previous, next *Task) {
-	makeKey := func(t *Task) string {
-		return string(binary.BigEndian.AppendUint64([]byte(makeSlotPrefix(t.Template.ServiceName, t.Slot)), t.ID))
-	}
+func (st *Store) replaceVolumeUser(previous, next *Task) {
+	v := &st.Volumes
 	if isVolumeUser(previous) {
-		v.users.Delete(makeKey(previous))
+		for _, key := range listUserKeys(previous) {
+			v.users.Delete(key)
+		}
 		v.lostCount -= CountIf(previous.Lost && !previous.IsStopping())
 	}
 	if isVolumeUser(next) {
-		v.users.Set(makeKey(next), struct{}{})
+		for _, key := range listUserKeys(next) {
+			v.users.Set(key, struct{}{})
+		}
 		v.lostCount += CountIf(next.Lost && !next.IsStopping())
 	}
+	if v.waiters.Len() > 0 && cmp.Or(next, previous).Template.Data.hasJoinableVolume() {
+		st.Block.HasAffinityChange = true
+	}
+}
+
+// listUserKeys returns the keys of t in volumes.users.
+func listUserKeys(t *Task) []string {
+	id := string(binary.BigEndian.AppendUint64(nil, t.ID))
+	keys := []string{makeSlotPrefix(t.Template.ServiceName, t.Slot) + id}
+	for _, volume := range t.Template.Data.LocalVolumes {
+		if volume.isJoinable {
+			keys = append(keys, makeJoinKey(t.Slot, volume)+id)
+		}
+	}
+	return keys
 }
 
 // ListVolumeUsers iterates over the tasks of a slot for which UsesData holds, those of removed services included.
@@ -301,7 +327,7 @@ func (st *Store) setLocation(key string, template *Template, w *Worker) {
 	}
 	if previous, _ := st.Volumes.locations.Get(key); !next.EqualVT(previous) {
 		st.pruneLocations()
-		st.Block.HasAffinityChange = st.Block.HasAffinityChange || previous != nil
+		st.Block.HasAffinityChange = st.Block.HasAffinityChange || previous != nil || template.Data.hasJoinableVolume()
 		st.Volumes.locations.Set(key, next)
 		st.Log.logRecord(recordVolumeLocation, next)
 	}

@@ -43,6 +43,17 @@ func (st *Store) NeedsCondition(index uint32, condition *statepb.WorkerCondition
 	return w != nil && st.ApplyCondition(w, condition) != w.WorkerStatus
 }
 
+// IsBypassed reports whether the condition of w moves its unstarted tasks, and ends every wait for its stops.
+//
+// From feature level 3, a missing lease only excludes w from placement, which is reversible. Two unrenewed reports
+// establish it, so it can commit after w has regained the lease and started tasks. If it lasts, w is evicted.
+func (st *Store) IsBypassed(w *Worker) bool {
+	return w.LacksEngine || (w.LacksLease && st.IsBelowLevel3())
+}
+
+// IsEvictedOrBypassed reports whether no slot waits any longer for w to start or stop a task.
+func (st *Store) IsEvictedOrBypassed(w *Worker) bool { return w.Evicted || st.IsBypassed(w) }
+
 // isTunnelUsable keeps a compromised worker from redirecting the traffic of another one by stating that one's key.
 func (st *Store) isTunnelUsable(w *Worker, tunnel *api.WorkerTunnel) bool {
 	if spec.ValidateTunnel(tunnel) != nil {

@@ -18,7 +18,7 @@ import (
 	"github.com/quorate/quorate/client"
 )
 
-const shortFilter = `^(wipe\+equivocate|censor|forge-orders|stale-read|kill-two|restart-everything|replace\+.*)$`
+const shortFilter = `^(wipe\+equivocate|censor|forge-orders|stale-read|kill-two|partition-two|restart-everything|replace\+.*)$`
 
 // TestPromisesHoldAndEachCheckDetectsCorruption records a short run, which must pass. It then corrupts copies of the record.
 func TestPromisesHoldAndEachCheckDetectsCorruption(t *testing.T) {
@@ -92,6 +92,9 @@ func TestRoundHasEachDocumentedBehavior(t *testing.T) {
 	}
 	for _, drawn := range drawRound(rand.New(rand.NewPCG(1, 1)), true, regexp.MustCompile("")) {
 		actual[drawn.behavior] = true
+		if drawn.behavior != "" {
+			require.NotEmpty(t, mainActions[drawn.behavior], "main action of %s", drawn)
+		}
 	}
 	require.Equal(t, expected, actual)
 }
@@ -161,6 +164,12 @@ var corruptions = []corruption{
 		sent := findApplied(r, "session-0")
 		for index := range 2 {
 			r.Faults = append(r.Faults, fault{Action: actionStop, Manager: index, StartAt: sent.SentAt - 1, EndAt: sent.ResolvedAt + 1})
+		}
+	}},
+	{"commit across a partition", "P1 quorum", "got a result", func(r *record) {
+		sent := findApplied(r, "session-0")
+		for index := range 2 {
+			r.Faults = append(r.Faults, fault{Action: actionPartition, Manager: index, StartAt: sent.SentAt - 1, EndAt: sent.ResolvedAt + 1})
 		}
 	}},
 	{"extra process", "P2 starts", "no command explains", func(r *record) {

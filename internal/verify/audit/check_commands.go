@@ -74,7 +74,7 @@ func (c *checker) checkEvents() {
 			continue
 		}
 		switch sent := byID[string(event.CommandId)]; {
-		case sent == nil && !c.isReplacementEvent(event):
+		case sent == nil && !c.isAdministrativeEvent(event):
 			c.reportf("event %d (%q of %q by %q) is of command %x, for which no client has a result",
 				event.Number, event.Action, event.Target, event.Signer, event.CommandId)
 		case sent == nil:
@@ -98,13 +98,19 @@ func (c *checker) checkEvents() {
 	}
 }
 
-// isReplacementEvent reports whether `quorate manager replace`, whose commands are not recorded, explains event.
-func (c *checker) isReplacementEvent(event *api.Event) bool {
+// administrativeEvents holds the prefixes of the events of each action whose commands the CLI sends unrecorded.
+var administrativeEvents = map[faultAction][]string{
+	actionReplace:    {"replacement.", "secret.reshare"},
+	actionRaiseLevel: {"cluster.feature"},
+}
+
+// isAdministrativeEvent reports whether a replacement or a raise of the feature level explains event.
+func (c *checker) isAdministrativeEvent(event *api.Event) bool {
 	at := time.UnixMilli(event.TimeMs).Sub(c.Start)
-	return (strings.HasPrefix(event.Action, "replacement.") || event.Action == "secret.reshare") &&
-		slices.ContainsFunc(c.Faults, func(f fault) bool {
-			return f.Action == actionReplace && f.StartAt-maxClockLag <= at && at <= f.EndAt
-		})
+	matchesEvent := func(prefix string) bool { return strings.HasPrefix(event.Action, prefix) }
+	return slices.ContainsFunc(c.Faults, func(f fault) bool {
+		return slices.ContainsFunc(administrativeEvents[f.Action], matchesEvent) && f.StartAt-maxClockLag <= at && at <= f.EndAt
+	})
 }
 
 // checkOutcomes checks that each command ends with one of the documented outcomes.

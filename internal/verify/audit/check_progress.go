@@ -43,20 +43,23 @@ func countManagers(active []fault, actions ...faultAction) int {
 	return len(managers)
 }
 
-// hasHonestQuorum reports whether three honest managers run. A manager counts from the start of its process, so the
+// hasHonestQuorum reports whether three honest managers run and are connected. A manager counts from the start of its process, so the
 // time that it takes to catch up is charged to the cluster.
 func hasHonestQuorum(active []fault) bool {
-	return countManagers(active, actionByzantine, actionStop) <= 1
+	return countManagers(active, actionByzantine, actionStop, actionPartition) <= 1
 }
 
-// checkQuorum checks that no request gets a response while two managers are dead or paused.
+// checkQuorum checks that no request gets a response while two managers are dead or paused, and that no command gets
+// one while they are cut off from the other two. A read needs no link between managers.
 func (c *checker) checkQuorum() {
-	for _, outage := range c.findIntervals(func(active []fault) bool { return countManagers(active, actionStop) >= 2 }) {
+	for _, outage := range c.findIntervals(func(active []fault) bool { return countManagers(active, actionStop, actionPartition) >= 2 }) {
 		for _, executed := range c.executions {
 			if outage.start < executed.SentAt && executed.ResolvedAt < outage.end {
-				c.reportf("%s got a result while two managers were down", executed.describe())
+				c.reportf("%s got a result while two managers were down or cut off", executed.describe())
 			}
 		}
+	}
+	for _, outage := range c.findIntervals(func(active []fault) bool { return countManagers(active, actionStop) >= 2 }) {
 		for _, observed := range c.Reads {
 			if observed.Error == "" && outage.start < observed.StartAt && observed.EndAt < outage.end {
 				c.reportf("the read of %s at %v got a response while two managers were down", observed.Client, observed.StartAt)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cluster/child"
@@ -22,10 +22,13 @@ import (
 
 const (
 	workerCount = 4
-	proxyCount  = certificate.ManagerCount + 1
+	proxyCount  = len(managerNames)
 	// faultyOutputDirectory receives the histories of the faulty manager.
 	faultyOutputDirectory = "faulty"
 )
+
+// managerNames ends with the manager that replaces another.
+var managerNames = [certificate.ManagerCount + 1]string{"manager1", "manager2", "manager3", "manager4", "learner"}
 
 // binaries holds the paths of the programs under test.
 type binaries struct{ quorate, lab string }
@@ -44,21 +47,26 @@ type cluster struct {
 	watcher  *watcher
 	managers [certificate.ManagerCount]*manager
 	// proxies has one entry for each manager, and a last one for the manager that replaces another.
-	proxies      []*proxy
-	maxRoundTrip time.Duration
+	proxies  []*proxy
+	topology *topology
+	// initial is the release that creates the cluster. A node runs it until upgradedNames holds the node's name.
+	initial       binaries
+	upgradedNames map[string]bool
 
 	mutex    sync.Mutex
 	failures []string
 }
 
 func newCluster(options runOptions, watcher *watcher) *cluster {
-	c := &cluster{binaries: options.binaries, watcher: watcher, maxRoundTrip: options.maxRoundTrip}
+	c := &cluster{binaries: options.binaries, watcher: watcher, upgradedNames: map[string]bool{}}
+	c.initial = cmp.Or(options.previousBinaries, options.binaries)
 	c.Launcher = launcher.New(launcher.Config{
-		Directory: options.directory, Executable: c.quorate, StopTimeout: recoveryTimeout,
+		Directory: options.directory, StopTimeout: recoveryTimeout,
 		OnUnexpectedExit: func(process *child.Process) {
 			c.addFailure(fmt.Sprintf("%s exited unexpectedly (%v): see %s", process.Name(), process.WaitForState(), process.LogPath()))
 		},
 	})
+	c.topology = &topology{maxRoundTrip: options.maxRoundTrip, getProcess: c.GetProcess}
 	return c
 }
 
@@ -70,28 +78,35 @@ func (c *cluster) runAsAdmin(ctx context.Context, arguments ...string) ([]byte, 
 	return runProgram(ctx, c.quorate, append(arguments, "--config", c.getAdminPath("admin.yaml"))...)
 }
 
+func (c *cluster) getExecutable(nodeName string) string {
+	if c.upgradedNames[nodeName] {
+		return c.quorate
+	}
+	return c.initial.quorate
+}
+
 func (c *cluster) start(ctx context.Context) error {
 	addresses, err := chooseAddresses(2*proxyCount + 1)
 	if err != nil {
 		return err
 	}
-	for index := range proxyCount {
-		started, err := startProxy(ctx, addresses[index], addresses[proxyCount+index], c.maxRoundTrip)
+	for index, name := range managerNames {
+		started, err := startProxy(ctx, name, addresses[index], addresses[proxyCount+index], c.topology)
 		if err != nil {
 			return err
 		}
 		c.proxies = append(c.proxies, started)
 	}
 	trace := c.GetPath("trace.jsonl")
-	if _, err := runProgram(ctx, c.lab, "generate", trace, "--preset", "small", "--duration", "1s"); err != nil {
+	if _, err := runProgram(ctx, c.initial.lab, "generate", trace, "--preset", "small", "--duration", "1s"); err != nil {
 		return err
 	}
-	if _, err := runProgram(ctx, c.lab, "prepare", trace, "--plan", c.GetPath("plan"),
+	if _, err := runProgram(ctx, c.initial.lab, "prepare", trace, "--plan", c.GetPath("plan"),
 		"--managers", strings.Join(addresses[:certificate.ManagerCount], ","), "--clock", addresses[len(addresses)-1]); err != nil {
 		return err
 	}
 	for index := range c.managers {
-		name := fmt.Sprintf("manager%d", index+1)
+		name := managerNames[index]
 		c.managers[index] = &manager{name: name, proxy: c.proxies[index]}
 		if err := os.CopyFS(c.GetPath(name), os.DirFS(c.getAdminPath(name))); err != nil {
 			return err
@@ -128,7 +143,8 @@ func (c *cluster) listFailures() []string {
 }
 
 func (c *cluster) startManager(target *manager) error {
-	return c.StartManager(target.name, "--listen", target.proxy.backend)
+	arguments := append([]string{"manager", "--listen", target.proxy.backend}, c.ListDirectoryFlags(target.name)...)
+	return c.StartProgram(target.name, c.getExecutable(target.name), arguments...)
 }
 
 // stopManager ignores how the process ends: the checks evaluate only what clients and workers observe.
@@ -163,7 +179,8 @@ func (c *cluster) listByzantineActions() ([]string, error) {
 }
 
 func (c *cluster) startWorker(name string) error {
-	err := c.StartWorker(name, "--name", name, "--address", "127.0.0.1", "--join-file", c.GetPath("token"), "--allow-commands", "--stop-tasks-on-exit")
+	err := c.StartProgram(name, c.getExecutable(name), "worker", "--data-dir", c.GetPath(name), "--name", name,
+		"--address", "127.0.0.1", "--join-file", c.GetPath("token"), "--allow-commands", "--stop-tasks-on-exit")
 	if err == nil {
 		c.watcher.addWorker(c.GetProcess(name).PID(), name)
 	}
@@ -188,6 +205,7 @@ func (c *cluster) startLearner(ctx context.Context, learner *manager) error {
 	if _, err := runProgram(ctx, c.quorate, append([]string{"manager", "join", trustPath}, c.ListDirectoryFlags(learner.name)...)...); err != nil {
 		return err
 	}
+	c.upgradedNames[learner.name] = true
 	return c.startManager(learner)
 }
 

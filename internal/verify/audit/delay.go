@@ -16,13 +16,13 @@ func dialWithDelay(ctx context.Context, address string, roundTrip time.Duration)
 		return nil, err
 	}
 	local, proxy := net.Pipe()
-	go copyWithDelay(remote, proxy, roundTrip/2)
-	go copyWithDelay(proxy, remote, roundTrip/2)
+	go copyWithDelay(remote, proxy, roundTrip/2, func() {})
+	go copyWithDelay(proxy, remote, roundTrip/2, func() {})
 	return local, nil
 }
 
-// copyWithDelay closes destination when source ends.
-func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+// copyWithDelay calls waitForLink before each write, and closes destination when source ends.
+func copyWithDelay(destination, source net.Conn, delay time.Duration, waitForLink func()) {
 	type chunk struct {
 		content []byte
 		dueAt   time.Time
@@ -42,39 +42,41 @@ func copyWithDelay(destination, source net.Conn, delay time.Duration) {
 	defer destination.Close()
 	for next := range chunks {
 		time.Sleep(time.Until(next.dueAt))
+		waitForLink()
 		// After an error, the copy in the other direction closes source.
 		_, _ = destination.Write(next.content)
 	}
 }
 
-// proxy listens on a manager's public address. It gives each connection a random round trip, so that honest
-// managers lag behind each other and behind the faulty manager.
+// proxy listens on a manager's public address, and applies the delays and partitions of topology to each connection.
 type proxy struct {
-	listener net.Listener
+	listener    net.Listener
+	managerName string
 	// backend is the address that the manager listens on.
 	backend     string
+	topology    *topology
 	connections sync.Map
 }
 
-func startProxy(ctx context.Context, address, backend string, maxRoundTrip time.Duration) (*proxy, error) {
+func startProxy(ctx context.Context, managerName, address, backend string, links *topology) (*proxy, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	p := &proxy{listener: listener, backend: backend}
+	p := &proxy{listener: listener, managerName: managerName, backend: backend, topology: links}
 	go func() {
 		for {
 			accepted, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			go p.forwardBytes(ctx, accepted, rand.N(maxRoundTrip+1))
+			go p.forwardBytes(ctx, accepted)
 		}
 	}()
 	return p, nil
 }
 
-func (p *proxy) forwardBytes(ctx context.Context, accepted net.Conn, roundTrip time.Duration) {
+func (p *proxy) forwardBytes(ctx context.Context, accepted net.Conn) {
 	defer accepted.Close()
 	remote, err := new(net.Dialer).DialContext(ctx, "tcp", p.backend)
 	if err != nil {
@@ -82,8 +84,11 @@ func (p *proxy) forwardBytes(ctx context.Context, accepted net.Conn, roundTrip t
 	}
 	p.connections.Store(accepted, nil)
 	defer p.connections.Delete(accepted)
-	go copyWithDelay(remote, accepted, roundTrip/2)
-	copyWithDelay(accepted, remote, roundTrip/2)
+	dialerName := p.topology.findDialer(accepted)
+	inbound, outbound := link{from: dialerName, to: p.managerName}, link{from: p.managerName, to: dialerName}
+	delay := p.topology.drawRoundTrip(inbound) / 2
+	go copyWithDelay(remote, accepted, delay, func() { p.topology.waitForLink(inbound) })
+	copyWithDelay(accepted, remote, delay, func() { p.topology.waitForLink(outbound) })
 }
 
 // closeConnections closes each connection with the given probability.

@@ -57,6 +57,24 @@ func (i *injector) injectFault(ctx context.Context) error {
 		return i.killWorkers(i.random.Perm(workerCount)[:2], sleepThroughOutage)
 	case "restart-everything":
 		return i.killWorkers(i.random.Perm(workerCount), func() error { return i.killManagers(order, sleepThroughOutage) })
+	case "partition-one":
+		return i.cutLinks(ctx, order[:1], order[1:], partitionDuration, cutOutbound|cutInbound)
+	case "partition-outbound":
+		return i.cutLinks(ctx, order[:1], order[1:], partitionDuration, cutOutbound)
+	case "partition-inbound":
+		return i.cutLinks(ctx, order[:1], order[1:], partitionDuration, cutInbound)
+	case "partition-link":
+		return i.cutLinks(ctx, order[:1], order[1:2], partitionDuration, cutOutbound|cutInbound)
+	case "partition-two":
+		return i.cutLinks(ctx, order[:2], order[2:], partitionDuration, cutOutbound|cutInbound)
+	case faultLongPartition:
+		return i.cutLinks(ctx, order[:1], order[1:], longOutageDuration, cutOutbound|cutInbound)
+	case faultUpgradeManager:
+		return i.upgradeManager(order)
+	case faultUpgradeWorker:
+		return i.upgradeWorker()
+	case faultRaiseLevel:
+		return i.raiseFeatureLevel(ctx)
 	case faultReplace:
 		return i.replaceFaulty(ctx)
 	}
@@ -102,6 +120,38 @@ func (i *injector) resetConnections(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// cutDirections is a set of directions, as seen from the isolated managers.
+type cutDirections int
+
+const (
+	cutOutbound cutDirections = 1 << iota
+	cutInbound
+)
+
+// cutLinks separates the managers isolated from peers. Clients and workers still reach all of them.
+func (i *injector) cutLinks(ctx context.Context, isolated, peers []int, duration time.Duration, directions cutDirections) error {
+	var links []link
+	for _, index := range isolated {
+		for _, peerIndex := range peers {
+			name, peerName := i.cluster.managers[index].name, i.cluster.managers[peerIndex].name
+			if directions&cutOutbound != 0 {
+				links = append(links, link{from: name, to: peerName})
+			}
+			if directions&cutInbound != 0 {
+				links = append(links, link{from: peerName, to: name})
+			}
+		}
+	}
+	heal := i.cluster.topology.startPartition(links)
+	defer heal()
+	startAt := i.recorder.getTime()
+	sleepFor(ctx, duration)
+	for _, index := range isolated {
+		i.endFault(fault{Action: actionPartition, Manager: index, StartAt: startAt})
+	}
+	return ctx.Err()
+}
+
 func (i *injector) pauseManagers(indexes []int, whilePaused func() error) error {
 	if err := child.Pause(i.cluster.listManagerProcesses(indexes)...); err != nil {
 		return err
@@ -143,7 +193,7 @@ func (i *injector) killWorkers(indexes []int, whileDown func() error) error {
 // replaceFaulty starts a new epoch, in which a survivor is the faulty manager. It kills managers during the replacement.
 func (i *injector) replaceFaulty(ctx context.Context) error {
 	c := i.cluster
-	old, learner := c.managers[i.faultyIndex], &manager{name: "learner", proxy: c.proxies[proxyCount-1]}
+	old, learner := c.managers[i.faultyIndex], &manager{name: managerNames[proxyCount-1], proxy: c.proxies[proxyCount-1]}
 	if err := c.startLearner(ctx, learner); err != nil {
 		return err
 	}
@@ -156,5 +206,6 @@ func (i *injector) replaceFaulty(ctx context.Context) error {
 	err := errors.Join(i.killRepeatedly(ctx, i.random.Perm(certificate.ManagerCount), 3), <-replaced)
 	i.endFault(replacement)
 	i.faultyIndex = (i.faultyIndex + 1 + i.random.IntN(certificate.ManagerCount-1)) % certificate.ManagerCount
+	c.topology.setFaulty(c.managers[i.faultyIndex].name)
 	return err
 }

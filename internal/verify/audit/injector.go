@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 )
@@ -18,6 +19,11 @@ const (
 	behaviorDuration   = 2500 * time.Millisecond
 	longOutageDuration = 11 * time.Second
 	outageDuration     = 1500 * time.Millisecond
+	partitionDuration  = 3 * time.Second
+	// actionTimeout covers the term of another leader, and the interval at which the faulty manager writes its counters.
+	actionTimeout = 13 * time.Second
+	// maxActionAttempts bounds the faults with which one step provokes the main action.
+	maxActionAttempts = 6
 	// maxBehaviorExtension is how much longer a behavior may last so that an honest manager can finish its rejoin.
 	maxBehaviorExtension = 3 * time.Second
 )
@@ -35,6 +41,8 @@ type injector struct {
 	// faulty is the manager that misbehaves in the current step, if it has a behavior.
 	faulty *manager
 	step   step
+	// isBarred is set if the step needs the faulty manager to lead, and evidence from an earlier step prevents that.
+	isBarred bool
 }
 
 // runStep returns when all four managers vote again and each session has a new result.
@@ -46,6 +54,7 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 		}
 		return i.waitForRecovery(ctx)
 	}
+	i.isBarred = next.fault == "" && slices.Contains(leaderBehaviors, next.behavior) && i.hasEvidenceAgainstFaulty(ctx)
 	index := i.faultyIndex
 	faulty := i.cluster.managers[index]
 	i.faulty = faulty
@@ -70,14 +79,37 @@ func (i *injector) runFaulty(ctx context.Context) error {
 		return err
 	}
 	if i.step.fault == "" {
-		sleepFor(ctx, behaviorDuration)
-		if i.step.behavior == behaviorCensor {
-			if err := waitUntil(ctx, i.checkCensoring); err != nil {
-				return err
-			}
+		if err := i.waitForMainAction(ctx); err != nil {
+			return err
 		}
 		return i.recorder.waitForReceipts(ctx)
 	}
+	if slices.Contains(resourceSteps, i.step) {
+		return i.repeatFaultUntilMainAction(ctx)
+	}
+	return i.injectFaultDuringBehavior(ctx)
+}
+
+// repeatFaultUntilMainAction covers a manager that catches up without asking the faulty one.
+func (i *injector) repeatFaultUntilMainAction(ctx context.Context) (err error) {
+	startAt := i.recorder.getTime()
+	for range maxActionAttempts {
+		if err := i.injectFaultDuringBehavior(ctx); err != nil {
+			return err
+		}
+		sleepFor(ctx, behaviorDuration)
+		if err = i.checkMainAction(startAt); err == nil {
+			return nil
+		}
+		// No promise covers two rejoins at once.
+		if err := waitForManagers(ctx, i.admin); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (i *injector) injectFaultDuringBehavior(ctx context.Context) error {
 	sleepFor(ctx, behaviorDuration/4)
 	if strings.HasPrefix(i.step.fault, "wipe") || i.step.fault == "rollback" {
 		return i.injectRejoin(ctx)
@@ -88,13 +120,52 @@ func (i *injector) runFaulty(ctx context.Context) error {
 	return i.recorder.waitForReceipts(ctx)
 }
 
-// checkCensoring fails until the faulty manager has dropped a command, so that the target's next result is evidence.
-func (i *injector) checkCensoring() error {
-	actions, err := i.cluster.listByzantineActions()
-	if err == nil && !slices.ContainsFunc(actions, func(action string) bool { return strings.HasPrefix(action, "censored commands") }) {
-		return fmt.Errorf("the faulty manager has counted %q, expected censored commands", actions)
+// waitForMainAction lets the behavior run until the faulty manager has taken its main action. An exclusion or a suspicion
+// from an earlier step keeps that manager from leading, and a restart of the honest managers clears both.
+func (i *injector) waitForMainAction(ctx context.Context) error {
+	startAt := i.recorder.getTime()
+	sleepFor(ctx, behaviorDuration)
+	if i.isBarred {
+		return ctx.Err()
+	}
+	err := i.checkMainAction(startAt)
+	for attempt := 0; err != nil && attempt < maxActionAttempts; attempt++ {
+		honestIndexes := slices.DeleteFunc(i.random.Perm(certificate.ManagerCount), func(index int) bool { return index == i.faultyIndex })
+		if err := i.killManagers(honestIndexes, func() error { return nil }); err != nil {
+			return err
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, actionTimeout)
+		err = waitUntil(attemptContext, func() error { return i.checkMainAction(startAt) })
+		cancel()
 	}
 	return err
+}
+
+func (i *injector) hasEvidenceAgainstFaulty(ctx context.Context) bool {
+	for _, report := range i.admin.GetManagerStatuses(ctx) {
+		for _, encoded := range report.Status.GetEvidence() {
+			evidence := &api.Evidence{}
+			if evidence.UnmarshalVT(encoded) == nil && evidence.Epoch == report.Status.Epoch && int(evidence.Signer) == i.faultyIndex {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (i *injector) checkMainAction(startAt time.Duration) error {
+	actions, err := i.cluster.listByzantineActions()
+	if err != nil {
+		return err
+	}
+	expected := mainActions[i.step.behavior]
+	if !slices.ContainsFunc(actions, func(action string) bool { return strings.HasPrefix(action, expected) }) {
+		return fmt.Errorf("the faulty manager has counted %q, expected %q", actions, expected)
+	}
+	if slices.Contains(omittingBehaviors, i.step.behavior) && !i.recorder.hasReceiptOfLeader(i.faultyIndex, startAt) {
+		return fmt.Errorf("no block of the faulty manager has committed since %v", startAt)
+	}
+	return nil
 }
 
 // injectRejoin makes an honest manager rejoin during a behavior. A faulty manager that signs outside its log can

@@ -30,6 +30,7 @@ func runMain() error {
 	flag.DurationVar(&options.maxRoundTrip, "max-round-trip", defaultMaxRoundTrip, "give each connection a random round trip of up to this")
 	filter := flag.String("filter", "", "run only the steps whose names match this `regexp`")
 	binaryDirectory := flag.String("binary-directory", "", "`directory` with quorate and quorate-lab (default: build them)")
+	previousDirectory := flag.String("upgrade-from", "", "`directory` with both programs of a release from which the run first upgrades")
 	recordPath := flag.String("check", "", "check this saved record `file`, and run nothing")
 	isLatency := flag.Bool("latency", false, "compare the lab's reported latencies with the audit's own measurements")
 	flag.Parse()
@@ -63,6 +64,11 @@ func runMain() error {
 	defer stop()
 	if options.binaries, err = findBinaries(ctx, *binaryDirectory, options.directory); err != nil {
 		return err
+	}
+	if *previousDirectory != "" {
+		if options.previousBinaries, err = findBinaries(ctx, *previousDirectory, ""); err != nil {
+			return err
+		}
 	}
 	runCheck := auditPromises
 	if *isLatency {

@@ -61,6 +61,8 @@ type operation struct {
 	// Release is a variable of the task's environment, so a new value replaces the tasks.
 	Release         string
 	ExpectedVersion uint64
+	// IsLarge adds labels that make the command larger than 8 KiB.
+	IsLarge bool
 }
 
 // command is a command and its outcome.
@@ -123,8 +125,11 @@ type faultAction string
 const (
 	actionByzantine faultAction = "lie"
 	// actionStop is an interval throughout which the process is dead or paused.
-	actionStop    faultAction = "stop"
-	actionReplace faultAction = "replace"
+	actionStop faultAction = "stop"
+	// actionPartition is an interval throughout which the manager lacks a link to some of its peers.
+	actionPartition  faultAction = "partition"
+	actionReplace    faultAction = "replace"
+	actionRaiseLevel faultAction = "raise-level"
 )
 
 // taskProcess is a process that a worker started.

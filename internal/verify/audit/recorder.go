@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 )
 
@@ -215,5 +216,18 @@ func (r *recorder) waitForReceipts(ctx context.Context) error {
 			}
 		}
 		return nil
+	})
+}
+
+// hasReceiptOfLeader reports whether a command that was sent after since has a receipt from a view of manager index.
+func (r *recorder) hasReceiptOfLeader(index int, since time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.record.Commands, func(sent *command) bool {
+		if sent.SentAt < since {
+			return false
+		}
+		checkpoint, err := certificate.DecodeCheckpoint(sent.Receipt.GetCheckpoint().GetCertificate().GetCheckpoint())
+		return err == nil && checkpoint.View%certificate.ManagerCount == uint64(index)
 	})
 }

@@ -33,8 +33,10 @@ var sessionOptions = [][]client.Option{
 
 type runOptions struct {
 	binaries
-	directory string
-	seed      uint64
+	// previousBinaries, if set, is the release that creates the cluster. The run then begins with the upgrade.
+	previousBinaries binaries
+	directory        string
+	seed             uint64
 	// duration is the time after which no step starts. If it is 0, one round runs.
 	duration time.Duration
 	// maxRoundTrip bounds the delay that is added to each connection.
@@ -53,6 +55,8 @@ type run struct {
 	clients  []*client.Client
 	// censoredKey is the key of the session that the behavior censor targets.
 	censoredKey certificate.PublicKey
+	// faultyIndex is the faulty manager of the first epoch.
+	faultyIndex int
 }
 
 // recordRun starts a cluster, loads it while it injects faults, and returns the record.
@@ -63,9 +67,10 @@ func recordRun(ctx context.Context, options runOptions) (*record, error) {
 		return nil, err
 	}
 	r := &run{
-		runOptions: options,
-		cluster:    newCluster(options, watcher),
-		recorder:   &recorder{record: result, versions: map[string]uint64{}, lastAcknowledged: map[string]time.Duration{}},
+		runOptions:  options,
+		faultyIndex: int(options.seed % certificate.ManagerCount),
+		cluster:     newCluster(options, watcher),
+		recorder:    &recorder{record: result, versions: map[string]uint64{}, lastAcknowledged: map[string]time.Duration{}},
 	}
 	watchContext, stopWatching := context.WithCancel(ctx)
 	var watching sync.WaitGroup
@@ -101,6 +106,7 @@ func (r *run) dialClient(ctx context.Context, config client.Config, options ...c
 }
 
 func (r *run) setUp(ctx context.Context) (err error) {
+	r.cluster.topology.setFaulty(managerNames[r.faultyIndex])
 	if err := r.cluster.start(ctx); err != nil {
 		return err
 	}
@@ -213,11 +219,15 @@ func (r *run) runLoad(ctx context.Context) error {
 // runSchedule stops at the first step from which the cluster does not recover, and records that as a failure.
 func (r *run) runSchedule(ctx context.Context, random *rand.Rand) {
 	faults := &injector{
-		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, censoredKey: r.censoredKey, faultyIndex: random.IntN(certificate.ManagerCount),
+		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, censoredKey: r.censoredKey, faultyIndex: r.faultyIndex,
 	}
 	deadline := time.Now().Add(r.duration)
 	for isFirst := true; isFirst || time.Now().Before(deadline); isFirst = false {
-		for _, next := range drawRound(random, isFirst, r.filter) {
+		steps := drawRound(random, isFirst, r.filter)
+		if isFirst && r.previousBinaries != (binaries{}) {
+			steps = append(drawUpgrade(random), steps...)
+		}
+		for _, next := range steps {
 			if r.duration > 0 && time.Now().After(deadline) {
 				return
 			}
@@ -225,6 +235,9 @@ func (r *run) runSchedule(ctx context.Context, random *rand.Rand) {
 			if err := faults.runStep(ctx, next); err != nil {
 				r.cluster.addFailure(fmt.Sprintf("step %s: %v", next, err))
 				return
+			}
+			if next.behavior != "" && faults.isBarred {
+				fmt.Fprintf(r.progress, "         evidence barred the faulty manager from leading, so %s had no effect\n", next)
 			}
 		}
 	}

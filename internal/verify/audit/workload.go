@@ -23,6 +23,8 @@ const (
 	sharedServiceCount = 6
 	firstRelease       = "first"
 	maxReplicas        = 6
+	paddingLabelCount  = 3
+	paddingLabelBytes  = 3000
 )
 
 func getSharedService(index int) string { return fmt.Sprintf("shared-%d", index) }
@@ -57,6 +59,8 @@ func drawOperations(random *rand.Rand, token string, getVersion func(service str
 		return []operation{{Kind: operationRemove, Service: transientService}}
 	case draw < 43:
 		return []operation{{Kind: operationDeploy, Service: transientService, Replicas: replicas, Token: token, Release: firstRelease}}
+	case draw < 53:
+		relabel.IsLarge = true
 	case draw < 100:
 		relabel.Replicas = replicas
 		return []operation{relabel, {Kind: operationScale, Service: absentService, Replicas: replicas}}
@@ -85,6 +89,11 @@ func (o operation) convertToAPI() *api.Operation {
 		Update:   &api.UpdatePolicy{Parallelism: new(uint32(0)), MonitorMs: new(uint32(100)), FailureAction: api.FailureAction_FAILURE_ACTION_CONTINUE},
 		Restart:  &api.RestartPolicy{DelayMs: new(uint32(100))},
 	}
+	if o.IsLarge {
+		for index := range paddingLabelCount {
+			spec.Labels = append(spec.Labels, &api.Label{Key: fmt.Sprint("unused", index), Value: strings.Repeat("x", paddingLabelBytes)})
+		}
+	}
 	if o.Service == rollingService {
 		spec.Task.Secrets = []*api.SecretReference{{Name: secretName}}
 	}
@@ -94,7 +103,9 @@ func (o operation) convertToAPI() *api.Operation {
 func convertService(service *api.ServiceInfo) serviceState {
 	state := serviceState{Version: service.Version, Replicas: service.GetSpec().GetReplicas()}
 	for _, label := range service.GetSpec().GetLabels() {
-		state.Token += label.Value
+		if label.Key == tokenLabel {
+			state.Token = label.Value
+		}
 	}
 	state.Release = strings.TrimPrefix(strings.Join(service.GetSpec().GetTask().GetEnv(), ","), releaseVariable+"=")
 	return state

@@ -10,6 +10,8 @@ type evaluation struct {
 	honest         set
 	// available holds the blocks that can be fetched, and certified those with a commit certificate.
 	available, certified set
+	// unjustified holds the early blocks whose parent is no base. They and their descendants are of no use.
+	unjustified set
 	// bases holds, for each view, the usable parents of a first block.
 	bases [MaxViews + 2]set
 	// highestView is the highest view that a manager can have entered.
@@ -34,10 +36,15 @@ func (c *Config) evaluateState(s *state, isFaultyActive bool) evaluation {
 			e.certified |= newSet(index)
 		}
 	}
-	e.bases[1], e.highestView = newSet(genesis), 1
+	e.bases[1], e.highestView, e.unjustified = newSet(genesis), 1, s.earlyBlocks
 	for view := 2; view <= c.Views+1; view++ {
 		if e.bases[view] = e.findBases(view); e.bases[view] != 0 {
 			e.highestView = view
+		}
+		for index := range (s.earlyBlocks & s.getViewBlocks(view)).iterateMembers {
+			if e.bases[view].contains(s.getParent(index)) {
+				e.unjustified &^= newSet(index)
+			}
 		}
 	}
 	return e
@@ -59,7 +66,12 @@ func (e *evaluation) countHonestVotes(index int) (voteCount int) {
 	return voteCount
 }
 
-func (e *evaluation) isAvailable(index int) bool { return e.blocks[index].ancestors&^e.available == 0 }
+func (e *evaluation) isAvailable(index int) bool {
+	isJustified := e.isJustified(index) || e.Variant == EarlyBlockNeedsNoLock
+	return isJustified && e.blocks[index].ancestors&^e.available == 0
+}
+
+func (e *evaluation) isJustified(index int) bool { return e.blocks[index].ancestors&e.unjustified == 0 }
 
 func (e *evaluation) isInWindow(index int) bool {
 	return e.Window == 0 || e.getHeight(index) <= e.getHeight(int(e.knownCommit))+e.Window

@@ -147,7 +147,17 @@ func (e *evaluation) findTimelyProposal(view int) (index int, found bool) {
 		e.forEachVote(view, recordStep)
 		e.forEachCommit(recordStep)
 	}
+	for early := range (e.unjustified & blocks).iterateMembers {
+		found = found && e.expectsLock(e.getParent(early), view)
+	}
 	return e.getHighestBlock(leader.proposals & blocks), found
+}
+
+// expectsLock reports whether the parent of an early block of view should be a base by now: view has begun, and the
+// parent's leader has signed no fork, after which its successor would resign.
+func (e *evaluation) expectsLock(parent, view int) bool {
+	hasFork := e.getViewBlocks(e.getView(parent))&^e.blocks[parent].ancestors != 0
+	return e.highestView >= view && (!hasFork || e.Variant == EarlyBlockNeverWithdrawn)
 }
 
 func (e *evaluation) hasTimelyCommits() bool {

@@ -30,7 +30,7 @@ func (s set) iterateMembers(yield func(int) bool) {
 	}
 }
 
-// block is a leader-signed header with a valid payload and, if it is first in its view, a justification.
+// block is a leader-signed header with a valid payload and, if it is first in its view and not early, a justification.
 type block struct {
 	view, height, parent uint8
 	// ancestors includes the block itself, and not the genesis.
@@ -59,7 +59,9 @@ type state struct {
 	blockCount uint8
 	// endingBlocks holds the epoch-ending blocks and their descendants, and nonceBlocks those signed after a journal loss.
 	lastBlocks, endingBlocks, nonceBlocks set
-	managers                              [managerCount]manager
+	// earlyBlocks holds the first blocks that were proposed before their justification, and have no honest vote yet.
+	earlyBlocks set
+	managers    [managerCount]manager
 	// knownCommit is the highest block whose commit certificate an honest manager holds.
 	knownCommit uint8
 	// failureCount counts restarts and losses.

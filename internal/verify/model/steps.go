@@ -27,9 +27,21 @@ func (e *evaluation) findParents(view int) set {
 	case e.hasClosed(leader, view) || own.resignedViews.contains(view) || !e.allowsBlocks(leader, view):
 		return 0
 	case own.proposals&blocks == 0:
-		return e.bases[view]
+		return e.bases[view] | e.findEarlyParents(view)
 	}
 	return newSet(e.getHighestBlock(own.proposals&blocks)) & extensible
+}
+
+// findEarlyParents returns the last blocks for which the leader of view has voted, with only skipped views since.
+func (e *evaluation) findEarlyParents(view int) (parents set) {
+	closingVotes := e.managers[getLeader(view)].journal.votes & e.lastBlocks &^ e.endingBlocks
+	for previous := view - 1; previous >= max(view-e.Lookahead, 1); previous-- {
+		parents |= closingVotes & e.getViewBlocks(previous)
+		if !e.findOutcomes(previous).contains(skip) {
+			break
+		}
+	}
+	return parents
 }
 
 func (e *evaluation) forEachProposal(view int, visit func(step, state)) {
@@ -39,14 +51,19 @@ func (e *evaluation) forEachProposal(view int, visit func(step, state)) {
 	leader := getLeader(view)
 	for parent := range e.findParents(view).iterateMembers {
 		for _, kind := range [...]struct{ isLast, endsEpoch bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
-			if (kind.endsEpoch && !e.Reconfigurations) || (kind.isLast && e.KeepsLastViewOpen) {
+			isEarly := e.getView(parent) < view && !e.bases[view].contains(parent)
+			isOpen := e.KeepsLastViewOpen || isEarly || !e.isJustified(parent)
+			if (kind.endsEpoch && !e.Reconfigurations) || (kind.isLast && isOpen) {
 				continue
 			}
 			next := *e.state
 			index := next.addBlock(view, parent, kind.isLast, kind.endsEpoch)
 			if own := &next.managers[leader]; leader != e.Faulty {
 				own.proposals |= newSet(index)
-				if next.isFirst(index) && e.Variant != FirstProposalUnsynced {
+				if isEarly {
+					next.earlyBlocks |= newSet(index)
+					own.ledViews |= newSet(view)
+				} else if next.isFirst(index) && e.Variant != FirstProposalUnsynced {
 					own.stored |= next.blocks[index].ancestors
 					own.ledViews |= newSet(view)
 				}
@@ -87,6 +104,7 @@ func (e *evaluation) forEachVote(view int, visit func(step, state)) {
 			own := &next.managers[signer]
 			own.addSignatures(signatures{votes: newSet(index), closingVotes: newSet(index) & e.lastBlocks})
 			own.stored |= e.blocks[index].ancestors
+			next.earlyBlocks &^= e.blocks[index].ancestors
 			if e.Variant == BarrierAtLatestVote {
 				own.latestVote = uint8(index)
 			}

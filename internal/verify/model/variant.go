@@ -24,13 +24,15 @@ const (
 
 // Variants of voting.
 const (
-	VoteAfterClosing     Variant = "a late vote may follow the closing vote"
-	VoteForBaseAgain     Variant = "the base gets new votes in the next view"
-	VoteForSecondFirst   Variant = "a first block gets a vote after another vote of its view"
-	RepeatedIndex        Variant = "a vote after the commit of another fork may repeat an index"
-	NoLateVotes          Variant = "no vote in a view that has ended"
-	WindowLimitsAllVotes Variant = "the window also limits votes for first blocks"
-	WindowLimitsAllBases Variant = "the window also limits first blocks as bases"
+	VoteAfterClosing         Variant = "a late vote may follow the closing vote"
+	VoteForBaseAgain         Variant = "the base gets new votes in the next view"
+	VoteForSecondFirst       Variant = "a first block gets a vote after another vote of its view"
+	RepeatedIndex            Variant = "a vote after the commit of another fork may repeat an index"
+	EarlyBlockNeedsNoLock    Variant = "an early block gets votes without its justification"
+	EarlyBlockNeverWithdrawn Variant = "a leader does not resign when a fork voids its early block"
+	NoLateVotes              Variant = "no vote in a view that has ended"
+	WindowLimitsAllVotes     Variant = "the window also limits votes for first blocks"
+	WindowLimitsAllBases     Variant = "the window also limits first blocks as bases"
 )
 
 // Variants of recovery.

@@ -146,9 +146,15 @@ var consensusBugs = []plantedBug{
 		test:        "internal/consensus TestRestartedLeaderDoesNotRepeatItsFirstProposal",
 	},
 	{
+		name: "a restarted leader that does not resign continues its view", file: "internal/consensus/propose.go",
+		original:    "c.journal.history.LastProposalView < current.view {",
+		replacement: "current.own.lastProposal.signed == nil {",
+		test:        "internal/consensus TestRestartedLeaderThatIsFarBehindDoesNotContinueItsView",
+	},
+	{
 		name: "an unsynced proposal proves the journal stale", file: "internal/consensus/restart.go",
-		original:    "header.View > max(floor",
-		replacement: "header.View >= max(floor",
+		original:    "header.View > coveredView",
+		replacement: "header.View >= coveredView",
 		test:        "internal/consensus TestRestartedLeaderResignsWithoutARejoin",
 	},
 	{
@@ -183,7 +189,7 @@ var consensusBugs = []plantedBug{
 	},
 	{
 		name: "a false outcome is not noticed", file: "internal/consensus/commit.go",
-		original:    "\t\tc.accuseFalseVoters(final)\n",
+		original:    "\t\tc.checkFinalBlock(final)\n",
 		replacement: "",
 		test:        "internal/consensus TestVoteWithAFalseOutcomeCountsForNothingAndIsAccused",
 	},

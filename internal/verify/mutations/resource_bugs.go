@@ -74,4 +74,28 @@ var resourceBugs = []plantedBug{
 		replacement: "if false {",
 		test:        "internal/replica TestPeerGetsABoundedShareOfTheEventLoop",
 	},
+	{
+		name: "concentrator: a worker accepts any key", file: "internal/wire/link/referral.go",
+		original:    "connection.PeerKey() != target.key",
+		replacement: "false",
+		test:        "internal/manager/concentrator TestFalseReferralOpensNoStream",
+	},
+	{
+		name: "concentrator: it serves the workers of any manager", file: "internal/wire/transport/concentrator.go",
+		original:    "strconv.Itoa(index)",
+		replacement: "strconv.Itoa(0*index)",
+		test:        "internal/manager/concentrator TestFalseReferralOpensNoStream",
+	},
+	{
+		name: "concentrator: a manager accepts any key", file: "internal/manager/dispatcher/concentrators.go",
+		original:    "bytes.Equal(listed.Key, key[:])",
+		replacement: "!bytes.Equal(listed.Key, nil)",
+		test:        "internal/manager/concentrator TestOnlyTheOwnerAcceptsAndInstructsAConcentrator",
+	},
+	{
+		name: "concentrator: its workers are not throttled", file: "internal/manager/dispatcher/concentrated_worker.go",
+		original:    "return w.session.chargeTime()",
+		replacement: "return false",
+		test:        "internal/manager/concentrator TestWorkerAboveItsShareDelaysOnlyItself",
+	},
 }

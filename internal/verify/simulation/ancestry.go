@@ -11,7 +11,9 @@ func (c *checker) checkAncestry(sender *process, voted *archivedBlock) {
 	sim := c.simulator
 	// A manager that has lost its data resends the votes of its journal, so its highest commit ever counts.
 	committedHeight := sender.machine.highestCommittedHeight
-	if voted.Height > committedHeight+consensus.WindowBlocks && (!voted.IsFirst() || voted.PayloadSize != 0) {
+	// A manager executes final blocks at any height, and may vote for one before it has reached the certified descendant.
+	wasFinal := len(voted.votes)-1+c.countFaultyManagers(voted.Epoch) >= certificate.Quorum
+	if voted.Height > committedHeight+consensus.WindowBlocks && (!voted.IsFirst() || voted.PayloadSize != 0) && !wasFinal {
 		sim.reportViolation("%s voted at height %d, beyond the window above its commit at height %d", sender.machine, voted.Height, committedHeight)
 	}
 	checkPair := func(later, certified *archivedBlock) {

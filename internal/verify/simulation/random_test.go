@@ -20,14 +20,17 @@ func getOptions() Options {
 	return Options{}
 }
 
-func TestRandomSchedules(t *testing.T) {
-	run := func(seed uint64) (Report, error) { return Run(seed, getOptions()) }
-	totals := Sweep(*firstSeed, *seedCount, run, func(seed uint64, err error) {
-		t.Errorf("%v\nreplay: go test ./internal/verify/simulation -run TestRandomSchedules -first-seed %d -seeds 1 -trace-events", err, seed)
+func TestRandomSchedules(t *testing.T) { sweepSeeds(t, *seedCount, getOptions()) }
+
+func sweepSeeds(t *testing.T, count uint64, options Options) Totals {
+	run := func(seed uint64) (Report, error) { return Run(seed, options) }
+	totals := Sweep(*firstSeed, count, run, func(seed uint64, err error) {
+		t.Errorf("%v\nreplay: go test ./internal/verify/simulation -run %s -first-seed %d -seeds 1 -trace-events, with the same tags", err, t.Name(), seed)
 	})
 	for _, line := range totals.FormatLines() {
 		t.Log(line)
 	}
+	return totals
 }
 
 func TestSeedDeterminesTheRun(t *testing.T) {

@@ -78,7 +78,8 @@ func TestReconfigurationCompletedAtOneManagerStartsTheNewEpoch(t *testing.T) {
 		})
 		s.setPartitioned(true, isolated, managerA, managerZ, leader)
 		s.network.filter = func(_, _ *machine, message *peerpb.PeerMessage) bool {
-			return message.Commit == nil && message.Ping == nil
+			message.Commit = nil
+			return message.Ping == nil
 		}
 		s.submitReconfiguration(s.machines[learner], replaced)
 		s.waitUntil("A knows the reconfiguration", time.Second, func() bool { return s.machines[managerA].keys.Trust.Current().Epoch() == 2 })
@@ -128,4 +129,24 @@ func TestManagerThatMissedTwoReconfigurationsCatchesUp(t *testing.T) {
 	s.commitCommands(20, managerC, learner+1)
 	s.startAllProcesses()
 	s.requireLiveness()
+}
+
+func TestNewEpochDoesNotWaitForALearnerWithTheFirstView(t *testing.T) {
+	measureGap := func(replaced int) time.Duration {
+		s := newScenario(t, 0)
+		s.prepareLearner()
+		s.runFor(time.Second)
+		s.setPartitioned(true, learner, 0, 1, 2, 3)
+		s.submitReconfiguration(s.machines[learner], replaced)
+		s.waitUntil("A is in epoch 2", time.Second, func() bool { return s.machines[managerA].keys.Trust.Current().Epoch() == 2 })
+		start := s.Elapsed
+		s.commitCommands(1, managerA)
+		return s.Elapsed - start
+	}
+	// The view change takes three message delays.
+	first, other := measureGap(peerpb.GetLeader(1)), measureGap(peerpb.GetLeader(3))
+	if first > other+4*scenarioLatency {
+		t.Errorf("the first commit took %v after the first leader was replaced, and %v after another manager was", first, other)
+	}
+	t.Logf("%v and %v", first, other)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // Command is opaque to the simulator.
@@ -59,6 +60,10 @@ func (l *ledgerWorkload) StartApplication(isLearner bool) Application {
 	started := &ledger.Ledger{
 		SnapshotPadding: l.snapshotPadding, ReplayWeight: l.replayWeight,
 		LacksGenesis: isLearner && l.isRestored,
+	}
+	// Certified round trips enable early blocks. They need not be true.
+	if l.snapshotPadding%4 != 0 {
+		started.RoundTrips = roundtrip.Matrix{4_000, 4_000, 4_000, 4_000, 4_000, 4_000}
 	}
 	return Application{
 		OpaqueApplication: consensus.EraseTypes(started),

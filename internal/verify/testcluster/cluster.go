@@ -35,6 +35,8 @@ const (
 type Options struct {
 	// Workers is the number of workers to start.
 	Workers int
+	// Concentrators is the number of concentrators of each of the first four managers.
+	Concentrators int
 	// ProcessDriver selects the process driver instead of the memory driver.
 	ProcessDriver bool
 	// AllowCommands lets the process driver run the commands of specs.
@@ -91,6 +93,11 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Cleanup(c.nodes.Close)
 	c.LocalCluster = c.nodes.LocalCluster
 	for _, created := range c.nodes.Managers {
+		for range options.Concentrators {
+			owned, err := created.CreateConcentrator()
+			require.NoError(t, err)
+			require.NoError(t, owned.Start())
+		}
 		c.startManager(created)
 	}
 	for _, member := range c.Managers {
@@ -100,6 +107,14 @@ func Start(t testing.TB, options Options) *Cluster {
 	for index := range options.Workers {
 		c.AddWorker(inprocess.NewWorkerSpec(index, fmt.Sprintf("region%d", index%certificate.ManagerCount+1)))
 	}
+	return c
+}
+
+// Attach returns a Cluster without Managers and Workers, for a local cluster that other processes run.
+func Attach(t testing.TB, local *bootstrap.LocalCluster) *Cluster {
+	t.Helper()
+	c := &Cluster{LocalCluster: local, t: t}
+	c.Client = c.Dial(c.AdminConfig)
 	return c
 }
 

@@ -52,20 +52,22 @@ func QuoteRemoteText(text string) string {
 // Accept is the server's side of the greeting. It calls authorize after Hello has arrived, and sends an error of
 // authorize as the refusal. If it returns an error, the caller closes the stream.
 func Accept(stream transport.Stream, trust *certificate.Trust, authorize func() error) error {
-	_, err := acceptGreeting(stream, trust, &streampb.Welcome{}, authorize)
+	_, err := acceptGreeting(stream, trust, func(*streampb.Hello, *streampb.Welcome) error { return authorize() })
 	return err
 }
 
-// acceptGreeting completes welcome and sends it.
-func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *streampb.Welcome, authorize func() error) (*streampb.Hello, error) {
-	hello := &streampb.Hello{}
+// Authorizer decides whether the dialer of hello is accepted, and may add to welcome.
+type Authorizer func(hello *streampb.Hello, welcome *streampb.Welcome) error
+
+func acceptGreeting(stream transport.Stream, trust *certificate.Trust, authorize Authorizer) (*streampb.Hello, error) {
+	hello, welcome := &streampb.Hello{}, &streampb.Welcome{}
 	if err := receiveGreeting(context.Background(), stream, hello); err != nil {
 		return nil, fmt.Errorf("receive Hello: %w", err)
 	}
 	err := checkHello(hello, trust)
 	if err == nil {
 		welcome.Reconfigurations = trust.ListReconfigurationsSince(hello.Epoch)
-		err = authorize()
+		err = authorize(hello, welcome)
 	}
 	if err != nil {
 		welcome.Refusal = err.Error()
@@ -99,9 +101,7 @@ func Dial(
 func dialManager(
 	ctx context.Context, network transport.Network, channel transport.Channel, key *certificate.PrivateKey, sent greeting, manager *api.Manager,
 ) (transport.Stream, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	stream, err := network.Dial(dialCtx, manager.Address, channel, key)
+	stream, err := dialWithTimeout(ctx, network, manager.Address, channel, key)
 	if err != nil {
 		return nil, err
 	}
@@ -118,10 +118,19 @@ func dialManager(
 	return stream, nil
 }
 
+func dialWithTimeout(
+	ctx context.Context, network transport.Network, address string, channel transport.Channel, key *certificate.PrivateKey,
+) (transport.Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return network.Dial(ctx, address, channel, key)
+}
+
 // greeting is what a dialer says in streampb.Hello.
 type greeting struct {
 	trust             *certificate.Trust
 	supportsRebinding bool
+	supportsReferral  bool
 }
 
 // checkReconfigurations returns a *ReconfigurationError if reconfigurations extend trust, and nil if they add nothing.
@@ -142,7 +151,8 @@ func checkReconfigurations(trust *certificate.Trust, reconfigurations []*api.Rec
 func (g greeting) greetManager(ctx context.Context, stream transport.Stream, checkKey func(*streampb.Welcome) error) error {
 	clusterID := g.trust.ClusterID()
 	stream.Send(&streampb.Hello{
-		ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: g.trust.Current().Epoch(), SupportsRebinding: g.supportsRebinding,
+		ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: g.trust.Current().Epoch(),
+		SupportsRebinding: g.supportsRebinding, SupportsReferral: g.supportsReferral,
 	})
 	welcome := &streampb.Welcome{}
 	if err := receiveGreeting(ctx, stream, welcome); err != nil {
@@ -157,6 +167,9 @@ func (g greeting) greetManager(ctx context.Context, stream transport.Stream, che
 	}
 	if welcome.Refusal != "" {
 		return &RefusalError{Reason: welcome.Refusal}
+	}
+	if g.supportsReferral && len(welcome.Concentrators) > 0 {
+		return newReferral(welcome.Concentrators)
 	}
 	return nil
 }

@@ -16,11 +16,23 @@ const (
 	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's streampb.EpochEnd
 	// before it redials.
 	epochEndTimeout = 250 * time.Millisecond
+	// maxDialerEpochEndBytes bounds the streampb.EpochEnd of a dialer, which holds only a number.
+	maxDialerEpochEndBytes = 256
 	// Workers that have kept three connections spread their handshakes with the new manager over this range.
 	minNewManagerDialDelay = 500 * time.Millisecond
 	maxNewManagerDialDelay = 2 * time.Second
 	// maxReboundLifetime bounds the use of an earlier epoch's TLS traffic keys.
 	maxReboundLifetime = 2 * time.Minute
+	// MaxConcentrators bounds the concentrators of one manager.
+	MaxConcentrators = 64
+	// MaxAddressBytes bounds the address of a concentrator.
+	MaxAddressBytes = 261
+	// maxReferralLifetime bounds how long a worker relies on a concentrator that its manager no longer names.
+	maxReferralLifetime = time.Hour
+	// After failedReferralBurst dials of one manager's concentrators have failed, one may fail in each
+	// failedReferralInterval.
+	failedReferralBurst    = 8
+	failedReferralInterval = 5 * time.Second
 	// maxReconfigurationBytes is the largest encoded api.Reconfiguration. One with short names and addresses has about
 	// 900 bytes.
 	maxReconfigurationBytes = 8 << 10

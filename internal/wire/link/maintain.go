@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/async/wait"
@@ -42,7 +44,7 @@ func Maintain(ctx context.Context, config Config) {
 	}
 	var dialers [certificate.ManagerCount]dialer
 	for index := range dialers {
-		dialers[index] = dialer{config: &config, index: index}
+		dialers[index] = dialer{config: &config, index: index, failedReferrals: newFailedReferralLimiter()}
 	}
 	for trust := config.Trust; ; {
 		if trust = maintainEpoch(ctx, &dialers, trust); trust == nil || !saveTrust(ctx, &config, trust) {
@@ -98,8 +100,28 @@ type dialer struct {
 	connection transport.Stream
 	address    string
 	key        *certificate.PrivateKey
-	// expiryTimer closes a connection that has outlived the epoch of its TLS handshake.
+	// verifiedEpoch is the last epoch in which the peer of connection has proved that it speaks for the manager.
+	verifiedEpoch uint64
+	// isReferred is set if that peer is a concentrator.
+	isReferred bool
+	// expiryTimer closes connection at expiresAt, if it rests on a referral or has outlived the epoch of its TLS handshake.
 	expiryTimer *time.Timer
+	expiresAt   time.Time
+
+	// referral is the manager's last one, or nil.
+	referral        *referral
+	failedReferrals *rate.Limiter
+}
+
+// limitLifetime closes the connection at expiresAt, unless it expires earlier.
+func (d *dialer) limitLifetime(expiresAt time.Time) {
+	switch {
+	case d.expiryTimer == nil:
+		d.expiryTimer, d.expiresAt = time.AfterFunc(time.Until(expiresAt), d.connection.Close), expiresAt
+	case expiresAt.Before(d.expiresAt):
+		d.expiryTimer.Reset(time.Until(expiresAt))
+		d.expiresAt = expiresAt
+	}
 }
 
 func (d *dialer) isUsableIn(trust *certificate.Trust) bool {
@@ -113,12 +135,13 @@ func (d *dialer) closeConnection() {
 	if d.expiryTimer != nil {
 		d.expiryTimer.Stop()
 	}
-	d.connection, d.expiryTimer = nil, nil
+	d.connection, d.expiryTimer, d.isReferred = nil, nil, false
 }
 
 // maintainStream redials until ctx ends. It passes a *ReconfigurationError to endEpoch.
 func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) {
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		keepsConnection := false
 		err := d.openStream(ctx, trust)
 		if err == nil {
 			openedAt := time.Now()
@@ -129,6 +152,8 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 				if d.reportError(ctx, err, endEpoch); ctx.Err() != nil {
 					return
 				}
+				// A concentrator restarts its streams when its manager has restarted.
+				keepsConnection = d.isReferred && err == nil
 			}
 			if time.Since(openedAt) >= maxBackoff {
 				backoff = minBackoff
@@ -136,7 +161,10 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 		} else {
 			d.reportError(ctx, err, endEpoch)
 		}
-		if d.closeConnection(); !sleepWithJitter(ctx, backoff) {
+		if !keepsConnection {
+			d.closeConnection()
+		}
+		if !sleepWithJitter(ctx, backoff) {
 			return
 		}
 	}
@@ -152,18 +180,44 @@ func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.Ca
 
 // openStream greets the manager on the kept connection, or on a new one.
 func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err error) {
-	managers, sent := trust.Current(), greeting{trust: trust, supportsRebinding: true}
 	if d.connection == nil {
-		manager := managers.Set().Managers[d.index]
-		d.address, d.key = manager.Address, d.config.GetKey()
-		d.connection, err = dialManager(ctx, d.config.Network, d.config.Channel, d.key, sent, manager)
-		return err
+		err = d.openConnection(ctx, trust)
+	} else {
+		err = d.repeatGreeting(ctx, trust)
 	}
-	if d.expiryTimer == nil {
-		d.expiryTimer = time.AfterFunc(addJitter(maxReboundLifetime), d.connection.Close)
+	d.verifiedEpoch = trust.Current().Epoch()
+	return err
+}
+
+// openConnection dials the manager, or a concentrator that the manager names or has named.
+func (d *dialer) openConnection(ctx context.Context, trust *certificate.Trust) (err error) {
+	manager := trust.Current().Set().Managers[d.index]
+	d.address, d.key = manager.Address, d.config.GetKey()
+	if !d.referral.isUsableIn(trust) {
+		sent := greeting{trust: trust, supportsRebinding: true, supportsReferral: d.config.Channel == transport.ChannelWorker}
+		d.connection, err = dialManager(ctx, d.config.Network, d.config.Channel, d.key, sent, manager)
+		received, isReferral := errors.AsType[*referral](err)
+		if !isReferral {
+			return err
+		}
+		received.epoch = trust.Current().Epoch()
+		d.referral = received
+	}
+	return d.followReferral(ctx, trust)
+}
+
+// repeatGreeting opens the next stream of the kept connection.
+func (d *dialer) repeatGreeting(ctx context.Context, trust *certificate.Trust) error {
+	managers := trust.Current()
+	isNewEpoch := managers.Epoch() != d.verifiedEpoch
+	if isNewEpoch {
+		d.limitLifetime(time.Now().Add(addJitter(maxReboundLifetime)))
 	}
 	d.connection.Send(&streampb.EpochEnd{NextEpoch: managers.Epoch()})
-	return sent.greetManager(ctx, d.connection, func(welcome *streampb.Welcome) error {
+	return greeting{trust: trust, supportsRebinding: true}.greetManager(ctx, d.connection, func(welcome *streampb.Welcome) error {
+		if !isNewEpoch {
+			return nil
+		}
 		return verifyKeyBinding(d.connection, managers, d.index, welcome.KeyBinding)
 	})
 }

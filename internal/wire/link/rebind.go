@@ -42,11 +42,16 @@ type epochEndDecoder struct {
 	api.Message
 	isEnding *atomic.Bool
 	received *streampb.EpochEnd
+	// isAccepted is set at the server's end. No key is charged for an EpochEnd, so only a short one is decoded there.
+	isAccepted bool
 }
 
 func (d *epochEndDecoder) UnmarshalVT(encoded []byte) error {
 	switch {
 	case bytes.HasPrefix(encoded, epochEndPrefix):
+		if d.isAccepted && len(encoded) > maxDialerEpochEndBytes {
+			return fmt.Errorf("the dialer's EpochEnd has %d bytes, limit %d", len(encoded), maxDialerEpochEndBytes)
+		}
 		d.received = &streampb.EpochEnd{}
 		return api.DecodeBounded(encoded, d.received)
 	case d.isEnding.Load():
@@ -124,27 +129,59 @@ type ServerStream struct {
 func ServeEpochs(connection transport.Stream, serve func(*ServerStream) error) error {
 	for isRebound := false; ; isRebound = true {
 		stream := &ServerStream{epochStream: epochStream{Stream: connection}, isRebound: isRebound}
+		stream.decoder.isAccepted = true
 		if err := serve(stream); !stream.hasEndedEpoch.Load() || stream.releaseConnection() == nil {
 			return err
 		}
 	}
 }
 
+// ErrReferred reports that a worker has been sent to the concentrators, and its stream to the manager has ended.
+var ErrReferred = errors.New("the worker has been referred to the concentrators")
+
 // Accept is the function Accept for a manager whose key in the current set of trust is key.
-func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.PrivateKey, authorize func() error) (err error) {
-	welcome := &streampb.Welcome{}
-	if s.isRebound {
-		exported, err := s.ExportChannelBinding()
-		if err != nil {
-			return err
+func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.PrivateKey, authorize func() error) error {
+	return s.AcceptOrRefer(trust, key, nil, authorize)
+}
+
+// AcceptOrRefer is Accept that refers an authorized dialer to concentrators, if there are any and the dialer can follow.
+// It then returns ErrReferred.
+func (s *ServerStream) AcceptOrRefer(
+	trust *certificate.Trust, key *certificate.PrivateKey, concentrators []*streampb.Concentrator, authorize func() error,
+) error {
+	err := s.AcceptWith(trust, func(hello *streampb.Hello, welcome *streampb.Welcome) error {
+		if s.isRebound {
+			exported, err := s.ExportChannelBinding()
+			if err != nil {
+				return err
+			}
+			welcome.KeyBinding = SignKeyBinding(trust.Current(), key, exported)
 		}
-		welcome.KeyBinding = key.Sign(trust.Current().Scope(certificate.DomainKeyBinding), exported)
+		err := authorize()
+		if err == nil && hello.SupportsReferral {
+			welcome.Concentrators = concentrators
+		}
+		return err
+	})
+	if err == nil && s.hello.SupportsReferral && len(concentrators) > 0 {
+		return ErrReferred
 	}
-	s.hello, err = acceptGreeting(s, trust, welcome, authorize)
 	return err
 }
 
-// EndEpoch ends an accepted stream whose epoch trust has left. It keeps the connection if the dialer can.
+// AcceptWith is the function Accept for a server that completes the Welcome itself.
+func (s *ServerStream) AcceptWith(trust *certificate.Trust, authorize Authorizer) (err error) {
+	s.hello, err = acceptGreeting(s, trust, authorize)
+	return err
+}
+
+// SignKeyBinding returns the streampb.Welcome.KeyBinding of the connection whose exporter value is exported.
+func SignKeyBinding(managers *certificate.Managers, key *certificate.PrivateKey, exported []byte) []byte {
+	return key.Sign(managers.Scope(certificate.DomainKeyBinding), exported)
+}
+
+// EndEpoch ends an accepted stream whose epoch trust has left, or any stream of a concentrator. It keeps the connection
+// if the dialer can.
 func (s *ServerStream) EndEpoch(trust *certificate.Trust) {
 	if !s.hello.SupportsRebinding {
 		s.Close()

@@ -2,11 +2,14 @@ package link_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -210,4 +213,19 @@ func TestEpochEndWithoutAValidReconfigurationEndsOnlyItsOwnConnection(t *testing
 			})
 		})
 	}
+}
+
+// The handler charges the key for the messages that it decodes, and never sees this one.
+func TestLargeEpochEndOfADialerIsNotDecoded(t *testing.T) {
+	const reconfigurationCount = 10_000
+	end := &streampb.EpochEnd{NextEpoch: 2, Reconfigurations: slices.Repeat([]*api.Reconfiguration{{}}, reconfigurationCount)}
+	encoded := &transport.Encoded{Data: api.Encode(end)}
+	allocationCount := testing.AllocsPerRun(3, func() {
+		dialed, accepted := linktest.NewPipe(t.Context(), certificate.PublicKey{}, certificate.PublicKey{})
+		defer dialed.Close()
+		dialed.Send(encoded)
+		err := link.ServeEpochs(accepted, func(stream *link.ServerStream) error { return stream.Receive(&api.ClientRequest{}) })
+		require.Error(t, err)
+	})
+	require.Less(t, allocationCount, float64(reconfigurationCount/10))
 }

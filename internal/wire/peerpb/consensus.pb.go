@@ -455,7 +455,9 @@ type Ping struct {
 	// The sender's round trip to each manager. 0 means unknown.
 	RoundTripsUs []uint32 `protobuf:"varint,9,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	// If not 0, the receiver returns this random value at once in PeerMessage.pong.
-	ProbeNonce    uint64 `protobuf:"fixed64,10,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
+	ProbeNonce uint64 `protobuf:"fixed64,10,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
+	// Has a bit for each manager that the sender has recently found slow as the leader.
+	SlowManagers  uint32 `protobuf:"varint,11,opt,name=slow_managers,json=slowManagers,proto3" json:"slow_managers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,13 @@ func (x *Ping) GetRoundTripsUs() []uint32 {
 func (x *Ping) GetProbeNonce() uint64 {
 	if x != nil {
 		return x.ProbeNonce
+	}
+	return 0
+}
+
+func (x *Ping) GetSlowManagers() uint32 {
+	if x != nil {
+		return x.SlowManagers
 	}
 	return 0
 }
@@ -1517,7 +1526,7 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x05Block\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12?\n" +
-	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\xbe\x02\n" +
+	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\xe3\x02\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\x17\n" +
@@ -1531,7 +1540,8 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x0eround_trips_us\x18\t \x03(\rR\froundTripsUs\x12\x1f\n" +
 	"\vprobe_nonce\x18\n" +
 	" \x01(\x06R\n" +
-	"probeNonce\"\xa3\x01\n" +
+	"probeNonce\x12#\n" +
+	"\rslow_managers\x18\v \x01(\rR\fslowManagers\"\xa3\x01\n" +
 	"\fStartupReply\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x124\n" +
 	"\bproposal\x18\x02 \x01(\v2\x18.quorate.v1.SignedHeaderR\bproposal\x12&\n" +

@@ -204,6 +204,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.Voting = m.Voting
 	r.Starting = m.Starting
 	r.ProbeNonce = m.ProbeNonce
+	r.SlowManagers = m.SlowManagers
 	if rhs := m.RejoinNonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -790,6 +791,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		}
 	}
 	if this.ProbeNonce != that.ProbeNonce {
+		return false
+	}
+	if this.SlowManagers != that.SlowManagers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1693,6 +1697,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SlowManagers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowManagers))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ProbeNonce != 0 {
 		i -= 8
@@ -2815,6 +2824,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.ProbeNonce != 0 {
 		n += 9
+	}
+	if m.SlowManagers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlowManagers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4474,6 +4486,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ProbeNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowManagers", wireType)
+			}
+			m.SlowManagers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowManagers |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -113,7 +113,9 @@ type EventBudget struct {
 	// The cluster time, in microseconds, at which the bucket is full again.
 	FullAtUs int64 `protobuf:"varint,1,opt,name=full_at_us,json=fullAtUs,proto3" json:"full_at_us,omitempty"`
 	// The cluster time of the last event about the exhausted budget.
-	ReportedAtMs  int64 `protobuf:"varint,2,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	ReportedAtMs int64 `protobuf:"varint,2,opt,name=reported_at_ms,json=reportedAtMs,proto3" json:"reported_at_ms,omitempty"`
+	// From feature level 3: full_at_us for the key's share of the stream.
+	ShareFullAtUs int64 `protobuf:"varint,3,opt,name=share_full_at_us,json=shareFullAtUs,proto3" json:"share_full_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *EventBudget) GetFullAtUs() int64 {
 func (x *EventBudget) GetReportedAtMs() int64 {
 	if x != nil {
 		return x.ReportedAtMs
+	}
+	return 0
+}
+
+func (x *EventBudget) GetShareFullAtUs() int64 {
+	if x != nil {
+		return x.ShareFullAtUs
 	}
 	return 0
 }
@@ -267,11 +276,12 @@ const file_internal_wire_statepb_archive_proto_rawDesc = "" +
 	"eventCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\rR\tsizeBytes\x12/\n" +
-	"\x06stream\x18\x06 \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\"Q\n" +
+	"\x06stream\x18\x06 \x01(\x0e2\x17.quorate.v1.EventStreamR\x06stream\"z\n" +
 	"\vEventBudget\x12\x1c\n" +
 	"\n" +
 	"full_at_us\x18\x01 \x01(\x03R\bfullAtUs\x12$\n" +
-	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\"E\n" +
+	"\x0ereported_at_ms\x18\x02 \x01(\x03R\freportedAtMs\x12'\n" +
+	"\x10share_full_at_us\x18\x03 \x01(\x03R\rshareFullAtUs\"E\n" +
 	"\x0eSegmentRequest\x123\n" +
 	"\asegment\x18\x01 \x01(\v2\x19.quorate.v1.SegmentRecordR\asegment\"@\n" +
 	"\x0fSegmentResponse\x12-\n" +

@@ -49,6 +49,7 @@ func (m *EventBudget) CloneVT() *EventBudget {
 	r := new(EventBudget)
 	r.FullAtUs = m.FullAtUs
 	r.ReportedAtMs = m.ReportedAtMs
+	r.ShareFullAtUs = m.ShareFullAtUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -142,6 +143,9 @@ func (this *EventBudget) EqualVT(that *EventBudget) bool {
 		return false
 	}
 	if this.ReportedAtMs != that.ReportedAtMs {
+		return false
+	}
+	if this.ShareFullAtUs != that.ShareFullAtUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -290,6 +294,11 @@ func (m *EventBudget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShareFullAtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShareFullAtUs))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ReportedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedAtMs))
 		i--
@@ -426,6 +435,9 @@ func (m *EventBudget) SizeVT() (n int) {
 	}
 	if m.ReportedAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedAtMs))
+	}
+	if m.ShareFullAtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShareFullAtUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -704,6 +716,25 @@ func (m *EventBudget) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareFullAtUs", wireType)
+			}
+			m.ShareFullAtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShareFullAtUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -31,8 +31,10 @@ type Hello struct {
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The dialer understands EpochEnd, and can keep the connection across a reconfiguration.
 	SupportsRebinding bool `protobuf:"varint,4,opt,name=supports_rebinding,json=supportsRebinding,proto3" json:"supports_rebinding,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The dialer is a worker that understands Welcome.concentrators.
+	SupportsReferral bool `protobuf:"varint,5,opt,name=supports_referral,json=supportsReferral,proto3" json:"supports_referral,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -93,6 +95,13 @@ func (x *Hello) GetSupportsRebinding() bool {
 	return false
 }
 
+func (x *Hello) GetSupportsReferral() bool {
+	if x != nil {
+		return x.SupportsReferral
+	}
+	return false
+}
+
 // Welcome is the response to Hello.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -101,7 +110,9 @@ type Welcome struct {
 	// Why the manager refuses the stream. Empty if it accepts.
 	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// After an EpochEnd: the signature of the manager's current key over the TLS connection's exporter value.
-	KeyBinding    []byte `protobuf:"bytes,3,opt,name=key_binding,json=keyBinding,proto3" json:"key_binding,omitempty"`
+	KeyBinding []byte `protobuf:"bytes,3,opt,name=key_binding,json=keyBinding,proto3" json:"key_binding,omitempty"`
+	// If not empty, this is a referral: the stream ends, and the worker connects to any one of these instead.
+	Concentrators []*Concentrator `protobuf:"bytes,4,rep,name=concentrators,proto3" json:"concentrators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,11 +168,128 @@ func (x *Welcome) GetKeyBinding() []byte {
 	return nil
 }
 
+func (x *Welcome) GetConcentrators() []*Concentrator {
+	if x != nil {
+		return x.Concentrators
+	}
+	return nil
+}
+
+// Concentrator is a process that holds workers' connections for one manager.
+type Concentrator struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host:port that workers dial.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The Ed25519 key of its TLS handshakes.
+	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Concentrator) Reset() {
+	*x = Concentrator{}
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Concentrator) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Concentrator) ProtoMessage() {}
+
+func (x *Concentrator) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Concentrator.ProtoReflect.Descriptor instead.
+func (*Concentrator) Descriptor() ([]byte, []int) {
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Concentrator) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Concentrator) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// StreamOpening asks a manager, on a trunk, to admit a worker that has greeted its concentrator. The response is a
+// Welcome without reconfigurations.
+type StreamOpening struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	WorkerKey []byte                 `protobuf:"bytes,1,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
+	// The exporter value of a connection that was opened in an earlier epoch, for Welcome.key_binding.
+	ChannelBinding []byte `protobuf:"bytes,2,opt,name=channel_binding,json=channelBinding,proto3" json:"channel_binding,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StreamOpening) Reset() {
+	*x = StreamOpening{}
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamOpening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamOpening) ProtoMessage() {}
+
+func (x *StreamOpening) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamOpening.ProtoReflect.Descriptor instead.
+func (*StreamOpening) Descriptor() ([]byte, []int) {
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StreamOpening) GetWorkerKey() []byte {
+	if x != nil {
+		return x.WorkerKey
+	}
+	return nil
+}
+
+func (x *StreamOpening) GetChannelBinding() []byte {
+	if x != nil {
+		return x.ChannelBinding
+	}
+	return nil
+}
+
 // EpochEnd is the last message, in each direction, of a stream whose connection is kept. The manager sends it first,
 // and the dialer follows its own with a new Hello. No other message may use these field numbers, which identify it.
 type EpochEnd struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's new epoch.
+	// The sender's new epoch. From a concentrator whose manager has restarted, it is the stream's own epoch.
 	NextEpoch uint64 `protobuf:"varint,1000,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
 	// From the manager: as in Welcome.
 	Reconfigurations []*api.Reconfiguration `protobuf:"bytes,1001,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
@@ -171,7 +299,7 @@ type EpochEnd struct {
 
 func (x *EpochEnd) Reset() {
 	*x = EpochEnd{}
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +311,7 @@ func (x *EpochEnd) String() string {
 func (*EpochEnd) ProtoMessage() {}
 
 func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +324,7 @@ func (x *EpochEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
 func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochEnd) GetNextEpoch() uint64 {
@@ -218,18 +346,27 @@ var File_internal_wire_streampb_handshake_proto protoreflect.FileDescriptor
 const file_internal_wire_streampb_handshake_proto_rawDesc = "" +
 	"\n" +
 	"&internal/wire/streampb/handshake.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\"\x96\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\"\xc3\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\"\x8d\x01\n" +
+	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\x12+\n" +
+	"\x11supports_referral\x18\x05 \x01(\bR\x10supportsReferral\"\xcd\x01\n" +
 	"\aWelcome\x12G\n" +
 	"\x10reconfigurations\x18\x01 \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vkey_binding\x18\x03 \x01(\fR\n" +
-	"keyBinding\"t\n" +
+	"keyBinding\x12>\n" +
+	"\rconcentrators\x18\x04 \x03(\v2\x18.quorate.v1.ConcentratorR\rconcentrators\":\n" +
+	"\fConcentrator\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"W\n" +
+	"\rStreamOpening\x12\x1d\n" +
+	"\n" +
+	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12'\n" +
+	"\x0fchannel_binding\x18\x02 \x01(\fR\x0echannelBinding\"t\n" +
 	"\bEpochEnd\x12\x1e\n" +
 	"\n" +
 	"next_epoch\x18\xe8\a \x01(\x04R\tnextEpoch\x12H\n" +
@@ -247,21 +384,24 @@ func file_internal_wire_streampb_handshake_proto_rawDescGZIP() []byte {
 	return file_internal_wire_streampb_handshake_proto_rawDescData
 }
 
-var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_streampb_handshake_proto_goTypes = []any{
 	(*Hello)(nil),               // 0: quorate.v1.Hello
 	(*Welcome)(nil),             // 1: quorate.v1.Welcome
-	(*EpochEnd)(nil),            // 2: quorate.v1.EpochEnd
-	(*api.Reconfiguration)(nil), // 3: quorate.v1.Reconfiguration
+	(*Concentrator)(nil),        // 2: quorate.v1.Concentrator
+	(*StreamOpening)(nil),       // 3: quorate.v1.StreamOpening
+	(*EpochEnd)(nil),            // 4: quorate.v1.EpochEnd
+	(*api.Reconfiguration)(nil), // 5: quorate.v1.Reconfiguration
 }
 var file_internal_wire_streampb_handshake_proto_depIdxs = []int32{
-	3, // 0: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	3, // 1: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	2, // 1: quorate.v1.Welcome.concentrators:type_name -> quorate.v1.Concentrator
+	5, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_streampb_handshake_proto_init() }
@@ -275,7 +415,7 @@ func file_internal_wire_streampb_handshake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_streampb_handshake_proto_rawDesc), len(file_internal_wire_streampb_handshake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,7 @@ type handshakeThrottle struct {
 	limits *limits
 	// A turn lasts from the ClientHello until the next read, so it never waits for the peer.
 	workerTurns, otherTurns *fairshare.Semaphore[netip.Addr]
+	workerResource          fairshare.Resource
 	startupEndsAt           time.Time
 	// maxOpenCount is the number of connections from which waiting ones keep their slots, and openCount the current one.
 	maxOpenCount int64
@@ -30,13 +32,24 @@ type handshakeThrottle struct {
 }
 
 func newHandshakeThrottle(limits *limits, monitor *fairshare.Monitor) *handshakeThrottle {
+	workerResource := monitor.NewResource("worker_handshakes")
 	return &handshakeThrottle{
-		limits:        limits,
-		workerTurns:   fairshare.NewSemaphore[netip.Addr](monitor.NewResource("worker_handshakes"), limits.workerHandshakeCount),
-		otherTurns:    fairshare.NewSemaphore[netip.Addr](monitor.NewResource("handshakes"), limits.otherHandshakeCount),
-		startupEndsAt: time.Now().Add(limits.startupDuration),
-		maxOpenCount:  min(getOpenFileLimit()-reservedFileCount, maxStartupConnections),
+		workerResource: workerResource,
+		limits:         limits,
+		workerTurns:    fairshare.NewSemaphore[netip.Addr](workerResource, limits.workerHandshakeCount),
+		otherTurns:     fairshare.NewSemaphore[netip.Addr](monitor.NewResource("handshakes"), limits.otherHandshakeCount),
+		startupEndsAt:  time.Now().Add(limits.startupDuration),
+		maxOpenCount:   min(getOpenFileLimit()-reservedFileCount, maxStartupConnections),
 	}
+}
+
+// dedicateToWorkers gives the handshakes of workers all processors but one, in a process that serves nobody else.
+func (t *handshakeThrottle) dedicateToWorkers() {
+	t.workerTurns = fairshare.NewSemaphore[netip.Addr](t.workerResource, max(t.limits.workerHandshakeCount, runtime.GOMAXPROCS(0)-1))
+}
+
+func isWorkerALPN(protocol string) bool {
+	return strings.HasPrefix(protocol, alpnPrefix+string(ChannelWorker))
 }
 
 // countHandshakeTurns leaves processors for the rest of each handshake, the garbage collector and consensus.
@@ -51,10 +64,10 @@ func (t *handshakeThrottle) runHandshake(connection *tls.Conn, pending *pendingC
 	return runHandshake(context.WithValue(context.Background(), pendingKey{}, pending), connection)
 }
 
-// waitForTurn is a tls.Config.GetConfigForClient.
+// waitForTurn blocks until the handshake of hello may use a processor.
 func (t *handshakeThrottle) waitForTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	pending, turns := hello.Context().Value(pendingKey{}).(*pendingConnection), t.otherTurns
-	if slices.Contains(hello.SupportedProtos, alpnPrefix+string(ChannelWorker)) {
+	if slices.ContainsFunc(hello.SupportedProtos, isWorkerALPN) {
 		turns = t.workerTurns
 		if time.Now().Before(t.startupEndsAt) && t.openCount.Load() < t.maxOpenCount {
 			pending.leaveSlot()

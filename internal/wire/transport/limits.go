@@ -26,6 +26,10 @@ const (
 	framePacingInterval = 100 * time.Millisecond
 	maxOverheadFrames   = 16
 	maxLaneShards       = 1024
+	// maxUselessRecordBytes limits the content of TLS records that is no data, in each uselessRecordInterval. It admits a
+	// dozen key updates.
+	maxUselessRecordBytes = 64
+	uselessRecordInterval = time.Minute
 	// maxPooledBufferBytes is the largest buffer that is reused. It fits a block of validity.MaxPayloadBytes.
 	maxPooledBufferBytes = 8 << 20
 	// maxPendingConnections limits the accepted connections that have not delivered their first message.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 	"github.com/quorate/quorate/internal/async/panics"
 )
 
-var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive}
+var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelTrunk}
 
 // channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
@@ -78,7 +79,11 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 func (n *network) dialWire(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (_ *wire, peerKey certificate.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
-	config, err := newClientTLSConfig(listOfferedALPNs(channel), key)
+	protocols := listOfferedALPNs(channel)
+	if protocol, found := findConcentratorALPN(ctx); found {
+		protocols = []string{protocol}
+	}
+	config, err := newClientTLSConfig(protocols, key)
 	if err != nil {
 		return nil, peerKey, err
 	}
@@ -87,7 +92,7 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 		return nil, peerKey, err
 	}
 	dialed := newSocket(raw, n.limits.idleTimeout)
-	if channel == ChannelPeer {
+	if channel == ChannelPeer || channel == ChannelTrunk {
 		dialed.replaceBBR()
 	}
 	connection := tls.Client(dialed, config)
@@ -130,7 +135,11 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 		throttle:     newHandshakeThrottle(&n.limits, monitor),
 	}
 	server.config.NextProtos = append([]string{getSyncLanesALPN()}, server.config.NextProtos...)
-	server.config.GetConfigForClient = server.throttle.waitForTurn
+	if protocol, found := findConcentratorALPN(ctx); found {
+		server.config.NextProtos = []string{protocol}
+		server.throttle.dedicateToWorkers()
+	}
+	server.config.GetConfigForClient = server.admitHandshake
 	admission := newAdmission(&n.limits, monitor)
 	defer admission.closeWaiting()
 
@@ -161,6 +170,16 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 			return fmt.Errorf("accept on %s: %w", listener.Addr(), err)
 		}
 	}
+}
+
+// admitHandshake is a tls.Config.GetConfigForClient. Package tls would refuse an unknown application protocol only after
+// the key exchange.
+func (s *server) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	isServed := func(protocol string) bool { return slices.Contains(s.config.NextProtos, protocol) }
+	if slices.ContainsFunc(hello.SupportedProtos, isConcentratorALPN) && !slices.ContainsFunc(hello.SupportedProtos, isServed) {
+		return nil, errors.New("the dialer expects a concentrator of another manager")
+	}
+	return s.throttle.waitForTurn(hello)
 }
 
 func isTemporary(err error) bool {
@@ -198,8 +217,10 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 		budget.quota = s.sharedBytes
 	}
 	opened := newWire(connection, budget)
-	if channel == ChannelPeer {
+	if channel == ChannelPeer || channel == ChannelTrunk {
 		raw.replaceBBR()
+	}
+	if channel == ChannelPeer {
 		opened.laneAnnouncements = rate.NewLimiter(rate.Every(laneCheckInterval), maxLaneAnnouncementBurst)
 		opened.expectLanes = func(token laneToken) *laneReader { return s.expectLanes(ctx, laneKey{peerKey, token}) }
 	}

@@ -39,6 +39,8 @@ func listOfferedALPNs(channel Channel) []string {
 		return append(listALPNs(channel), getReadyALPN())
 	case ChannelSync:
 		return append(listALPNs(channel), getSyncLanesALPN())
+	case ChannelLevel1Probe:
+		return []string{level1ProbeALPN}
 	}
 	return listALPNs(channel)
 }

@@ -29,6 +29,7 @@ type socket struct {
 	readHook func()
 	// backlog, if set, takes all writes.
 	backlog *writeBacklog
+	records recordMeter
 }
 
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
@@ -83,6 +84,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.isNonBlocking {
 		return 0, errNoInput
 	}
+	if err := s.records.checkRecords(); err != nil {
+		return 0, err
+	}
 	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
 		return 0, err
 	}
@@ -91,6 +95,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, os.ErrDeadlineExceeded
 	}
 	count, err := s.Conn.Read(buffer)
+	s.records.addInput(buffer[:count])
 	if errors.Is(err, os.ErrDeadlineExceeded) && !s.interrupted.Load() {
 		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)
 	}

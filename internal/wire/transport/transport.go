@@ -29,6 +29,8 @@ const (
 	ChannelSuccession Channel = "Succession"
 	// ChannelArchive carries statepb.SegmentRequest and statepb.SegmentResponse between managers.
 	ChannelArchive Channel = "Archive"
+	// ChannelTrunk carries the streams of many workers between a concentrator and its manager. See package trunk.
+	ChannelTrunk Channel = "Trunk"
 )
 
 // Stream is an authenticated, bidirectional sequence of messages. They arrive in order, except that others overtake

@@ -28,7 +28,7 @@ type wire struct {
 	laneWriter atomic.Pointer[laneWriter]
 
 	readMutex sync.Mutex
-	// source is connection or laneReader.
+	// source is a reader of connection, or laneReader.
 	source     io.Reader
 	laneReader *laneReader
 	// expectLanes is nil unless the peer may open lanes.
@@ -42,7 +42,9 @@ type wire struct {
 }
 
 func newWire(connection *tls.Conn, budget *streamBudget) *wire {
-	return &wire{connection: connection, source: connection, socket: connection.NetConn().(*socket), budget: budget}
+	raw := connection.NetConn().(*socket)
+	raw.records.skipHandshake()
+	return &wire{connection: connection, source: plaintextReader{connection}, socket: raw, budget: budget}
 }
 
 // writeFrames sends whole frames, and takes ownership of the buffer.
@@ -213,7 +215,7 @@ func (w *wire) finishWrites() {
 	w.isDraining = true
 	w.readMutex.Unlock()
 	w.socket.resumeReads()
-	_, _ = io.Copy(io.Discard, w.connection)
+	_, _ = io.Copy(io.Discard, plaintextReader{w.connection})
 }
 
 // abort closes the connection without blocking. It may be called repeatedly.

@@ -347,10 +347,12 @@ type WorkerRequest struct {
 	// Echoes WorkerResponse.probe.
 	ProbeReply uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
 	// Set in the first request of a stream.
-	Agent         *AgentDescription `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
-	Directory     *DirectoryRequest `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Agent     *AgentDescription `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
+	Directory *DirectoryRequest `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Set in the first request of a stream, by an agent that reads WorkerResponse.deferred_specs.
+	SupportsDeferredSpecs bool `protobuf:"varint,13,opt,name=supports_deferred_specs,json=supportsDeferredSpecs,proto3" json:"supports_deferred_specs,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *WorkerRequest) Reset() {
@@ -437,6 +439,13 @@ func (x *WorkerRequest) GetDirectory() *DirectoryRequest {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *WorkerRequest) GetSupportsDeferredSpecs() bool {
+	if x != nil {
+		return x.SupportsDeferredSpecs
+	}
+	return false
 }
 
 // AgentDescription tells the agents that use one key apart, and states the worker's current capacity and address.
@@ -545,8 +554,10 @@ type WorkerResponse struct {
 	// start the cluster has confirmed. An agent that has no record of such a task must not start it.
 	StartedTaskIds []uint64         `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
 	Directory      *DirectoryUpdate `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Encoded task specs that the stream's last assignment update refers to and has left out.
+	DeferredSpecs [][]byte `protobuf:"bytes,13,rep,name=deferred_specs,json=deferredSpecs,proto3" json:"deferred_specs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerResponse) Reset() {
@@ -645,6 +656,13 @@ func (x *WorkerResponse) GetStartedTaskIds() []uint64 {
 func (x *WorkerResponse) GetDirectory() *DirectoryUpdate {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *WorkerResponse) GetDeferredSpecs() [][]byte {
+	if x != nil {
+		return x.DeferredSpecs
 	}
 	return nil
 }
@@ -1135,7 +1153,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x15.quorate.v1.SignatureR\n" +
 	"signatures\x12\x14\n" +
-	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xa7\x03\n" +
+	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xdf\x03\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
@@ -1145,7 +1163,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\vprobe_reply\x18\x06 \x01(\x06R\n" +
 	"probeReply\x122\n" +
 	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\x12:\n" +
-	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\"\xfd\x01\n" +
+	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\x126\n" +
+	"\x17supports_deferred_specs\x18\r \x01(\bR\x15supportsDeferredSpecs\"\xfd\x01\n" +
 	"\x10AgentDescription\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x1d\n" +
@@ -1157,7 +1176,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\aruntime\x18\x05 \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x120\n" +
 	"\x06tunnel\x18\x06 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnelB\n" +
 	"\n" +
-	"\b_runtime\"\x98\x04\n" +
+	"\b_runtime\"\xbf\x04\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12I\n" +
 	"\x11assignment_update\x18\x02 \x01(\v2\x1c.quorate.v1.AssignmentUpdateR\x10assignmentUpdate\x12/\n" +
@@ -1168,7 +1187,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
 	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
-	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\x8d\x02\n" +
+	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\x12%\n" +
+	"\x0edeferred_specs\x18\r \x03(\fR\rdeferredSpecs\"\x8d\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +

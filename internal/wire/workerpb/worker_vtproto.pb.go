@@ -170,6 +170,7 @@ func (m *WorkerRequest) CloneVT() *WorkerRequest {
 	r.ProbeReply = m.ProbeReply
 	r.Agent = m.Agent.CloneVT()
 	r.Directory = m.Directory.CloneVT()
+	r.SupportsDeferredSpecs = m.SupportsDeferredSpecs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -230,6 +231,15 @@ func (m *WorkerResponse) CloneVT() *WorkerResponse {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.StartedTaskIds = tmpContainer
+	}
+	if rhs := m.DeferredSpecs; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.DeferredSpecs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -570,6 +580,9 @@ func (this *WorkerRequest) EqualVT(that *WorkerRequest) bool {
 	if !this.Directory.EqualVT(that.Directory) {
 		return false
 	}
+	if this.SupportsDeferredSpecs != that.SupportsDeferredSpecs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -669,6 +682,15 @@ func (this *WorkerResponse) EqualVT(that *WorkerResponse) bool {
 	}
 	if !this.Directory.EqualVT(that.Directory) {
 		return false
+	}
+	if len(this.DeferredSpecs) != len(that.DeferredSpecs) {
+		return false
+	}
+	for i, vx := range this.DeferredSpecs {
+		vy := that.DeferredSpecs[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1185,6 +1207,16 @@ func (m *WorkerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportsDeferredSpecs {
+		i--
+		if m.SupportsDeferredSpecs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Directory != nil {
 		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1364,6 +1396,15 @@ func (m *WorkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeferredSpecs) > 0 {
+		for iNdEx := len(m.DeferredSpecs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DeferredSpecs[iNdEx])
+			copy(dAtA[i:], m.DeferredSpecs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeferredSpecs[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
 	}
 	if m.Directory != nil {
 		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
@@ -2020,6 +2061,9 @@ func (m *WorkerRequest) SizeVT() (n int) {
 		l = m.Directory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SupportsDeferredSpecs {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2102,6 +2146,12 @@ func (m *WorkerResponse) SizeVT() (n int) {
 	if m.Directory != nil {
 		l = m.Directory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.DeferredSpecs) > 0 {
+		for _, b := range m.DeferredSpecs {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3285,6 +3335,26 @@ func (m *WorkerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsDeferredSpecs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsDeferredSpecs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3878,6 +3948,38 @@ func (m *WorkerResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Directory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredSpecs", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeferredSpecs = append(m.DeferredSpecs, make([]byte, postIndex-iNdEx))
+			copy(m.DeferredSpecs[len(m.DeferredSpecs)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

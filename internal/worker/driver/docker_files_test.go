@@ -1,12 +1,14 @@
 package driver_test
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -40,6 +42,46 @@ func TestDockerReadOnlyBindMountHasReadOnlySubmounts(t *testing.T) {
 	}}, "read=/rootfs"+source+"/data disk/file", "read=/proc/self/mounts")
 	f.expectExit(3, 0, "")
 	require.Regexp(t, `/sys/fs/cgroup\S* cgroup2? ro`, f.readOutput(3))
+}
+
+func TestDockerReadOnlyBindMountReachesOnlyASocketThatItNames(t *testing.T) {
+	// A bind of / includes the mounts of parallel tests, and fails to start if one of them is gone by then.
+	f, source := newDockerFixture(t), lo.Must(os.MkdirTemp("/tmp", "sockets"))
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(source)) })
+	runtimeSocket := "/run/" + filepath.Base(source)
+	for _, path := range []string{source + "/api.sock", source + "/admin api", runtimeSocket} {
+		listener := lo.Must(net.Listen("unix", path))
+		t.Cleanup(func() { require.NoError(t, listener.Close()) })
+	}
+	bindReadOnly := func(path string) *api.ContainerSpec {
+		return &api.ContainerSpec{Mounts: []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: path, Target: "/host", ReadOnly: true}}}
+	}
+	for index, test := range []struct{ source, socket, expected string }{
+		{source + "/api.sock", "/host", "connected"},
+		{runtimeSocket, "/host", "connected"},
+		{source, "/host/api.sock", "connection refused"},
+		{source, "/host/admin api", "connection refused"},
+		{"/", "/host" + source + "/api.sock", "connection refused"},
+		{"/", "/host" + runtimeSocket, "no such file"},
+	} {
+		taskID := uint64(1 + index)
+		f.launchContainer(taskID, bindReadOnly(test.source), "connect="+test.socket, "print=connected")
+		f.waitForOutput(taskID, test.expected)
+	}
+	spec := f.createSpec("connect=/host")
+	spec.Container = bindReadOnly(source + "/admin api")
+	require.ErrorContains(t, f.Prepare(t.Context(), createTask(9, spec)), "is a socket")
+
+	// A socket can vanish between the preparation and the start. The engine's own masks stay.
+	transient := lo.Must(net.Listen("unix", source+"/transient"))
+	spec = f.createSpec("read=/proc/self/mounts")
+	spec.Container = bindReadOnly(source)
+	task := createTask(10, spec)
+	require.NoError(t, f.Prepare(t.Context(), task))
+	require.NoError(t, transient.Close())
+	f.launchTask(10, spec)
+	f.expectExit(10, 0, "")
+	require.Contains(t, f.readOutput(10), " /sys/firmware ")
 }
 
 func TestDockerSecretOwnerFollowsTheUserNamespace(t *testing.T) {

@@ -9,10 +9,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/google/go-containerregistry/pkg/v1/random"
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
@@ -146,4 +148,28 @@ func TestDockerRemovesItsOwnUnusedImagesOnlyWhenTheDiskIsFull(t *testing.T) {
 	prepareTask(5, "third")
 	require.Equal(t, []bool{false, true, true}, []bool{isCached("unused"), isCached("running"), isCached("foreign")})
 	require.True(t, isCached("last copy"), "an image that no registry serves")
+}
+
+func TestDockerAnotherRegistryMustHaveTheCachedLayersOfAPrivateImage(t *testing.T) {
+	f, private, other := newParallelDockerFixture(t), dockertest.StartRegistry(t), dockertest.StartRegistry(t)
+	private.Credentials.Store(&authn.Basic{Username: "user", Password: "password"})
+	files := fstest.MapFS{"private": {Data: []byte(f.directory)}}
+	original := lo.Must(dockertest.BuildImage(files, v1.Config{Cmd: []string{"/private"}}))
+	derived := lo.Must(mutate.Config(original, v1.Config{Cmd: []string{"/derived"}}))
+	owner := createTask(1, &api.TaskSpec{
+		Image: lo.Must(private.PushImage("private:1", original)), Secrets: []*api.SecretReference{{Name: "login", RegistryCredentials: true}},
+	}, fmt.Sprintf(`{"auths": {%q: {"username": "user", "password": "password"}}}`, private.Address))
+	owner.Service = "owner"
+	require.NoError(t, f.Prepare(t.Context(), owner))
+
+	images := []string{lo.Must(other.PushImage("copy:1", original)), lo.Must(other.PushImage("derived:1", derived))}
+	layerDigest := lo.Must(lo.Must(original.Layers())[0].Digest()).String()
+	other.BeforeRequest.Store(new(func(request *http.Request) {
+		request.URL.Path = strings.Replace(request.URL.Path, layerDigest, "sha256:"+strings.Repeat("0", 64), 1)
+	}))
+	for _, image := range slices.Concat(images, images) {
+		require.ErrorContains(t, f.Prepare(t.Context(), createTask(2, &api.TaskSpec{Image: image})), "another service's private image")
+	}
+	other.BeforeRequest.Store(nil)
+	require.NoError(t, f.Prepare(t.Context(), createTask(2, &api.TaskSpec{Image: images[1]})), "a common base layer")
 }

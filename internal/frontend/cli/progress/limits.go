@@ -8,6 +8,7 @@ const (
 	// blockedTimeout replaces it while the cluster names a cause, such as replicas that fit on no worker.
 	blockedTimeout = 5 * time.Second
 	// stabilityPeriod is how long tasks with a real command must stay up before a service counts as converged.
+	// serviceGoal.needsMonitoring says when the monitor period replaces it.
 	stabilityPeriod = time.Second
 	// oneShotStabilityPeriod replaces it for containers that are never restarted. Their completion ends the wait sooner.
 	oneShotStabilityPeriod = 10 * time.Second

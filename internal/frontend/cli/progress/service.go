@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/jobs"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
@@ -96,8 +98,27 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 			return describeJob(&job, service)
 		}
 		completedCount, err := countCompletedSlots(ctx, conn, service)
-		return describeProgress(service, goal, completedCount, earlierFailure), err
+		current := describeProgress(service, goal, completedCount, earlierFailure)
+		if current.stabilityPeriod > 0 && goal.needsMonitoring(first) {
+			monitorPeriod := time.Duration(spec.GetMonitorMs(service.Spec.GetUpdate())) * time.Millisecond
+			current.stabilityPeriod = max(current.stabilityPeriod, monitorPeriod)
+		}
+		return current, err
 	}
+}
+
+// needsMonitoring reports whether the command must watch the tasks for the monitor period, as a rollout would. first is the
+// earliest observation after the command. A deploy that changes nothing may find a crash loop between two exits.
+func (g serviceGoal) needsMonitoring(first *api.ServiceInfo) bool {
+	if g.followsRollout() {
+		return !hasActiveRollout(first)
+	}
+	return first.RunningTasks < first.DesiredTasks
+}
+
+func hasActiveRollout(service *api.ServiceInfo) bool {
+	return service.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING ||
+		service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
 }
 
 // countCompletedSlots counts the replicas that have exited successfully and are not restarted.
@@ -125,8 +146,7 @@ func countCompletedSlots(ctx context.Context, conn *app.Connection, service *api
 }
 
 func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount uint32, earlierFailure string) observation {
-	isRolling := goal.followsRollout() && (service.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING ||
-		service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK)
+	isRolling := goal.followsRollout() && hasActiveRollout(service)
 	desired, running := service.DesiredTasks, service.RunningTasks+completedCount
 	current := observation{
 		description: fmt.Sprintf("%s: %d/%d running", service.Spec.GetName(), service.RunningTasks, desired),

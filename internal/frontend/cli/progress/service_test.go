@@ -29,3 +29,11 @@ func TestContainerThatIsNeverRestartedIsWatchedForItsExit(t *testing.T) {
 	require.True(t, isReachedAt(1, completed))
 	require.Empty(t, completed.warning)
 }
+
+func TestTasksAreMonitoredUnlessARolloutDoesThatOrNoneStarts(t *testing.T) {
+	running, starting := &api.ServiceInfo{DesiredTasks: 2, RunningTasks: 2}, &api.ServiceInfo{DesiredTasks: 2, RunningTasks: 1}
+	require.True(t, goalDeploy.needsMonitoring(running))
+	require.True(t, goalScale.needsMonitoring(starting))
+	require.False(t, goalScale.needsMonitoring(running))
+	require.False(t, goalDeploy.needsMonitoring(&api.ServiceInfo{RolloutState: api.RolloutState_ROLLOUT_STATE_UPDATING}))
+}

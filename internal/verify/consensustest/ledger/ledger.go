@@ -102,7 +102,7 @@ func (l *Ledger) CorruptExecution() {
 }
 
 // BuildPayload implements consensus.Application.
-func (l *Ledger) BuildPayload(parent *State) []byte {
+func (l *Ledger) BuildPayload(parent *State, _ int) []byte {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var payload []byte
@@ -116,13 +116,13 @@ func (l *Ledger) BuildPayload(parent *State) []byte {
 }
 
 // HasWork implements consensus.Application.
-func (l *Ledger) HasWork(parent *State) bool {
-	_, _, found := l.ForwardWork(parent, 0, time.Time{})
+func (l *Ledger) HasWork(parent *State, _ int) bool {
+	_, _, found := l.ForwardWork(parent, 0, time.Time{}, time.Time{})
 	return found
 }
 
 // ForwardWork implements consensus.Application. It forwards nothing, because every command is submitted to all ledgers.
-func (l *Ledger) ForwardWork(parent *State, _ uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
+func (l *Ledger) ForwardWork(parent *State, _ uint64, _, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	command, found := l.pool[parent.Applied+1]

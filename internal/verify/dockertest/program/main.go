@@ -32,9 +32,11 @@ var steps = map[string]func(value string) error{
 		return ignoreCount(io.Discard.Write(bytes.Repeat([]byte{1}, parseNumber(mib)<<20)))
 	},
 	"serve":      serveHTTP,
+	"connect":    connectToSocket,
 	"get":        printURL,
 	"sleep":      func(ms string) error { time.Sleep(time.Duration(parseNumber(ms)) * time.Millisecond); return nil },
 	"write-once": writeOnce,
+	"append":     appendLines,
 	// wait returns at SIGTERM or SIGUSR1, which all other steps ignore.
 	"wait": func(string) error { return ignoreCount(fmt.Println("signal:", <-stopSignals)) },
 	"exit": func(status string) error { os.Exit(parseNumber(status)); return nil },
@@ -119,4 +121,29 @@ func writeOnce(path string) error {
 		os.Exit(0)
 	}
 	return os.WriteFile(path, nil, 0o644)
+}
+
+// appendLines appends the task's ID and a counter to a file every 10 ms, in the background.
+func appendLines(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for count := 0; ; count++ {
+			if _, err := fmt.Fprintln(file, os.Getenv("QUORATE_TASK_ID"), count); err != nil {
+				panic(err)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	return nil
+}
+
+func connectToSocket(path string) error {
+	connection, err := net.Dial("unix", path)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -56,7 +57,7 @@ func (f *Filter) isHonest(now time.Time) bool {
 	return now.Sub(f.startedAt) < f.strategy.HonestFor.Duration()
 }
 
-func (f *Filter) isOwnView(view uint64) bool { return peerpb.GetLeader(view) == f.signer.Index }
+func (f *Filter) isOwnView(view uint64) bool { return forge.IsOwnView(f.signer, view) }
 
 // GetCommandDelay returns how long to keep a command from the manager, or a negative delay to drop it. digest is any
 // uniformly distributed value that identifies the command. This method is safe for concurrent use.
@@ -118,7 +119,7 @@ func (f *Filter) addTransmission(kind Kind, message *peerpb.PeerMessage) *Transm
 }
 
 func (f *Filter) addComplaint(view uint64) {
-	f.addTransmission(KindComplaint, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{f.signer.SignComplaint(view)}}).IsForged = true
+	f.addTransmission(KindComplaint, forge.BuildComplaint(f.signer.SignComplaint(view))).IsForged = true
 }
 
 // voteAgainstViews votes against the other leaders' views from currentView on, once for each.

@@ -1,7 +1,10 @@
 package adversary
 
 import (
+	"time"
+
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -35,12 +38,25 @@ func (f *Filter) filterBlock(message *peerpb.PeerMessage, header certificate.Hea
 	case failure == EndEarly:
 		header.IsOpen = false
 		message.Block = f.replaceHeader(genuine, header)
-	case failure == Fork:
+	case failure == Fork || (failure == ForkLastBlock && !header.IsOpen):
 		message.Block = f.forkBlock(genuine, header)
 	case failure == InvalidBlock:
 		message.Block, message.OmittedCommands = f.signer.SignProposal(header, f.BuildInvalidPayload(header.View), genuine.Justification), nil
 	}
 	f.addLeaderTransmission(KindBlock, message, &header).IsForged = message.Block != genuine
+	if f.getFailure(&header) == ForkForSuccessor && !header.IsOpen {
+		f.forkForSuccessor(genuine, header)
+	}
+}
+
+func (f *Filter) forkForSuccessor(genuine *peerpb.Block, header certificate.Header) {
+	if f.to == peerpb.GetLeader(header.View+uint64(f.strategy.Leader.SuccessorOffset)) {
+		header.RejoinNonce[0] ^= 1
+		f.addTransmission(KindBlock, &peerpb.PeerMessage{Block: f.replaceHeader(genuine, header)}).IsForged = true
+		return
+	}
+	f.addTransmission(KindPing, &peerpb.PeerMessage{Ping: &peerpb.Ping{View: header.View}})
+	f.addTransmission(KindPing, &peerpb.PeerMessage{Ping: &peerpb.Ping{View: header.View, Voting: true}}).Delay = time.Millisecond
 }
 
 func (f *Filter) getFailure(header *certificate.Header) Failure {
@@ -64,9 +80,7 @@ func (f *Filter) forkBlock(genuine *peerpb.Block, header certificate.Header) *pe
 
 // replaceHeader keeps the hash of the payload, which may lack commands that the peer holds.
 func (f *Filter) replaceHeader(genuine *peerpb.Block, header certificate.Header) *peerpb.Block {
-	encoded, signer := header.Encode(), f.signer
-	signature := signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded)
-	return &peerpb.Block{Header: &peerpb.SignedHeader{Header: encoded, Signature: signature}, Payload: genuine.Payload, Justification: genuine.Justification}
+	return &peerpb.Block{Header: forge.SignHeader(f.signer, header), Payload: genuine.Payload, Justification: genuine.Justification}
 }
 
 // addLeaderTransmission adds the own block with header, or the own vote for it.
@@ -90,7 +104,7 @@ func (f *Filter) addLeaderTransmission(kind Kind, message *peerpb.PeerMessage, h
 	if !header.IsOpen {
 		added.Delay += leader.LastBlockDelay.Duration()
 	}
-	if period := leader.BurstPeriod.Duration(); period > 0 && !f.strategy.Peers[f.to].IsExemptFromBursts {
+	if period := leader.BurstPeriod.Duration(); period > 0 && f.now.Sub(f.startedAt) >= leader.BurstsAfter.Duration() && !f.strategy.Peers[f.to].IsExemptFromBursts {
 		if remaining := period - f.now.Sub(f.ledSince)%period; remaining <= leader.BurstLength.Duration() {
 			added.Delay += remaining
 		}

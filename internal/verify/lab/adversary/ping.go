@@ -42,7 +42,9 @@ func (f *Filter) filterPing(genuine *peerpb.Ping) {
 }
 
 // RecordPing records a ping of manager from, so that the faulty manager's reports can agree with that manager's.
+// It erases the list of slow managers, which would make the faulty one end its term of its own accord.
 func (f *Filter) RecordPing(from int, ping *peerpb.Ping) {
+	ping.SlowManagers = 0
 	if len(ping.RoundTripsUs) == certificate.ManagerCount {
 		f.links[from].reportedRoundTrip = time.Duration(ping.RoundTripsUs[f.signer.Index]) * time.Microsecond
 	}

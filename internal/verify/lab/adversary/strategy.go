@@ -107,6 +107,8 @@ type Leader struct {
 	// It holds its blocks and votes for the last BurstLength of every BurstPeriod.
 	BurstPeriod Milliseconds `json:"burst_period_ms,omitzero"`
 	BurstLength Milliseconds `json:"burst_length_ms,omitzero"`
+	// BurstsAfter is the initial time without bursts.
+	BurstsAfter Milliseconds `json:"bursts_after_ms,omitzero"`
 	// Failure starts FailureAfter the first block of each view.
 	Failure      Failure      `json:"failure,omitzero"`
 	FailureAfter Milliseconds `json:"failure_after_ms,omitzero"`
@@ -125,12 +127,17 @@ const (
 	EndEarly Failure = "end-early"
 	// Fork sends different valid blocks to different peers.
 	Fork Failure = "fork"
+	// ForkLastBlock is Fork for only the last block of the view, which can void the early blocks of the successor.
+	ForkLastBlock Failure = "fork-last-block"
+	// ForkForSuccessor shows only the successor a second last header. The other followers are told for 1 ms that the
+	// leader does not vote, so that the view counts as deposed.
+	ForkForSuccessor Failure = "fork-for-successor"
 	// InvalidBlock replaces one payload by an invalid one, and hides the rest of the view.
 	InvalidBlock Failure = "invalid-block"
 )
 
 // Failures lists the values of Leader.Failure.
-var Failures = []Failure{"", Stall, Resign, EndEarly, Fork, InvalidBlock}
+var Failures = []Failure{"", Stall, Resign, EndEarly, Fork, ForkLastBlock, ForkForSuccessor, InvalidBlock}
 
 // Follower is what the faulty manager does in the views of others.
 type Follower struct {

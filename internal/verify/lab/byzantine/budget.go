@@ -99,7 +99,7 @@ func (w *baseWithholder) withholdBase(ctx context.Context) {
 		return !w.claimsToVote
 	})
 	for _, index := range peers {
-		w.sendFiller(index, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{w.epoch.signer.SignComplaint(genuine.View)}})
+		w.sendFiller(index, forge.BuildComplaint(w.epoch.signer.SignComplaint(genuine.View)))
 	}
 	if !w.fillsPeerBudgets {
 		return

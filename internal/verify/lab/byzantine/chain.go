@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -36,10 +37,10 @@ func (*chainExtender) sendGossip(int, *statepb.Gossip) {}
 
 // editPeerMessage responds to the honest votes and complaints, and changes nothing.
 func (e *chainExtender) editPeerMessage(message *peerpb.PeerMessage) bool {
-	checkpoint, err := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
+	_, err := certificate.DecodeCheckpoint(message.Vote.GetCheckpoint())
 	switch signer := e.epoch.signer; {
 	case err == nil && e.isCommitting.Load():
-		e.broadcastVote(ChainCommitVotes, signer.SignBlockVote(checkpoint, message.Vote.Header))
+		e.broadcastVote(ChainCommitVotes, forge.JoinBlockVote(signer, message.Vote))
 	case message.Vote != nil:
 		e.broadcastVote(UnjustifiedComplaints, signer.SignSkipVote(message.Vote.View))
 	case len(message.Complaints) > 0:

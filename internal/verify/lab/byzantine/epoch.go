@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -111,7 +112,7 @@ func (e *epoch) getPeerOffset(index int) int {
 	return (index - e.signer.Index - 1 + certificate.ManagerCount) % certificate.ManagerCount
 }
 
-func (e *epoch) isOwnView(view uint64) bool { return peerpb.GetLeader(view) == e.signer.Index }
+func (e *epoch) isOwnView(view uint64) bool { return forge.IsOwnView(e.signer, view) }
 
 // areAllPeersVoting reports whether the cluster can commit without the faulty manager.
 func (e *epoch) areAllPeersVoting() bool {

@@ -140,7 +140,9 @@ func TestRecoveriesCompleteWhileAManagerAttacks(t *testing.T) {
 	if *usesAllBehaviors {
 		// A manager that rejoins counts as failed, so the cluster then needs the votes that these never cast.
 		nonVoters := []string{byzantine.Silent, byzantine.ExtendChain, byzantine.FillPeerBudgets, byzantine.DisplacementFlood}
-		names = lo.Without(byzantine.ListBehaviors(), nonVoters...)
+		// These sign no reports, so the cluster refuses to replace one of the three managers that do.
+		nonReporters := []string{byzantine.SerializeFetch, byzantine.BlockBaseFetch}
+		names = lo.Without(byzantine.ListBehaviors(), append(nonVoters, nonReporters...)...)
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {

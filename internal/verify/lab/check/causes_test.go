@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/orchestrator"
@@ -17,7 +19,6 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/wire/statepb"
-	"pgregory.net/rapid"
 )
 
 // orchestratorRun feeds the checker with the blocks of the real orchestrator. Its workers report with any delay, as on

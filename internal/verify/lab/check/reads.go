@@ -3,9 +3,11 @@ package check
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 
 	"github.com/anishathalye/porcupine"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorate/quorate/internal/verify/lab/clock"
 	"github.com/quorate/quorate/internal/verify/lab/history"
@@ -28,6 +30,10 @@ func (c *checker) checkReads(histories map[string]*serviceHistory) {
 			c.report.Checked.Reads++
 		}
 	}
+	// The segments of an overloaded run can each take linearizabilityTimeout.
+	var searches errgroup.Group
+	searches.SetLimit(runtime.GOMAXPROCS(0))
+	var segments []*readSegment
 	for _, name := range slices.Sorted(maps.Keys(byService)) {
 		service := cmp.Or(histories[name], &serviceHistory{states: []history.Service{{}}})
 		reads := c.boundReads(service, byService[name])
@@ -36,11 +42,26 @@ func (c *checker) checkReads(histories map[string]*serviceHistory) {
 			for ; count < len(reads) && count+last-reads[0].first < maxSegmentOperations; count++ {
 				last = max(last, reads[count].last)
 			}
-			c.checkSegment(service, reads[:count], last)
+			segment := &readSegment{reads: reads[:count]}
+			segments = append(segments, segment)
+			searches.Go(func() error {
+				segment.result = checkSegment(service, segment.reads, last)
+				return nil
+			})
 			// Successive segments share a read.
 			reads = reads[count-1:]
 		}
 	}
+	_ = searches.Wait()
+	for _, segment := range segments {
+		c.recordSegment(segment)
+	}
+}
+
+// readSegment holds consecutive reads of one service, and whether they are linearizable.
+type readSegment struct {
+	reads  []boundedRead
+	result porcupine.CheckResult
 }
 
 // boundReads reports each read that observed none of the states that it may, and returns the others by start time.
@@ -83,7 +104,7 @@ func (c *checker) boundReads(service *serviceHistory, reads []*read) []boundedRe
 // The writes have a certified assignment update, and a read that matches one state has a known position among them. Reads of
 // one position can always be ordered by their start. These operations therefore form a fixed sequence of steps, the
 // model's state is an index into it, and only the reads that match several states are searched over.
-func (c *checker) checkSegment(service *serviceHistory, reads []boundedRead, last int) {
+func checkSegment(service *serviceHistory, reads []boundedRead, last int) porcupine.CheckResult {
 	var operations []porcupine.Operation
 	pinnedReads := map[int][]boundedRead{}
 	for _, completed := range reads {
@@ -116,7 +137,12 @@ func (c *checker) checkSegment(service *serviceHistory, reads []boundedRead, las
 			return matchesState(service.states[positions[state.(int)]], output.(history.Service)), state
 		},
 	}
-	switch porcupine.CheckOperationsTimeout(specification, operations, linearizabilityTimeout) {
+	return porcupine.CheckOperationsTimeout(specification, operations, linearizabilityTimeout)
+}
+
+func (c *checker) recordSegment(segment *readSegment) {
+	reads := segment.reads
+	switch segment.result {
 	case porcupine.Illegal:
 		c.addViolation(RuleLinearizable, "the reads of %s between %.0f and %.0f ms are not linearizable",
 			reads[0].event.Service, c.getRunMs(reads[0].dueAt), c.getRunMs(reads[len(reads)-1].doneAt))

@@ -55,6 +55,7 @@ func newPrepareCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&directory, "plan", "", "the `directory` to create")
 	flags.StringSliceVar(&options.ManagerAddresses, "managers", nil, "`host:port` of managers 0 to 3, followed by those of any spare managers")
+	flags.StringSliceVar(&options.ConcentratorAddresses, "concentrators", nil, "`host:port` of each concentrator; number N belongs to manager N mod 4")
 	flags.StringVar(&options.ClockAddress, "clock", "", "UDP `host:port` at which the primary replay serves the reference time")
 	flags.BoolVar(&options.AddDelay, "add-delay", false, "add the trace's round_trip_ms to each link")
 	return markRequired(command, "plan", "managers", "clock")
@@ -74,6 +75,15 @@ func newManagerCommand() *cobra.Command {
 	return markRequired(command, "number", "data-directory")
 }
 
+func newConcentratorCommand() *cobra.Command {
+	var options component.ConcentratorOptions
+	command := newComponentCommand("concentrator", "Run one concentrator of a plan until SIGTERM", &options.Options,
+		func(command *cobra.Command) error { return component.RunConcentrator(command.Context(), options) })
+	command.Flags().IntVar(&options.Number, "number", 0, "the concentrator's position in prepare's --concentrators")
+	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`host:port` to listen on (default: the concentrator's address)")
+	return markRequired(command, "number")
+}
+
 func newFleetCommand() *cobra.Command {
 	var options component.FleetOptions
 	command := newComponentCommand("fleet", "Run a slice of a plan's workers until SIGTERM, then stop their tasks", &options.Options,
@@ -83,6 +93,7 @@ func newFleetCommand() *cobra.Command {
 	flags.IntVar(&options.Slice, "slice", 0, "which slice to run, counted from 0")
 	flags.IntVar(&options.SliceCount, "slice-count", 1, "the number of equal slices")
 	flags.StringVar(&options.Driver, "driver", component.DriverMemory, "task driver: memory or process")
+	flags.DurationVar(&options.RampDuration, "ramp", 0, "start the agents evenly over this `duration`, for a network that cannot carry all their dials at once")
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "`directory` for the agents' data, which a restart reuses")
 	flags.StringArrayVar(&options.Faults, "fault", nil, "a `crash` of tasks: crash-tasks:TARGET@START+DURATION")
 	return markRequired(command, "data-directory")

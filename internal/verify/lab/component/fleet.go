@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/worker"
@@ -38,6 +39,8 @@ type FleetOptions struct {
 	Driver            string
 	// DataDirectory gets a subdirectory for each worker.
 	DataDirectory string
+	// RampDuration is the time over which the starts of the agents are spread.
+	RampDuration time.Duration
 }
 
 // Name returns the name of the component.
@@ -73,9 +76,11 @@ func RunFleet(ctx context.Context, options FleetOptions) error {
 			workers = slices.DeleteFunc(workers, func(w trace.Worker) bool { return w.Region != options.Region })
 		}
 		group, ctx := errgroup.WithContext(ctx)
-		for _, w := range workers[len(workers)*options.Slice/options.SliceCount : len(workers)*(options.Slice+1)/options.SliceCount] {
+		workers = workers[len(workers)*options.Slice/options.SliceCount : len(workers)*(options.Slice+1)/options.SliceCount]
+		for index, w := range workers {
 			host := &workerHost{process: p, worker: w, directory: filepath.Join(options.DataDirectory, url.PathEscape(w.Name))}
 			group.Go(func() error {
+				_ = wait.Sleep(ctx, options.RampDuration*time.Duration(index)/time.Duration(len(workers)))
 				if err := host.run(ctx, options.Driver); err != nil {
 					return fmt.Errorf("worker %s: %w", w.Name, err)
 				}

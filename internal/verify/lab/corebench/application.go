@@ -86,7 +86,7 @@ func (a *application) listPending(parent state, origin int) []batch {
 	return pool[start:end]
 }
 
-func (a *application) BuildPayload(parent state) []byte {
+func (a *application) BuildPayload(parent state, _ int) []byte {
 	var parts [][]byte
 	a.mutex.Lock()
 	for origin := range a.pool {
@@ -98,7 +98,7 @@ func (a *application) BuildPayload(parent state) []byte {
 	return slices.Concat(parts...)
 }
 
-func (a *application) ForwardWork(parent state, _ uint64, _ time.Time) (_ []byte, arrival time.Time, found bool) {
+func (a *application) ForwardWork(parent state, _ uint64, _, _ time.Time) (_ []byte, arrival time.Time, found bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for origin := range a.pool {
@@ -111,8 +111,8 @@ func (a *application) ForwardWork(parent state, _ uint64, _ time.Time) (_ []byte
 
 func (a *application) GetRoundTrips(state) roundtrip.Matrix { return roundtrip.Matrix{} }
 
-func (a *application) HasWork(parent state) bool {
-	_, _, found := a.ForwardWork(parent, 0, time.Time{})
+func (a *application) HasWork(parent state, _ int) bool {
+	_, _, found := a.ForwardWork(parent, 0, time.Time{}, time.Time{})
 	return found
 }
 

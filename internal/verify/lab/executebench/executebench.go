@@ -100,14 +100,14 @@ func replayBlocks(recorded *recording, options Options) (*Report, error) {
 	defer runtime.UnlockOSThread()
 	runtime.GC()
 	report := &Report{SetupSeconds: recorded.setupDuration.Seconds(), Digest: recorded.digest.String()}
-	retained := []*state.State{recorded.afterSetup}
+	parent := recorded.afterSetup
+	retained := []*state.State{parent}
 	recorded.afterSetup = nil
 	var used usage
 	var durations, delays []time.Duration
 	var digest certificate.Hash
 	start := time.Now()
 	for index, payload := range recorded.payloads {
-		parent := retained[len(retained)-1]
 		block, err := decodeBlock(parent, payload)
 		if err != nil {
 			return nil, err
@@ -125,7 +125,7 @@ func replayBlocks(recorded *recording, options Options) (*Report, error) {
 		digest = extendDigest(digest, next, effects)
 		report.CommandCount += len(block.Commands)
 		report.TaskChangeCount += len(effects.TaskChanges)
-		retained = append(retained, next)
+		parent, retained = next, append(retained, next.ReduceToReads(effects))
 		if len(retained) > 1+int(retentionDuration/options.BlockInterval) {
 			retained = slices.Delete(retained, 0, 1)
 		}
@@ -141,6 +141,7 @@ func replayBlocks(recorded *recording, options Options) (*Report, error) {
 	runtime.GC()
 	report.CollectionCPUMs = trace.ToMilliseconds(readClock(unix.CLOCK_PROCESS_CPUTIME_ID) - collectionStart)
 	report.LiveMiB = float64(readMetric("/gc/heap/live:bytes")) / (1 << 20)
-	report.PendingTaskCount = retained[len(retained)-1].Fleet().Summarize().GetPendingTasks()
+	report.PendingTaskCount = parent.Fleet().Summarize().GetPendingTasks()
+	runtime.KeepAlive(retained)
 	return report, nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/verify/lab/adversary"
@@ -34,6 +33,8 @@ type application struct {
 	pendingSessions uint64
 	// executionTime is the cost of the executions that the manager has not yet waited for.
 	executionTime time.Duration
+	// backlogCost, if not 0, is the time for which each block works on a backlog that never ends.
+	backlogCost time.Duration
 }
 
 const (
@@ -59,16 +60,16 @@ func (a *application) iteratePendingSessions(yield func(operator int) bool) {
 
 func (a *application) GetRoundTrips(*commandCounts) roundtrip.Matrix { return a.certifiedRoundTrips }
 
-func (a *application) HasWork(parent *commandCounts) bool {
+func (a *application) HasWork(parent *commandCounts, bulkBudget int) bool {
 	for operator := range a.iteratePendingSessions {
-		if a.received[operator] > parent[operator] {
+		if a.received[operator] > parent[operator] && (bulkBudget > 0 || !a.sessions[operator][parent[operator]].isBulk()) {
 			return true
 		}
 	}
-	return false
+	return a.backlogCost > 0
 }
 
-func (a *application) BuildPayload(parent *commandCounts) (payload []byte) {
+func (a *application) BuildPayload(parent *commandCounts, bulkBudget int) (payload []byte) {
 	if filter := a.managers[a.index].filter; filter != nil {
 		if statusUpdateCount := filter.TakePaddingStatusUpdates(a.GetTime()); statusUpdateCount > 0 {
 			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(statusUpdateCount)), make([]byte, statusUpdateCount*adversary.PaddingStatusUpdateBytes)...)
@@ -76,11 +77,11 @@ func (a *application) BuildPayload(parent *commandCounts) (payload []byte) {
 	}
 	for operator := range a.iteratePendingSessions {
 		for sequence := parent[operator]; sequence < a.received[operator]; sequence++ {
-			size := a.sessions[operator][sequence].size
-			if len(payload)+1+size > validity.MaxPayloadBytes {
+			next := a.sessions[operator][sequence]
+			if len(payload)+1+next.size > validity.MaxPayloadBytes || (next.isBulk() && bulkBudget <= 0) {
 				break
 			}
-			payload = append(append(payload, byte(operator)), make([]byte, size)...)
+			payload, bulkBudget = append(append(payload, byte(operator)), make([]byte, next.size)...), bulkBudget-next.size
 		}
 	}
 	return payload
@@ -90,8 +91,8 @@ var errInvalidPayload = errors.New("the payload has a command that no operator h
 
 func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ uint64, payload []byte) (blockExecution, error) {
 	executed := *parent
-	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
-	execution := blockExecution{State: &executed}
+	a.executionTime += executionCost + a.backlogCost + time.Duration(len(payload))*executionCostPerByte
+	execution := blockExecution{State: &executed, IsSaturated: a.backlogCost > 0}
 	if len(payload) > 0 && payload[0] == paddingMarker {
 		statusUpdateCount := int(binary.BigEndian.Uint16(payload[1:]))
 		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(statusUpdateCount*adversary.PaddingStatusUpdateBytes, statusUpdateCount)
@@ -115,14 +116,14 @@ func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ 
 
 // ForwardWork forwards one command of each session, as the real pool does. Only the colluding client sends large ones,
 // which are not timed here, to the faulty leader's advantage.
-func (a *application) ForwardWork(parent *commandCounts, view uint64, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
+func (a *application) ForwardWork(parent *commandCounts, view uint64, _, _ time.Time) (gossip []byte, oldest time.Time, found bool) {
 	for operator := range a.iteratePendingSessions {
 		session, next := a.sessions[operator][:a.received[operator]], parent[operator]
 		unsent := next
 		for int(unsent) < len(session) && session[unsent].leaderCopies[a.index].view == view {
 			unsent++
 		}
-		if int(unsent) < len(session) && session[unsent].size < pool.MinLargeCommandBytes {
+		if int(unsent) < len(session) && !session[unsent].isBulk() {
 			session[unsent].leaderCopies[a.index] = leaderCopy{view, a.Elapsed}
 			gossip, unsent = binary.BigEndian.AppendUint32(append(gossip, byte(operator)), uint32(unsent)), unsent+1
 		}

@@ -116,3 +116,57 @@ func TestFalseRejoinsShortenOnlyAFewTerms(t *testing.T) {
 		t.Errorf("there were %d terms, expected the 8 planned ones and 2 to 4 more", count)
 	}
 }
+
+// Every commit needs the distant region, and the colluding client's backlog would fill the window of the next leader.
+func TestBulkDataDoesNotDeposeAnHonestLeader(t *testing.T) {
+	t.Parallel()
+	strategy := newComplainingStrategy()
+	strategy.HonestFor = 20_000
+	strategy.Client = adversary.Client{CommandsPerSecond: 1000, CommandBytes: 2_000_000, Recipients: [4]bool{0: true}}
+	result := runScenario(t, func(s *Scenario) {
+		s.Network, _ = NewNetwork(20, 40, 200, 30, 200, 200)
+		s.Strategy, s.Faulty, s.Duration = strategy, 1, 20*time.Second
+	})
+	requireDepositions(t, result, listHonest(1), 0)
+}
+
+// The lock on each last block needs the distant manager's vote.
+func TestHandoverDoesNotWaitForADistantRegion(t *testing.T) {
+	t.Parallel()
+	result := runScenario(t, func(s *Scenario) {
+		s.Network, _ = NewNetwork(25, 25, 200, 50, 200, 200)
+		s.Strategy, s.Faulty = newComplainingStrategy(), 2
+	})
+	requireDepositions(t, result, consensus.AllManagers, 0)
+	requireRange(t, "the highest latency", result.Max, 300, 420)
+}
+
+func TestForkedLastBlockCostsOneViewChange(t *testing.T) {
+	t.Parallel()
+	for faulty := 1; faulty <= 2; faulty++ {
+		for offset := 1; offset < 4; offset++ {
+			t.Run(fmt.Sprint(faulty, offset), func(t *testing.T) {
+				t.Parallel()
+				strategy := adversary.NewWithholdingStrategy()
+				strategy.HonestFor, strategy.Leader = 19_000, adversary.Leader{SuccessorOffset: offset, Failure: adversary.ForkLastBlock}
+				result := runScenario(t, func(s *Scenario) { s.Strategy, s.Faulty = &strategy, faulty })
+				requireDepositions(t, result, listHonest(faulty), 0)
+				requireRange(t, "the highest latency", result.Max, 80, 250)
+			})
+		}
+	}
+}
+
+// Only the distant follower gets the faulty leader's blocks, so its closing vote names a base that the others lack.
+func TestBaseArrivesWithTheClosingVoteOfADistantFollower(t *testing.T) {
+	t.Parallel()
+	strategy := adversary.NewWithholdingStrategy()
+	strategy.HonestFor, strategy.Padding = 19_000, adversary.Padding{StatusUpdateCount: 1000, Interval: 4}
+	strategy.Peers[0].Delays.Block, strategy.Peers[1].Delays.Block = adversary.Never, adversary.Never
+	result := runScenario(t, func(s *Scenario) {
+		s.Network, _ = NewNetwork(60, 36, 200, 45, 200, 200)
+		s.Strategy, s.Faulty, s.Rate, s.Duration = &strategy, 2, 400, 12*time.Second
+	})
+	requireDepositions(t, result, listHonest(2), 0)
+	requireRange(t, "the highest latency", result.Max, 300, 900)
+}

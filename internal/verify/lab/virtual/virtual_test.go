@@ -79,6 +79,7 @@ func TestNoiseDeposesNoHonestLeader(t *testing.T) {
 	for name, noise := range map[string]Noise{
 		"jitter":             {Jitter: 5 * time.Millisecond},
 		"loss":               {Jitter: 5 * time.Millisecond, LossPercent: 1},
+		"rare loss":          {LossPercent: 0.1},
 		"garbage collection": {MeanPauseInterval: 2 * time.Second, MaxPause: 20 * time.Millisecond},
 		"scheduling":         {MeanPauseInterval: 50 * time.Millisecond, MaxPause: 10 * time.Millisecond},
 		"load":               {CommandCost: 1500 * time.Microsecond},
@@ -138,8 +139,7 @@ func TestSuccessorHasTimeToFetchItsBaseFromADistantManager(t *testing.T) {
 	requireDepositions(t, result, consensus.AllManagers, 1)
 }
 
-// The successor holds one branch of a fork, and gets the other from a relay, before it knows that this is its base.
-func TestSuccessorKeepsTheRelayedBranchOfAFork(t *testing.T) {
+func TestForkThatStarvesTheSuccessorCostsOneViewChange(t *testing.T) {
 	t.Parallel()
 	strategy := newComplainingStrategy()
 	strategy.HonestFor, strategy.Follower.SendsNonces = 19_000, true

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/distribution/reference"
+	"github.com/google/go-containerregistry/pkg/authn"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	imagespec "github.com/moby/docker-image-spec/specs-go/v1"
 	"github.com/moby/moby/api/pkg/authconfig"
 	registrytypes "github.com/moby/moby/api/types/registry"
@@ -26,6 +28,9 @@ type localImage struct {
 	// isFromRegistry is false for an image that was built or loaded on this machine.
 	isFromRegistry bool
 	config         *imagespec.DockerOCIImageConfig
+	// layers holds diff IDs, which are the digests of the uncompressed layers.
+	layers   []string
+	platform v1.Platform
 }
 
 // ensureImage pulls the task's image, unless the engine has its digest and the registry has admitted the service to it
@@ -67,15 +72,18 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 			pullErr = d.checkRegistryAccess(ctx, name, credentials)
 		}
 	}
+	if pullErr == nil && err == nil {
+		pullErr = d.checkLayerAccess(ctx, name, request, image)
+	}
 	switch {
 	case pullErr == nil && err == nil:
 		return image, d.imageAccess.recordPull(ctx, completedPull{
-			imageID: image.id, service: request.Service,
+			image: image, service: request.Service, registry: reference.Domain(name),
 			isAnonymous: credentials == "", isDownload: cached == nil || cached.id != image.id,
 		}, d.listImageIDs)
 	case pullErr == nil || ignoreNotFound(err) != nil:
 		return nil, err
-	case err == nil && d.imageAccess.getAccess(image.id).allowsFallback(request.Service, image, pullErr):
+	case err == nil && d.imageAccess.allowsFallback(request.Service, image, pullErr):
 		d.config.Logger.Warn("cannot pull an image; running the engine's copy", "image", spec.Image, "error", pullErr)
 		return image, nil
 	}
@@ -118,7 +126,8 @@ func (d *Driver) inspectImage(ctx context.Context, name reference.Named) (*local
 		if err == nil {
 			return &localImage{
 				id: inspected.ID, reference: familiarName, isFromRegistry: len(inspected.RepoDigests) > 0,
-				config: cmp.Or(inspected.Config, &imagespec.DockerOCIImageConfig{}),
+				config: cmp.Or(inspected.Config, &imagespec.DockerOCIImageConfig{}), layers: inspected.RootFS.Layers,
+				platform: v1.Platform{OS: inspected.Os, Architecture: inspected.Architecture, Variant: inspected.Variant},
 			}, nil
 		}
 		if !client.IsErrConnectionFailed(err) || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
@@ -175,14 +184,19 @@ func (d *Driver) pullImage(ctx context.Context, name reference.Named, credential
 	return nil
 }
 
-// encodeCredentials returns the X-Registry-Auth header for the task's image, which is empty for an anonymous pull.
-func encodeCredentials(name reference.Named, request driver.Task) (string, error) {
+// findCredentials returns the task's credentials for its image, which are zero for an anonymous pull.
+func findCredentials(name reference.Named, request driver.Task) (authn.AuthConfig, error) {
 	index := slices.IndexFunc(request.Spec.Secrets, (*api.SecretReference).GetRegistryCredentials)
 	if index < 0 {
-		return "", nil
+		return authn.AuthConfig{}, nil
 	}
-	found, err := registry.FindCredentials(request.Secrets[index], name)
-	if err != nil {
+	return registry.FindCredentials(request.Secrets[index], name)
+}
+
+// encodeCredentials returns the X-Registry-Auth header for the task's image, which is empty for an anonymous pull.
+func encodeCredentials(name reference.Named, request driver.Task) (string, error) {
+	found, err := findCredentials(name, request)
+	if err != nil || found == (authn.AuthConfig{}) {
 		return "", err
 	}
 	return authconfig.Encode(registrytypes.AuthConfig{

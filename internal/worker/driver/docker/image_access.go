@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,6 +28,9 @@ type imageAccess struct {
 	IsPublic bool `json:"is_public,omitempty"`
 	// Services have pulled the image with credentials.
 	Services []string `json:"services,omitempty"`
+	// Layers are the diff IDs of the image, and Registry is the host of its first pull.
+	Layers   []string `json:"layers,omitempty"`
+	Registry string   `json:"registry,omitempty"`
 	// DownloadedAt is zero unless the engine lacked the image before this worker pulled it.
 	DownloadedAt time.Time `json:"downloaded_at,omitzero"`
 }
@@ -40,11 +44,11 @@ var denialPattern = regexp.MustCompile(`(?i)denied|unauthorized|forbidden|author
 	`no basic auth credentials`)
 
 // allowsFallback reports whether service may run image although its pull has failed with pullErr.
-func (a imageAccess) allowsFallback(service string, image *localImage, pullErr error) bool {
-	switch {
-	case a.admitsService(service):
+func (s *imageAccessStore) allowsFallback(service string, image *localImage, pullErr error) bool {
+	switch access := s.getAccess(image.id); {
+	case access.admitsService(service):
 		return true
-	case len(a.Services) > 0:
+	case len(access.Services) > 0, image.isFromRegistry && len(s.listForeignLayers(service, "", image.layers)) > 0:
 		return false
 	}
 	// This worker has not pulled the image. It is open to all, unless it came from a registry that refuses the service.
@@ -102,6 +106,25 @@ func (s *imageAccessStore) getAccess(imageID string) imageAccess {
 	return s.images[imageID]
 }
 
+// listForeignLayers returns those of layers that the engine has from private images to which service is not admitted.
+// It omits the layers of images from trustedRegistry, which serves a manifest only to those who may read all its layers.
+func (s *imageAccessStore) listForeignLayers(service, trustedRegistry string, layers []string) (foreign []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, layer := range layers {
+		isPrivate, isAccessible := false, false
+		for _, access := range s.images {
+			if slices.Contains(access.Layers, layer) {
+				isPrivate, isAccessible = true, isAccessible || access.admitsService(service) || access.Registry == trustedRegistry
+			}
+		}
+		if isPrivate && !isAccessible {
+			foreign = append(foreign, layer)
+		}
+	}
+	return foreign
+}
+
 // listRemovableImages returns the images that this worker has downloaded and not used since usedBefore, oldest first.
 func (s *imageAccessStore) listRemovableImages(usedBefore time.Time) (imageIDs []string) {
 	s.mutex.Lock()
@@ -118,7 +141,8 @@ func (s *imageAccessStore) listRemovableImages(usedBefore time.Time) (imageIDs [
 
 // completedPull is a pull that the registry has allowed.
 type completedPull struct {
-	imageID, service        string
+	image                   *localImage
+	service, registry       string
 	isAnonymous, isDownload bool
 }
 
@@ -129,7 +153,7 @@ func (s *imageAccessStore) recordPull(
 ) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	access := s.getAccess(pull.imageID)
+	access := s.getAccess(pull.image.id)
 	switch {
 	case access.IsPublic, !pull.isAnonymous && access.admitsService(pull.service):
 		return nil
@@ -138,6 +162,7 @@ func (s *imageAccessStore) recordPull(
 	default:
 		access.Services = slices.Concat(access.Services, []string{pull.service})
 	}
+	access.Layers, access.Registry = pull.image.layers, cmp.Or(access.Registry, pull.registry)
 	if pull.isDownload {
 		access.DownloadedAt = time.Now()
 	}
@@ -151,7 +176,7 @@ func (s *imageAccessStore) recordPull(
 			images[cachedID] = cached
 		}
 	}
-	images[pull.imageID] = access
+	images[pull.image.id] = access
 	s.mutex.Lock()
 	s.images = images
 	s.mutex.Unlock()

@@ -26,6 +26,10 @@ const (
 	defaultMaxDiskPercent = 85
 	// minUnusedImageAge keeps an image from its inspection for a task until that task's container holds it.
 	minUnusedImageAge = 10 * time.Minute
+	// layerCheckTimeout bounds the download of all layers that checkLayerAccess verifies for one image.
+	layerCheckTimeout = 30 * time.Minute
+	// maxLayerBytes bounds what the agent decompresses to verify one layer.
+	maxLayerBytes = 64 << 30
 	// maxHostnameBytes is HOST_NAME_MAX of Linux.
 	maxHostnameBytes = 64
 	// maxConcurrentRequests bounds the containers that are being created, and likewise those being removed.

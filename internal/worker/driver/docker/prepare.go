@@ -94,6 +94,10 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			}
 		}
 	}
+	err = d.hideSockets(ctx, request.Spec.GetContainer().GetMounts(), &options)
+	if err != nil {
+		return err
+	}
 	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {
 		return err
 	}

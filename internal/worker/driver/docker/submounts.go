@@ -40,19 +40,13 @@ func (d *Driver) listSubmounts(ctx context.Context, mounts []mount.Mount) ([]mou
 		if !isReadOnlyBind(parent) {
 			continue
 		}
-		source, err := filepath.EvalSymlinks(parent.Source)
-		if err != nil {
-			// The engine reports a missing source, and may have access to one that the agent cannot search.
-			source = parent.Source
-		}
+		source := resolveSource(parent.Source)
 		for _, hostMount := range hostMounts {
 			if !isBelow(hostMount.Mountpoint, source) || isHidden(hostMount.Mountpoint) {
 				continue
 			}
 			target := filepath.Join(parent.Target, strings.TrimPrefix(hostMount.Mountpoint, source))
-			coversTarget := func(other mount.Mount) bool {
-				return filepath.Clean(other.Target) == target || (isBelow(other.Target, parent.Target) && isBelow(target, other.Target))
-			}
+			coversTarget := func(other mount.Mount) bool { return covers(other.Target, parent.Target, target) }
 			hasTarget := func(other mount.Mount) bool { return other.Target == target }
 			if slices.ContainsFunc(mounts, coversTarget) || slices.ContainsFunc(submounts, hasTarget) {
 				continue
@@ -64,6 +58,21 @@ func (d *Driver) listSubmounts(ctx context.Context, mounts []mount.Mount) ([]mou
 		}
 	}
 	return submounts, nil
+}
+
+// resolveSource returns source without symbolic links, or unchanged if that fails. The engine reports a missing source,
+// and may have access to one that the agent cannot search.
+func resolveSource(source string) string {
+	resolved, err := filepath.EvalSymlinks(source)
+	if err != nil {
+		return source
+	}
+	return resolved
+}
+
+// covers reports whether a mount at otherTarget replaces what the mount at parentTarget has at target.
+func covers(otherTarget, parentTarget, target string) bool {
+	return filepath.Clean(otherTarget) == target || (isBelow(otherTarget, parentTarget) && isBelow(target, otherTarget))
 }
 
 func isReadOnlyBind(m mount.Mount) bool { return m.Type == mount.TypeBind && m.ReadOnly }

@@ -1,7 +1,10 @@
 package discovery
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -12,9 +15,14 @@ import (
 	"github.com/quorate/quorate/internal/worker/guard"
 )
 
-const fileVersion = 1
+const (
+	fileVersion = 1
+	// maxAppendedRecords bounds the time of Load, since the verification of each proof reads the previous copy.
+	maxAppendedRecords = 128
+)
 
-type storedMirror struct {
+// storedRecord is one line of the file. The first has all copies. The proofs of a later one refer to the earlier copies.
+type storedRecord struct {
 	FormatVersion int              `json:"format_version"`
 	ClusterID     certificate.Hash `json:"cluster_id"`
 	Newest        guard.Position   `json:"newest"`
@@ -28,47 +36,99 @@ type storedCopy struct {
 	Proof     []byte              `json:"proof"`
 }
 
-// Save durably replaces the file at path with the copies, which are of the cluster with clusterID.
+// Save makes the copies, which are of the cluster with clusterID, durable in the file at path. It appends the proofs
+// since its last call, and replaces the file once those have doubled its size.
 func (m *Mirror) Save(path string, clusterID certificate.Hash) error {
-	stored := storedMirror{FormatVersion: fileVersion, ClusterID: clusterID, Newest: m.newest}
+	record := storedRecord{FormatVersion: fileVersion, ClusterID: clusterID, Newest: m.newest, Copies: m.unsavedCopies}
+	m.unsavedCopies = nil
+	if m.appendBudgetBytes > 0 {
+		byteCount, err := appendRecord(path, record)
+		if err == nil {
+			m.appendBudgetBytes -= max(byteCount, m.firstRecordBytes/maxAppendedRecords)
+			return nil
+		}
+		// The replacement also removes a partial record.
+	}
+	m.appendBudgetBytes, record.Copies = 0, nil
 	for selection, held := range m.subscriptions {
 		if held.root != nil {
 			proof := directory.Query{Selection: selection, WorkerKey: m.workerKey}.Prove(held.root, 0)
-			stored.Copies = append(stored.Copies, storedCopy{selection, held.position, held.root.GetHash(), proof})
+			record.Copies = append(record.Copies, storedCopy{selection, held.position, held.root.GetHash(), proof})
 		}
 	}
-	encoded, err := json.Marshal(stored)
+	line, err := encodeRecord(record)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, encoded, 0o600)
+	if err := renameio.WriteFile(path, line, 0o600); err != nil {
+		return err
+	}
+	m.firstRecordBytes, m.appendBudgetBytes = len(line), len(line)
+	return nil
+}
+
+func encodeRecord(record storedRecord) ([]byte, error) {
+	encoded, err := json.Marshal(record)
+	return append(encoded, '\n'), err
+}
+
+func appendRecord(path string, record storedRecord) (byteCount int, _ error) {
+	line, err := encodeRecord(record)
+	if err != nil {
+		return 0, err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return 0, err
+	}
+	byteCount, err = file.Write(line)
+	return byteCount, errors.Join(err, file.Sync(), file.Close())
 }
 
 // Load adds the copies in the file at path. After a restore, the file is of another cluster than clusterID. Its copies
 // then serve until the first update, whatever that one's position.
 func (m *Mirror) Load(path string, clusterID certificate.Hash) error {
-	var stored storedMirror
-	encoded, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(encoded, &stored)
-	}
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if stored.FormatVersion != fileVersion {
-		return fmt.Errorf("format version is %d, expected %d", stored.FormatVersion, fileVersion)
+	lines := bytes.Split(bytes.TrimSuffix(content, []byte("\n")), []byte("\n"))
+	for index, line := range lines {
+		var record storedRecord
+		err := json.Unmarshal(line, &record)
+		if err != nil && index > 0 && index == len(lines)-1 {
+			// A crash has interrupted this append, so its copies were never in use.
+			return nil
+		}
+		if err == nil {
+			err = m.applyRecord(record, clusterID)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", index+1, err)
+		}
 	}
-	if stored.ClusterID == clusterID {
-		m.newest = stored.Newest
+	return nil
+}
+
+func (m *Mirror) applyRecord(record storedRecord, clusterID certificate.Hash) error {
+	if record.FormatVersion != fileVersion {
+		return fmt.Errorf("format version is %d, expected %d", record.FormatVersion, fileVersion)
 	}
-	for _, entry := range stored.Copies {
-		held := &subscription{}
-		if held.root, err = (directory.Query{Selection: entry.Selection, WorkerKey: m.workerKey}).Verify(entry.RootHash, entry.Proof, nil); err != nil {
+	if record.ClusterID == clusterID {
+		m.newest = record.Newest
+	}
+	for _, entry := range record.Copies {
+		previous := cmp.Or(m.subscriptions[entry.Selection], &subscription{})
+		query := directory.Query{Selection: entry.Selection, WorkerKey: m.workerKey}
+		root, err := query.Verify(entry.RootHash, entry.Proof, previous.root)
+		if err != nil {
 			return err
 		}
-		if m.subscriptions[entry.Selection] = held; stored.ClusterID == clusterID {
+		held := &subscription{root: root}
+		if record.ClusterID == clusterID {
 			held.position = entry.Position
 		}
+		m.subscriptions[entry.Selection] = held
 	}
 	return nil
 }

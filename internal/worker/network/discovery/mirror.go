@@ -40,6 +40,10 @@ type Mirror struct {
 	subscriptions map[directory.Selection]*subscription
 	// newest is the highest position that the worker has verified.
 	newest guard.Position
+
+	// While appendBudgetBytes is positive, the file lacks only unsavedCopies, and Save may append them.
+	unsavedCopies                       []storedCopy
+	appendBudgetBytes, firstRecordBytes int
 }
 
 // NewMirror returns a mirror without subscriptions.
@@ -63,6 +67,10 @@ func (m *Mirror) Subscribe(selections []directory.Selection, mark guard.Position
 		hasChanged = hasChanged || !isSelected[selection] && held.root != nil
 		return !isSelected[selection]
 	})
+	if hasChanged {
+		// An appended record cannot remove a copy.
+		m.appendBudgetBytes = 0
+	}
 	return hasChanged
 }
 
@@ -127,6 +135,9 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 			return hasChanged, err
 		}
 		*held, hasChanged = subscription{root: root, position: position}, true
+		if m.appendBudgetBytes > 0 {
+			m.unsavedCopies = append(m.unsavedCopies, storedCopy{query.Selection, position, rootHash, proof.Nodes})
+		}
 	}
 	return hasChanged, nil
 }

@@ -23,6 +23,10 @@ func createUpdate(epoch *linktest.Epoch, height uint64, name string, baseHeight 
 	var root *directory.Node
 	root = root.Set(selections[0].Scope, nil, root.Set(name, []byte{}, nil))
 	root.Seal(1)
+	return certifyRoot(epoch, root, height, baseHeight, signers...)
+}
+
+func certifyRoot(epoch *linktest.Epoch, root *directory.Node, height, baseHeight uint64, signers ...int) *workerpb.DirectoryUpdate {
 	hash := root.GetHash()
 	tree := certificate.NewMerkleTree([][]byte{{}, directory.EncodeRootLeaf(hash)})
 	return &workerpb.DirectoryUpdate{

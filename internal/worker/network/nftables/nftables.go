@@ -70,6 +70,9 @@ func (t *Table) SetElement(element Element, value *string) {
 	}
 }
 
+// CountElements returns the number of elements of all sets after the next Write.
+func (t *Table) CountElements() int { return len(t.elements) }
+
 // Write applies all changes in one transaction. It reports whether it has replaced the whole table.
 func (t *Table) Write(ctx context.Context) (isReplaced bool, err error) {
 	if t.isWritten {
@@ -82,51 +85,52 @@ func (t *Table) Write(ctx context.Context) (isReplaced bool, err error) {
 			return false, nil
 		}
 	}
-	clear(t.changes)
-	additions := map[string][]string{}
+	// A cleared map would keep the size of the largest update, and so would the cost of an iteration.
+	t.changes = map[Element]*string{}
+	additions := elementLists{}
 	for element, value := range t.elements {
-		additions[element.Set] = append(additions[element.Set], formatElement(element, value))
+		additions.addElement(element, value)
 	}
-	script := fmt.Sprintf(
-		"%stable ip %s {\n%s}\n%s",
-		formatDeletion(t.name),
-		t.name,
-		t.rules,
-		t.formatCommands("add", additions),
-	)
-	return true, t.runTransaction(ctx, script)
+	declaration := fmt.Sprintf("table ip %s {\n%s}\n", t.name, t.rules)
+	return true, t.runTransaction(ctx, formatDeletion(t.name)+declaration+additions.formatCommands("add", t.name))
 }
 
 func (t *Table) formatChanges() string {
-	deletions, additions := map[string][]string{}, map[string][]string{}
+	deletions, additions := elementLists{}, elementLists{}
 	for element, written := range t.changes {
 		value, exists := t.elements[element]
 		if exists && written != nil && *written == value {
 			continue
 		}
 		if written != nil {
-			deletions[element.Set] = append(deletions[element.Set], element.Key)
+			deletions.addElement(element, "")
 		}
 		if exists {
-			additions[element.Set] = append(additions[element.Set], formatElement(element, value))
+			additions.addElement(element, value)
 		}
 	}
-	// A cleared map would keep the size of the largest update, and so would the cost of an iteration.
 	t.changes = map[Element]*string{}
-	return t.formatCommands("delete", deletions) + t.formatCommands("add", additions)
+	return deletions.formatCommands("delete", t.name) + additions.formatCommands("add", t.name)
 }
 
-func formatElement(element Element, value string) string {
-	if value == "" {
-		return element.Key
+// elementLists holds the elements of a command for each set, in the syntax of nft.
+type elementLists map[string][]byte
+
+func (l elementLists) addElement(element Element, value string) {
+	list := l[element.Set]
+	list = append(list, element.Key...)
+	if value != "" {
+		list = append(list, " : "...)
+		list = append(list, value...)
 	}
-	return element.Key + " : " + value
+	list = append(list, ',')
+	l[element.Set] = list
 }
 
-func (t *Table) formatCommands(verb string, elementsBySet map[string][]string) string {
+func (l elementLists) formatCommands(verb, table string) string {
 	var script strings.Builder
-	for set, elements := range elementsBySet {
-		fmt.Fprintf(&script, "%s element ip %s %s { %s }\n", verb, t.name, set, strings.Join(elements, ", "))
+	for set, list := range l {
+		fmt.Fprintf(&script, "%s element ip %s %s { %s }\n", verb, table, set, list)
 	}
 	return script.String()
 }

@@ -13,6 +13,10 @@ const (
 	checkInterval = 400 * time.Millisecond
 	// hostCheckInterval is the time between checks of the host, which run iptables.
 	hostCheckInterval = 700 * time.Millisecond
+	// A check of the WireGuard device reads all of its peers, so the time between two checks is wireGuardCheckInterval for
+	// each wireGuardCheckPeers. Missed probes cause a check at once.
+	wireGuardCheckInterval = time.Second
+	wireGuardCheckPeers    = 256
 	// updateTimeout bounds one update of the kernel's state.
 	updateTimeout = time.Minute
 	// problemDelay is how long a fault must resist repair before the worker reports it.
@@ -52,6 +56,10 @@ const (
 	maxRequestedNames = 1024
 	// maxConcurrentRepairs bounds the tasks whose interface is being replaced.
 	maxConcurrentRepairs = 16
+
+	// The initial values of routerRules. A set of minSetSize takes 512 KiB.
+	minMembershipCount = 8
+	minSetSize         = 1 << 15
 
 	defaultLinkMTU = 1500
 	maxLinkMTU     = 9000

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -215,17 +214,22 @@ func (d *dataPath) checkRouter(ctx context.Context) error {
 	return d.site.ensureDirectory()
 }
 
+// growCapacity doubles capacity until it holds count. It never shrinks, because each change replaces the table.
+func growCapacity(capacity, count int) int {
+	for capacity < count {
+		capacity *= 2
+	}
+	return capacity
+}
+
 func (d *dataPath) writeTable(ctx context.Context) error {
-	const minMembershipCount = 8
 	rules := routerRules{
 		Gateway: getGateway(d.ownSubnets[0]), UplinkAddress: d.site.getUplinkAddress(routerOffset),
+		Reflector:       d.site.getUplinkAddress(reflectorOffset),
 		WireGuardName:   d.site.getWireGuardName(),
 		ServiceRanges:   joinValues(listServiceRanges(d.planner.balancers.addressRanges)),
-		MembershipCount: d.rules.MembershipCount,
-	}
-	// The count only grows, and by doubling, because each change replaces the table.
-	if count := max(d.planner.countMemberships(), 1); count > rules.MembershipCount {
-		rules.MembershipCount = max(minMembershipCount, 1<<bits.Len(uint(count-1)))
+		MembershipCount: growCapacity(max(d.rules.MembershipCount, minMembershipCount), d.planner.countMemberships()),
+		SetSize:         growCapacity(max(d.rules.SetSize, minSetSize), d.table.CountElements()),
 	}
 	if rules != d.rules {
 		text, err := formatRules("router.nft", rules)

@@ -61,10 +61,15 @@ func (p Port) formatKey() string { return fmt.Sprintf("%s . %d", p.getProtocol()
 // routerRules is the input of router.nft. It holds no text from a spec.
 type routerRules struct {
 	Gateway, UplinkAddress netip.Addr
-	WireGuardName          string
-	ServiceRanges          string
+	// Reflector is the destination of the uplink's test packets, which the host routes back to the router.
+	Reflector     netip.Addr
+	WireGuardName string
+	ServiceRanges string
 	// MembershipCount is at least the number of networks of every local task.
 	MembershipCount int
+	// SetSize is at least the number of elements in the table. The kernel allocates a set with a size at once. It resizes
+	// one without a size while it is filled, which more than doubles its time for a write of the whole table.
+	SetSize int
 }
 
 func listNumbers(first, count int) (numbers []int) {
@@ -98,9 +103,8 @@ func joinValues[T any](values []T) string {
 
 // hostRules is the input of host.nft.
 type hostRules struct {
-	Name string
-	// The host forwards what the router sends to Reflector back to Router, which tests the whole path.
-	Router, Reflector netip.Addr
+	Name   string
+	Router netip.Addr
 	// VXLANIDs lists the network identifiers of the worker's VXLAN devices.
 	VXLANIDs string
 }

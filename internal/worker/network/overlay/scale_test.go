@@ -127,6 +127,18 @@ func BenchmarkLargestFleet(b *testing.B) {
 		)
 		applyView()
 	})
+	for name, script := range map[string]string{
+		"table":   "nft flush ruleset",
+		"records": "mv " + router.site.getPath("records-v1") + " $(mktemp -d -p /run)",
+		"tunnel":  "ip link del " + router.site.getWireGuardName(),
+		"routes":  fmt.Sprintf("ip route flush table %d; ip route flush table %d", tasksTable, peersTable),
+	} {
+		// Only the update below may repair. The periodic check would start up to checkInterval later.
+		router.pathMutex.Lock()
+		require.NoError(b, router.site.router.Run(exec.Command("sh", "-ec", script).Run))
+		runCase("repair-"+name, 1, func(int) { require.NoError(b, router.path.update(ctx, inputs{}, true)) })
+		router.pathMutex.Unlock()
+	}
 	// Each task reaches the next one on its network. Nothing listens, so the connection is refused.
 	runCase("connection", taskCount-20, func(index int) {
 		require.ErrorIs(

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -21,8 +22,8 @@ type tunnels struct {
 	wireGuard *wireguard.Device
 	// links holds the devices that exist.
 	links [transportCount]netlink.Link
-	// isWireGuardCurrent is set while the device has the peers.
-	isWireGuardCurrent bool
+	// wireGuardWrittenAt is when the device last had the peers, or zero if they have changed since.
+	wireGuardWrittenAt time.Time
 }
 
 func newTunnels(s *site) *tunnels {
@@ -48,7 +49,9 @@ func (ps *peerSet) listUsedTransports() (isUsed [transportCount]bool) {
 }
 
 func (t *tunnels) update(ctx context.Context, peers *peerSet, hasNewPeers bool) error {
-	t.isWireGuardCurrent = t.isWireGuardCurrent && !hasNewPeers
+	if hasNewPeers {
+		t.wireGuardWrittenAt = time.Time{}
+	}
 	isUsed, errs := peers.listUsedTransports(), []error{removeLevel2Tunnel(t.site)}
 	for kind := wireGuardTransport; kind < transportCount; kind++ {
 		link, err := findLink(t.site.links, t.getLinkName(kind))
@@ -77,7 +80,7 @@ func (t *tunnels) update(ctx context.Context, peers *peerSet, hasNewPeers bool) 
 func (t *tunnels) removeLink(ctx context.Context, kind transport) error {
 	err := deleteLink(t.site.links, t.getLinkName(kind))
 	if kind == wireGuardTransport {
-		t.isWireGuardCurrent = false
+		t.wireGuardWrittenAt = time.Time{}
 		err = errors.Join(err, t.wireGuard.StopProcess(ctx))
 	}
 	return err
@@ -111,7 +114,8 @@ func (t *tunnels) ensureWireGuard(ctx context.Context, link netlink.Link, peers 
 		}
 		p.needsReset = false
 	}
-	if t.isWireGuardCurrent && len(resetKeys) == 0 {
+	interval := wireGuardCheckInterval * time.Duration(1+len(peers.ordered)/wireGuardCheckPeers)
+	if time.Since(t.wireGuardWrittenAt) < interval && len(resetKeys) == 0 {
 		return link, nil
 	}
 	// Every peer is configured in advance, because a handshake of an unknown one is dropped, and repeated only after 5
@@ -125,9 +129,12 @@ func (t *tunnels) ensureWireGuard(ctx context.Context, link netlink.Link, peers 
 			}
 		}
 	}
-	err = t.wireGuard.SetPeers(t.site.router, configs, resetKeys)
-	t.isWireGuardCurrent = err == nil
-	return link, err
+	t.wireGuardWrittenAt = time.Time{}
+	if err := t.wireGuard.SetPeers(t.site.router, configs, resetKeys); err != nil {
+		return link, err
+	}
+	t.wireGuardWrittenAt = time.Now()
+	return link, nil
 }
 
 func getPublicKey(route *workerpb.DirectoryRoute) (key wireguard.Key, hasKey bool) {

@@ -80,21 +80,21 @@ func (u *uplink) ensureLink() error {
 		}
 	}
 	if err == nil && hostEnd != nil && routerEnd != nil {
-		mtu, address := int(
-			u.site.linkMTU.Load(),
-		), netip.PrefixFrom(
-			u.site.getUplinkAddress(hostOffset),
-			uplinkPrefixLength,
-		)
+		mtu := int(u.site.linkMTU.Load())
+		address := netip.PrefixFrom(u.site.getUplinkAddress(hostOffset), uplinkPrefixLength)
 		// The kernel adds this route with the address, but never restores it.
 		prefixRoute := &netlink.Route{
 			LinkIndex: hostEnd.Attrs().Index, Dst: convertPrefix(address.Masked()), Src: address.Addr().AsSlice(),
 			Scope: netlink.SCOPE_LINK, Protocol: unix.RTPROT_KERNEL,
 		}
+		reflectorRoute := &netlink.Route{
+			LinkIndex: hostEnd.Attrs().Index, Dst: convertPrefix(getHostPrefix(u.site.getUplinkAddress(reflectorOffset))),
+			Gw: u.site.getUplinkAddress(routerOffset).AsSlice(),
+		}
 		err = errors.Join(
 			addAddress(hostLinks, hostEnd, address), activateLink(hostLinks, hostEnd, mtu),
 			activateLink(u.site.links, routerEnd, mtu),
-			ignoreExisting(hostLinks.RouteAdd(prefixRoute)))
+			ignoreExisting(hostLinks.RouteAdd(prefixRoute)), ignoreExisting(hostLinks.RouteAdd(reflectorRoute)))
 	}
 	if err != nil {
 		return fmt.Errorf("set up the link %s: %w", u.site.getHostName(), err)
@@ -149,10 +149,7 @@ func (u *uplink) update(
 		u.requested = requested
 		u.conflict = u.planPorts(hostPorts)
 	}
-	rules := hostRules{
-		Name: u.site.getHostName(), VXLANIDs: u.vxlanIDs,
-		Router: u.site.getUplinkAddress(routerOffset), Reflector: u.site.getUplinkAddress(reflectorOffset),
-	}
+	rules := hostRules{Name: u.site.getHostName(), VXLANIDs: u.vxlanIDs, Router: u.site.getUplinkAddress(routerOffset)}
 	if rules != u.rules {
 		text, err := formatRules("host.nft", rules)
 		if err != nil {
@@ -251,7 +248,8 @@ func (u *uplink) enableForwarding() error {
 }
 
 // sendTestPacket sends a probe through the host's forwarding path to the resolver. Each has a new source port, so that
-// no earlier translation applies.
+// no earlier translation applies. The host must treat it as it treats a task's outbound packet, and not translate its
+// destination: firewalld forwards every such flow, also from an interface whose other packets it rejects.
 func (u *uplink) sendTestPacket() {
 	if u.testSocket.drain(nil) {
 		u.missedTestCount = 0

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+	"github.com/samber/lo"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/wgctrl"
@@ -63,8 +64,8 @@ type Device struct {
 	PrivateKey      Key
 	Port            int
 
-	// peers is what the device has. It is nil if that is unknown.
-	peers map[Key]Peer
+	// writtenPeers is the argument of the last SetPeers, or nil if that has failed.
+	writtenPeers map[Key]Peer
 }
 
 func (d *Device) getProcess() helper.Process {
@@ -96,7 +97,7 @@ func (d *Device) Create(ctx context.Context, router namespace.Namespace) error {
 
 // StopProcess ends wireguard-go if it runs.
 func (d *Device) StopProcess(ctx context.Context) error {
-	d.peers = nil
+	d.writtenPeers = nil
 	return errors.Join(d.getProcess().Stop(ctx), os.RemoveAll(getControlPath(d.Name)))
 }
 
@@ -112,63 +113,54 @@ func (d *Device) SetPeers(router namespace.Namespace, peers map[Key]Peer, resetK
 		return err
 	}
 	defer client.Close()
-	var config wgtypes.Config
-	if d.peers == nil {
-		config, err = d.readDevice(client)
-	}
+	device, err := client.Device(d.Name)
 	if err == nil {
-		config.Peers = d.listChanges(peers, resetKeys)
+		config := wgtypes.Config{Peers: listChanges(d.listPeers(device), peers, resetKeys)}
+		if device.PublicKey != d.PrivateKey.PublicKey() || device.ListenPort != d.Port {
+			config.PrivateKey, config.ListenPort = &d.PrivateKey, &d.Port
+		}
 		err = client.ConfigureDevice(d.Name, config)
 	}
 	if err != nil {
-		d.peers = nil
+		d.writtenPeers = nil
 		return fmt.Errorf("configure WireGuard on UDP port %d: %w", d.Port, err)
 	}
-	d.peers = peers
+	d.writtenPeers = peers
 	return nil
 }
 
-// readDevice sets d.peers, and returns the device's own settings that must be written.
-func (d *Device) readDevice(client *wgctrl.Client) (config wgtypes.Config, _ error) {
-	current, err := client.Device(d.Name)
-	if err != nil {
-		return config, err
-	}
-	if current.PublicKey != d.PrivateKey.PublicKey() || current.ListenPort != d.Port {
-		config.PrivateKey, config.ListenPort = &d.PrivateKey, &d.Port
-	}
-	d.peers = map[Key]Peer{}
-	for _, existing := range current.Peers {
-		var peer Peer
+// listPeers returns the peers of device with the endpoints that were written. The device replaces an endpoint with the
+// source of the peer's packets, which differs behind NAT.
+func (d *Device) listPeers(device *wgtypes.Device) map[Key]Peer {
+	peers := make(map[Key]Peer, len(device.Peers))
+	for _, existing := range device.Peers {
+		peer := Peer{Endpoint: d.writtenPeers[existing.PublicKey].Endpoint}
 		for _, allowed := range existing.AllowedIPs {
 			subnet, _ := netip.ParsePrefix(allowed.String())
 			peer.Subnets = append(peer.Subnets, subnet)
 		}
-		d.peers[existing.PublicKey] = peer
+		peers[existing.PublicKey] = peer
 	}
-	return config, nil
+	return peers
 }
 
-func (d *Device) listChanges(peers map[Key]Peer, resetKeys []Key) (changes []wgtypes.PeerConfig) {
-	for key := range d.peers {
+func listChanges(currentPeers, peers map[Key]Peer, resetKeys []Key) (changes []wgtypes.PeerConfig) {
+	for key := range currentPeers {
 		if _, isKept := peers[key]; !isKept || slices.Contains(resetKeys, key) {
 			changes = append(changes, wgtypes.PeerConfig{PublicKey: key, Remove: true})
 		}
 	}
 	for key, peer := range peers {
-		written := d.peers[key]
+		written := currentPeers[key]
 		if slices.Contains(resetKeys, key) {
 			written = Peer{}
 		}
-		if written.Endpoint == peer.Endpoint && slices.Equal(written.Subnets, peer.Subnets) {
+		obsoleteSubnets, missingSubnets := lo.Difference(written.Subnets, peer.Subnets)
+		if written.Endpoint == peer.Endpoint && len(obsoleteSubnets) == 0 && len(missingSubnets) == 0 {
 			continue
 		}
 		// A replacement is not atomic, so it is avoided unless a subnet must go.
-		isObsolete := func(subnet netip.Prefix) bool { return !slices.Contains(peer.Subnets, subnet) }
-		change := wgtypes.PeerConfig{
-			PublicKey:         key,
-			ReplaceAllowedIPs: slices.ContainsFunc(written.Subnets, isObsolete),
-		}
+		change := wgtypes.PeerConfig{PublicKey: key, ReplaceAllowedIPs: len(obsoleteSubnets) > 0}
 		for _, subnet := range peer.Subnets {
 			change.AllowedIPs = append(
 				change.AllowedIPs,

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/client/images"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
+	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/compose"
 )
@@ -52,20 +53,34 @@ func addImageFlags(command *cobra.Command) *imageOptions {
 	return options
 }
 
-// applyImageOptions pins the image of a service of containers, and sets its registry credentials. It returns the secret
-// that the same command must write, if any. current is the service's task spec until now, or nil.
-func applyImageOptions(
+// resolveImage pins the image of a service of containers, and protects its volumes. current is the service's spec until
+// now, or nil. cluster may be nil if the task spec is unchanged.
+func (o *imageOptions) resolveImage(
+	ctx context.Context, conn *app.Connection, spec, current *api.ServiceSpec, cluster *api.ClusterInfo,
+) (notices []string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
+	defer cancel()
+	if !spec.Task.UnresolvedImage {
+		err = o.pinner.PinImage(ctx, spec.Task, current.GetTask())
+	}
+	if err == nil && cluster.GetFeatureLevel() >= 3 {
+		notices, err = o.pinner.ProtectVolumes(ctx, spec, current)
+	}
+	if err != nil {
+		// A registry's timeout must not be reported as one of the managers, so the error is not wrapped.
+		return nil, fmt.Errorf("service %q: %s; to deploy without the registry, give NAME@sha256:DIGEST or --no-resolve-image", spec.Name, err.Error())
+	}
+	return lists.Map(notices, func(notice string) string { return "service " + spec.Name + ": " + notice }), nil
+}
+
+// applyCredentials sets the registry credentials of a service of containers. It returns the secret that the same
+// command must write, if any. current is the service's task spec until now, or nil.
+func applyCredentials(
 	ctx context.Context, conn *app.Connection, options *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
 ) (written []compose.Secret, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
 	defer cancel()
 	task, secretName := spec.Task, options.registrySecret
-	if !task.UnresolvedImage {
-		if err := options.pinner.PinImage(ctx, task, current); err != nil {
-			// A registry's timeout must not be reported as one of the managers, so the error is not wrapped.
-			return nil, fmt.Errorf("service %q: %s; to deploy without the registry, give NAME@sha256:DIGEST or --no-resolve-image", spec.Name, err.Error())
-		}
-	}
 	if options.withRegistryAuth {
 		credentials, err := images.LoadCredentials(ctx, task.Image)
 		if err != nil {
@@ -91,17 +106,22 @@ func applyImageOptions(
 func applyImageOptionsToStack(
 	ctx context.Context, conn *app.Connection, options *imageOptions, stack *compose.Stack, current *api.QueryResult,
 ) error {
-	currentTasks := map[string]*api.TaskSpec{}
+	currentSpecs := map[string]*api.ServiceSpec{}
 	for _, service := range current.Services {
-		currentTasks[getServiceName(service)] = service.GetSpec().GetTask()
+		currentSpecs[getServiceName(service)] = service.GetSpec()
 	}
-	written := make([][]compose.Secret, len(stack.Services))
+	written, notices := make([][]compose.Secret, len(stack.Services)), make([][]string, len(stack.Services))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentResolutions)
 	for index, spec := range stack.Services {
-		if spec.Task.SelectsContainers(currentTasks[spec.Name], current.Cluster.GetFleet().GetContainerWorkers()) {
+		currentSpec := currentSpecs[spec.Name]
+		if spec.Task.SelectsContainers(currentSpec.GetTask(), current.Cluster.GetFleet().GetContainerWorkers()) {
 			group.Go(func() (err error) {
-				written[index], err = applyImageOptions(ctx, conn, options, spec, currentTasks[spec.Name])
+				notices[index], err = options.resolveImage(ctx, conn, spec, currentSpec, current.Cluster)
+				if err != nil {
+					return err
+				}
+				written[index], err = applyCredentials(ctx, conn, options, spec, currentSpec.GetTask())
 				return err
 			})
 		}
@@ -109,6 +129,7 @@ func applyImageOptionsToStack(
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	conn.PrintNotices(slices.Concat(notices...))
 	stack.Secrets = append(stack.Secrets, slices.Concat(written...)...)
 	for _, spec := range stack.Services {
 		for _, reference := range spec.Task.Secrets {

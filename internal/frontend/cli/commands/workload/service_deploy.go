@@ -70,13 +70,14 @@ func newServiceCreateCommand(a *app.App) *cobra.Command {
 }
 
 // adaptSpec reduces spec to what the cluster can do with it, pins a container's image, and prints the notices that editor
-// has collected. It returns the operations that must precede the deploy. current is the service's task spec until now, or nil.
+// has collected. It returns the operations that must precede the deploy. currentSpec is the service's spec until now, or nil.
 func adaptSpec(
-	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
+	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec, currentSpec *api.ServiceSpec,
 ) (secretWrites []*api.Operation, err error) {
+	current := currentSpec.GetTask()
 	var cluster *api.ClusterInfo
 	needsLevel3 := compose.ReduceToLevel2(spec.CloneVT()) != nil
-	if !current.IsContainer() || needsLevel3 {
+	if !current.IsContainer() || needsLevel3 || !spec.Task.EqualVT(current) {
 		if cluster, err = conn.GetCluster(ctx); err != nil {
 			return nil, err
 		}
@@ -92,7 +93,12 @@ func adaptSpec(
 	if !spec.Task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
 		return nil, nil
 	}
-	written, err := applyImageOptions(ctx, conn, image, spec, current)
+	notices, err := image.resolveImage(ctx, conn, spec, currentSpec, cluster)
+	if err != nil {
+		return nil, err
+	}
+	conn.PrintNotices(notices)
+	written, err := applyCredentials(ctx, conn, image, spec, current)
 	if len(written) == 0 {
 		return nil, err
 	}
@@ -182,7 +188,7 @@ func updateService(
 		if err := editor.Apply(spec); err != nil {
 			return client.Outcome{}, err
 		}
-		secretWrites, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec.Task)
+		secretWrites, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec)
 		if err != nil {
 			return client.Outcome{}, err
 		}
