@@ -2,12 +2,16 @@ package knownissues
 
 import "github.com/quorate/quorate/internal/verify/release"
 
-// knownIssue is one row of the README's table of known issues. It has either scripts or a noScriptReason.
+// knownIssue is one row of the README's table of known issues. Without scripts and a test, it has a noScriptReason.
 type knownIssue struct {
-	id             string
-	scripts        []script
+	id      string
+	scripts []script
+	// test is FILE:FUNCTION of a Go test that calls knownissue.ExpectFailure. FILE is relative to the repository's root.
+	test           string
 	noScriptReason string
 }
+
+func (i knownIssue) isReproduced() bool { return len(i.scripts) > 0 || i.test != "" }
 
 // script reproduces a bug on the real programs. Its argument is the directory of the programs. It exits with 1 while
 // the bug exists, with 0 without it, and with 2 if its setup fails.
