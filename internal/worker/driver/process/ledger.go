@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,8 +76,8 @@ type ledger struct {
 	entries     map[uint64]entry
 	recordCount int
 	needsSync   bool
-	// hasFailed is set by a failed write, after which log accepts no more.
-	hasFailed bool
+	// hasFailed is set by a failed write, after which log accepts no more. It may be read without mutex.
+	hasFailed atomic.Bool
 }
 
 func openLedger(directory string) (*ledger, map[uint64]entry, error) {
@@ -121,7 +122,7 @@ func (l *ledger) append(e *entry) (storage.Position, error) {
 
 // compact rewrites the entries in a new segment, after reopening the log if a write has failed.
 func (l *ledger) compact() error {
-	if l.hasFailed {
+	if l.hasFailed.Load() {
 		l.log.Close()
 		reopened, _, err := openLedger(l.directory)
 		if err != nil {
@@ -183,7 +184,7 @@ func (l *ledger) flushQueue(isDurable bool) (err error) {
 	l.queue = nil
 	l.queueMutex.Unlock()
 	l.needsSync = l.needsSync || len(queue) > 0
-	if l.hasFailed || l.recordCount > 4*len(l.entries)+maxObsoleteRecords {
+	if l.hasFailed.Load() || l.recordCount > 4*len(l.entries)+maxObsoleteRecords {
 		err = l.compact()
 	}
 	for _, e := range queue {
@@ -198,7 +199,7 @@ func (l *ledger) flushQueue(isDurable bool) (err error) {
 		err = l.log.Sync()
 		l.needsSync = err != nil
 	}
-	if l.hasFailed = err != nil; err != nil {
+	if l.hasFailed.Store(err != nil); err != nil {
 		return fmt.Errorf("write the task ledger: %w", err)
 	}
 	return nil

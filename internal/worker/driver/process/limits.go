@@ -13,6 +13,12 @@ const (
 	// acceptTimeout ends those polls, and the probe tries another connection.
 	acceptTimeout = time.Second
 
+	// diskCheckInterval is the time between two checks of the disk.
+	diskCheckInterval = 2 * time.Second
+	// A disk with less than these counts as full.
+	minFreeDiskBytes = 32 << 10
+	minFreeInodes    = 8
+
 	// trimInterval is the time between two trims of a log that no supervisor writes.
 	trimInterval = 250 * time.Millisecond
 

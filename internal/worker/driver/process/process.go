@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
@@ -34,7 +35,7 @@ type Config struct {
 	SecretsDirectory string
 	// SkipsScanIfEmpty makes Open take an empty ledger as proof that no task runs. It saves one system call for each
 	// process of the machine, but a deleted ledger then orphans its tasks. Set it only to open thousands of new
-	// directories on one machine (journal/task-supervisor.md).
+	// directories on one machine (journal/task-supervisor.md). It also disables the periodic check of the disk.
 	SkipsScanIfEmpty bool
 	// Logger is optional.
 	Logger *slog.Logger
@@ -47,6 +48,9 @@ type Driver struct {
 	logs   *logstore.Store
 	// background counts the goroutines that start and probe tasks, trim logs and watch adopted processes.
 	background sync.WaitGroup
+	// stopDiskMonitor ends the goroutine that sets problem.
+	stopDiskMonitor context.CancelFunc
+	problem         atomic.Pointer[api.WorkerProblem]
 
 	// mutex guards all fields below, and the tasks.
 	mutex    sync.Mutex
@@ -87,12 +91,16 @@ func Open(config Config) (*Driver, error) {
 	if d.ledger, entries, err = openLedger(filepath.Join(config.Directory, "ledger")); err != nil {
 		return nil, err
 	}
+	var ctx context.Context
+	ctx, d.stopDiskMonitor = context.WithCancel(context.Background())
 	d.mutex.Lock()
 	if err = d.adoptTasks(entries); err == nil {
 		err = d.removeUnusedExitFiles()
 	}
 	if err == nil && !config.SkipsScanIfEmpty {
 		d.removeOrphanedSecrets()
+		d.problem.Store(d.findProblem())
+		d.background.Go(func() { d.monitorDisk(ctx) })
 	}
 	d.mutex.Unlock()
 	if err != nil {
@@ -109,6 +117,7 @@ func (d *Driver) Close() error {
 		return nil
 	}
 	d.isClosed = true
+	d.stopDiskMonitor()
 	for _, t := range d.tasks {
 		t.releaseProcess()
 	}
@@ -144,7 +153,7 @@ func (d *Driver) Detach() {
 }
 
 // GetTraits implements driver.Driver.
-func (d *Driver) GetTraits() driver.Traits { return driver.Traits{} }
+func (d *Driver) GetTraits() driver.Traits { return driver.Traits{Problem: &d.problem} }
 
 // Prepare implements driver.Driver. A process needs no preparation.
 func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }

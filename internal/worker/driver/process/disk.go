@@ -1,0 +1,34 @@
+package process
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+func (d *Driver) monitorDisk(ctx context.Context) {
+	for wait.Sleep(ctx, diskCheckInterval) == nil {
+		if d.ledger.hasFailed.Load() {
+			// Without new tasks, nothing else would show that the disk has recovered. No task has the ID 0.
+			d.saveEntry(&entry{Removed: true})
+		}
+		d.problem.Store(d.findProblem())
+	}
+}
+
+// findProblem returns the fault that would fail new tasks, or nil. It writes nothing, so it does not block on a frozen disk.
+func (d *Driver) findProblem() *api.WorkerProblem {
+	var problem *api.WorkerProblem
+	switch {
+	case driver.LacksSpace(d.config.Directory, minFreeDiskBytes, minFreeInodes):
+		problem = &api.WorkerProblem{BlocksStandIns: true, Message: "the disk of the data directory is full"}
+	case d.ledger.hasFailed.Load() || errors.Is(unix.Access(d.config.Directory, unix.W_OK), unix.EROFS):
+		problem = &api.WorkerProblem{BlocksStandIns: true, Message: "the disk of the data directory is read-only or has failed"}
+	}
+	return driver.AddSecretsProblem(problem, d.config.SecretsDirectory)
+}
