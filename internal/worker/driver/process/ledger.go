@@ -153,12 +153,16 @@ func (l *ledger) close() error {
 	return errors.Join(l.flushQueue(true), l.log.Close())
 }
 
-// writeEntry appends e. With isDurable, concurrent calls share one sync. Without it, the call waits for no sync, and
-// the entry survives a crash of the agent once that sync has ended, but not a power loss.
-func (l *ledger) writeEntry(e entry, isDurable bool) (err error) {
+// queueEntry fixes the position of e in the ledger, and never blocks. writeQueue must follow.
+func (l *ledger) queueEntry(e entry) {
 	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
 	l.queue = append(l.queue, e)
-	l.queueMutex.Unlock()
+}
+
+// writeQueue appends the queued entries. With isDurable, concurrent calls share one sync. Without it, the call waits
+// for no sync, and an entry survives a crash of the agent once that sync has ended, but not a power loss.
+func (l *ledger) writeQueue(isDurable bool) (err error) {
 	if isDurable {
 		l.mutex.Lock()
 		err = l.flushQueue(true)
@@ -207,7 +211,11 @@ func (l *ledger) flushQueue(isDurable bool) (err error) {
 
 // saveEntry appends an entry whose loss is safe: the task's first entry still prevents a second run.
 func (d *Driver) saveEntry(e *entry) {
-	if err := d.ledger.writeEntry(*e, false); err != nil {
-		d.config.Logger.Error("cannot record the state of a task", "task", e.ID, "error", err)
-	}
+	taskID := e.ID
+	d.ledger.queueEntry(*e)
+	d.writes.runOptionalWrite(func() {
+		if err := d.ledger.writeQueue(false); err != nil {
+			d.config.Logger.Error("cannot record the state of a task", "task", taskID, "error", err)
+		}
+	})
 }

@@ -15,6 +15,10 @@ const (
 
 	// diskCheckInterval is the time between two checks of the disk.
 	diskCheckInterval = 2 * time.Second
+	// optionalWriteTimeout is how long a write whose loss is safe may delay a report or a stop.
+	optionalWriteTimeout = time.Second
+	// blockedWriteTimeout is the duration of a write after which the disk counts as blocked.
+	blockedWriteTimeout = 10 * time.Second
 	// A disk with less than these counts as full.
 	minFreeDiskBytes = 32 << 10
 	minFreeInodes    = 8

@@ -48,9 +48,11 @@ type Driver struct {
 	logs   *logstore.Store
 	// background counts the goroutines that start and probe tasks, trim logs and watch adopted processes.
 	background sync.WaitGroup
-	// stopDiskMonitor ends the goroutine that sets problem.
+	// stopDiskMonitor ends the goroutine that sets problem and isDiskBlocked.
 	stopDiskMonitor context.CancelFunc
 	problem         atomic.Pointer[api.WorkerProblem]
+	isDiskBlocked   atomic.Bool
+	writes          writeMonitor
 
 	// mutex guards all fields below, and the tasks.
 	mutex    sync.Mutex
@@ -123,6 +125,7 @@ func (d *Driver) Close() error {
 	}
 	d.mutex.Unlock()
 	d.background.Wait()
+	d.writes.background.Wait()
 	return d.ledger.close()
 }
 
@@ -153,7 +156,9 @@ func (d *Driver) Detach() {
 }
 
 // GetTraits implements driver.Driver.
-func (d *Driver) GetTraits() driver.Traits { return driver.Traits{Problem: &d.problem} }
+func (d *Driver) GetTraits() driver.Traits {
+	return driver.Traits{Problem: &d.problem, LacksEngine: &d.isDiskBlocked}
+}
 
 // Prepare implements driver.Driver. A process needs no preparation.
 func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }
@@ -178,18 +183,30 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, d.getSecretsPrefix()+rand.Text())
 	}
 	d.tasks[t.ID], t.IsSupervised = t, t.RunsCommand
-	if t.RunsCommand {
-		d.logs.Claim(request.Identity)
-	}
 	d.background.Add(1)
 	defer d.background.Done()
 
 	initial := t.entry
+	d.ledger.queueEntry(initial)
 	d.mutex.Unlock()
 	var stat procfs.ProcStat
-	pid, err := 0, d.ledger.writeEntry(initial, true)
+	var pid int
+	var err error
+	wasBlocked := d.writes.runWrite(func() {
+		if initial.RunsCommand {
+			d.logs.Claim(request.Identity)
+		}
+		err = d.ledger.writeQueue(true)
+	})
+	if wasBlocked && d.isDiskBlocked.Load() {
+		// The managers may have moved the task meanwhile, so the agent must check its assignment again.
+		d.mutex.Lock()
+		delete(d.tasks, t.ID)
+		d.saveEntry(&entry{ID: t.ID, Removed: true})
+		return driver.Status{TaskID: t.ID}
+	}
 	if err == nil {
-		pid, err = d.startProcess(t, initial, request.Secrets)
+		d.writes.runWrite(func() { pid, err = d.startProcess(t, initial, request.Secrets) })
 	}
 	if err == nil {
 		// Without a stored PID, the next Open finds the process by its record.
@@ -234,11 +251,14 @@ func (d *Driver) Remove(taskID uint64) {
 	}
 	delete(d.tasks, taskID)
 	d.saveEntry(&entry{ID: taskID, Removed: true})
-	if t.RunsCommand {
+	if !t.RunsCommand {
+		return
+	}
+	d.writes.runOptionalWrite(func() {
 		if err := d.logs.Retire(t.getRecord().Identity); err != nil {
 			d.config.Logger.Error("cannot remove a task's log", "error", err)
 		}
 		// The next Open removes a file that remains.
 		_ = os.Remove(d.getExitPath(t.Token))
-	}
+	})
 }
