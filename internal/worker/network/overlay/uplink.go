@@ -191,7 +191,12 @@ func (u *uplink) planPorts(hostPorts map[Port]*localTask) (conflict error) {
 	elements, served := elementMap{}, maps.Clone(u.requested)
 	var occupied []string
 	for listener := range u.listeners {
-		if task := hostPorts[listener.port]; !u.requested[listener.port] || (task != nil && task.IsOfEngine) {
+		if task := hostPorts[listener.port]; task != nil && task.IsOfEngine {
+			// This is the engine's listener, which must not hold the port against the task's successor.
+			delete(u.listeners, listener)
+			continue
+		}
+		if !u.requested[listener.port] {
 			continue
 		}
 		if listener.address.IsUnspecified() {
