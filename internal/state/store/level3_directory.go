@@ -19,6 +19,11 @@ const maxCombinedCandidates = 12
 // RepublishDirectory publishes every task, service and route as the load of a snapshot would. It follows the raise to
 // feature level 4.
 func (st *Store) RepublishDirectory() {
+	for index, s := st.Services.Seek(0); s != nil; index, s = st.Services.Seek(index + 1) {
+		if len(s.publication.endpoints) > 0 {
+			st.EditService(index).publication.endpoints = nil
+		}
+	}
 	nextGroup := uint32(0)
 	for _, w := range st.Workers.Ascend(0) {
 		for _, t := range w.Tasks {

@@ -53,12 +53,14 @@ type (
 
 func newPlanner(setElement func(nftables.Element, *string), setRecord func(resolver.Key, *string)) *planner {
 	elements := newEntries(setElement)
-	return &planner{
+	p := &planner{
 		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements),
 		tasks: map[uint64]*localTask{},
 		names: map[directory.Selection]*directory.Node{}, networks: map[string]networkState{},
 		networkIDs: map[string]int{},
 	}
+	p.balancers.getNetworkID = p.getNetworkID
+	return p
 }
 
 func encodeRecord(record any) string {
@@ -169,6 +171,7 @@ func (p *planner) setAddressRanges(ranges []*api.AddressRange) {
 	for name, services := range p.names {
 		p.planName(name, services, true)
 	}
+	p.balancers.planChanges()
 }
 
 // nameChange is the new content of a name. A name of a large network can be known without existing.
@@ -194,6 +197,7 @@ func (p *planner) applyView(view discovery.View) {
 	for name, change := range changes {
 		p.planName(name, change.services, change.isKnown)
 	}
+	p.balancers.planChanges()
 	p.planNetworks(networks)
 }
 

@@ -92,6 +92,9 @@ func (routerRules) MapFlaggedDSCPs() map[int]int {
 	return flagged
 }
 
+// ListNetworkRanks returns the ranks of network_targets.go.
+func (routerRules) ListNetworkRanks() []int { return listNumbers(0, networkRankCount) }
+
 // ListMembershipIndexes returns the indexes of a task's networks.
 func (r routerRules) ListMembershipIndexes() []int { return listNumbers(0, r.MembershipCount) }
 
