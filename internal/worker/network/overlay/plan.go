@@ -139,9 +139,11 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 			)
 		}
 	}
+	// The resolver forwards from the worker's namespace. The label of a container of release 0.3.0 can have such a server.
+	servers := slices.DeleteFunc(slices.Clone(task.DNSServers), LeadsToLoopback)
 	records[resolver.GetClientKey(task.Address)] = encodeRecord(resolver.Client{
-		Networks: task.Networks, IsInternal: !isExternal, Servers: task.DNSServers,
-		HasNextServer: task.HasNextDNSServer,
+		Networks: task.Networks, IsInternal: !isExternal, Servers: servers,
+		HasNextServer: task.HasNextDNSServer || (len(servers) == 0 && len(task.DNSServers) > 0),
 	})
 }
 
