@@ -82,6 +82,8 @@ func (pr *prober) probePeers(
 		changedSubnets = append(changedSubnets, p.subnets...)
 		if p.isUnreachable {
 			peers.lookups.markSuspect(p.route.Address)
+			// Peers accept VXLAN only from the address that this worker's name has now.
+			peers.lookups.markSuspect(peers.own.GetAddress())
 		}
 		// The intervals double, because a reset abandons a handshake. After 5 s, WireGuard retries by itself.
 		p.needsReset = slices.Contains([]int{maxMissedProbes, 2 * maxMissedProbes, 4 * maxMissedProbes}, p.missedCount)
