@@ -47,3 +47,18 @@ func TestTasksArePublishedOnTheirOwnNetworksAndPorts(t *testing.T) {
 		s.require(root.FindNested("backend") == nil && root.FindNested(directory.IngressScope).Len() == 1, "the old names outlast the update")
 	}
 }
+
+func TestStoppingTaskKeepsItsNamesAfterTheUpdateHasCompleted(t *testing.T) {
+	s, second := newContainerSimulation(t, 1), makeNetworkedSpec("web", "v2", 0, 0)
+	second.Task.Networks[0].Name = "public"
+	s.deployService(makeNetworkedSpec("web", "v1", 1, 0))
+	s.runUntilSettled()
+	s.deployService(second)
+	o := s.fleet.Fork()
+	service := o.store.EditServiceOf(o.store.Workers.Get(0).Tasks[0])
+	completed := *service.Config
+	completed.Retained, completed.Fallback = nil, nil
+	o.store.SetConfig(service, &completed)
+	o.store.PublishService(service)
+	s.require(o.store.Trees.Directory.FindNested("backend").Len() == 2, "the stopping task has lost its name or its alias")
+}

@@ -60,7 +60,7 @@ func (st *Store) PublishService(s *Service) {
 	p.entries, p.config, p.hasChanged = entries, config, false
 }
 
-// listDirectoryEntries returns the names of the current revision of s, and those of its retained revisions that lead to a
+// listDirectoryEntries returns the names of the current revision of s, and the other candidates that lead to a
 // task. Each name has the tasks that are on its network, or that have its ingress port.
 func (st *Store) listDirectoryEntries(s *Service) (entries []directoryEntry) {
 	if s.Removed {
@@ -77,12 +77,7 @@ func (st *Store) listDirectoryEntries(s *Service) (entries []directoryEntry) {
 		}
 		return []directoryEntry{{current, ownKey, all.findEndpoints(level3Attachments[0])}}
 	}
-	names, largestCount := current, 0
-	for _, r := range s.Config.Retained {
-		if !slices.Equal(r.Template.names, names) {
-			names = sortSelections(slices.Concat(names, r.Template.names))
-		}
-	}
+	names, largestCount := st.listCandidateNames(s), 0
 	byName := make([]endpointGroups, len(names))
 	for index, name := range names {
 		if byName[index] = all.findEndpoints(getAttachment(name)); name.IsNetwork() {
@@ -107,4 +102,38 @@ func (st *Store) listDirectoryEntries(s *Service) (entries []directoryEntry) {
 		entries[index].names = append(entries[index].names, name)
 	}
 	return entries
+}
+
+// listCandidateNames returns the sorted names of the revisions that slots of s may have. On a network that none of those
+// has, it adds the names of the stopping tasks that are not lost, which can outlast their rollout.
+func (st *Store) listCandidateNames(s *Service) []directory.Selection {
+	names, abandoned := s.Config.Template.names, []directory.Selection(nil)
+	for _, set := range s.publication.endpoints {
+		if !slices.Equal(set.attachments, s.Config.Template.attachments) {
+			abandoned = append(abandoned, set.attachments...)
+		}
+	}
+	for r := range s.Config.ListSlotRevisions() {
+		if _, abandoned = partitionSelections(abandoned, r.Template.attachments); !slices.Equal(r.Template.names, names) {
+			names = sortSelections(slices.Concat(names, r.Template.names))
+		}
+	}
+	if !slices.ContainsFunc(abandoned, directory.Selection.IsNetwork) {
+		return names
+	}
+	names, abandoned = slices.Clone(names), sortSelections(abandoned)
+	isListed := map[*Template]bool{}
+	for taskID := range s.StoppingTasks.Ascend(0) {
+		t := st.FindTask(taskID)
+		if t.Lost || isListed[t.Template] {
+			continue
+		}
+		isListed[t.Template] = true
+		for _, name := range t.Template.names {
+			if name.IsNetwork() && containsSelection(abandoned, getAttachment(name)) {
+				names = append(names, name)
+			}
+		}
+	}
+	return sortSelections(names)
 }
