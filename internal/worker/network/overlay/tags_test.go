@@ -29,9 +29,13 @@ func getWorkerKey(workerIndex int) certificate.PublicKey {
 }
 
 // openRouters returns two routers that WireGuard connects, with view. Nothing updates them, as with stopped agents.
-func openRouters(t *testing.T, view discovery.View) (routers [2]*Router) {
+func openRouters(t *testing.T, view discovery.View) [2]*Router {
+	return openRoutersWithTunnel(t, view, api.TunnelKind_TUNNEL_KIND_WIREGUARD)
+}
+
+func openRoutersWithTunnel(t *testing.T, view discovery.View, tunnel api.TunnelKind) (routers [2]*Router) {
 	group := &workerpb.DirectoryRoutes{
-		Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD},
+		Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: tunnel},
 	}
 	for index := range routers {
 		router, err := Open(Config{Owner: fmt.Sprint(index, "123456789ab"), Directory: t.TempDir(), Logger: slog.Default()})
