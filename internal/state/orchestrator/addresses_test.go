@@ -31,3 +31,22 @@ func TestVirtualAddressIsReusedOnlyAfterAllOthers(t *testing.T) {
 		s.runUntilSettled()
 	}
 }
+
+func TestPreviousAddressRangeIsReleasedWithItsLastTask(t *testing.T) {
+	for _, replicaCount := range []uint32{0, 3} {
+		s := newContainerSimulation(t, 2)
+		s.deployService(makeNetworkedSpec("web", "v1", replicaCount, 8080))
+		s.runUntilSettled()
+		s.runBlock(func(o *Orchestrator) {
+			s.requireNoError(o.UpdateNetwork(&api.UpdateNetwork{AddressRange: &api.AddressRange{Address: 10 << 24, PrefixLength: 12}}))
+		})
+		s.deployService(makeNetworkedSpec("web", "v2", replicaCount, 8080))
+		for range 40 {
+			isInUse := s.fleet.store.FindServiceInPreviousRange() != ""
+			s.require((s.readRoutes().Routes[0].PreviousSubnet != 0) == isInUse, "isInUse is %t, and the routes are %v", isInUse, s.readRoutes())
+			s.requireDirectoryOfServingTasks()
+			s.runStep(1000)
+		}
+		s.require(!s.fleet.store.Network.HasPreviousAddressRange, "the previous range outlasts its tasks")
+	}
+}

@@ -54,6 +54,9 @@ func (t *Template) listInternalNames() (names []directory.Selection) {
 
 // publishEndpoint records next, the new version of the task subject of s. next is nil after the task's exit.
 func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
+	if next == nil {
+		st.releaseAddress(subject)
+	}
 	if !subject.Template.hasEndpoint {
 		return
 	}

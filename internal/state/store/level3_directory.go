@@ -37,6 +37,7 @@ func (st *Store) RepublishDirectory() {
 		}
 	}
 	st.republishNames()
+	st.ReleasePreviousRange()
 }
 
 // MatchLevel3Directory returns a copy of st, which was loaded from a snapshot, with the assignments root expectedRoot. It

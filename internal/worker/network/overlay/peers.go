@@ -131,6 +131,16 @@ func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *director
 	ps.hasChanged = ps.hasChanged || len(ps.ordered) != previousCount || !haveSamePath(previousOwn, ps.own)
 }
 
+// findPreviousGateway returns this worker's gateway in the previous address range, if subnet is a peer's in that range. A
+// peer whose agent is stopped accepts no source address of the current range.
+func (ps *peerSet) findPreviousGateway(subnet netip.Prefix) (_ netip.Addr, found bool) {
+	own, p := listSubnets(ps.own), ps.bySubnet[subnet]
+	if len(own) < 2 || p == nil || subnet == p.subnets[0] {
+		return netip.Addr{}, false
+	}
+	return getGateway(own[1]), true
+}
+
 // haveSamePath compares two routes, which may be nil, except for what the kernel does not need.
 func haveSamePath(a, b *workerpb.DirectoryRoute) bool {
 	return a.GetSubnet() == b.GetSubnet() && a.GetPreviousSubnet() == b.GetPreviousSubnet() &&

@@ -97,7 +97,10 @@ func (pr *prober) probePeers(
 
 func (pr *prober) sendProbe(p *peer) {
 	payload := binary.BigEndian.AppendUint64(nil, uint64(time.Since(pr.startedAt)))
-	pr.socket.send(payload, netip.AddrPortFrom(getGateway(p.subnets[0]), resolver.ProbePort))
+	// The peer may know only one of two address ranges.
+	for _, subnet := range p.subnets {
+		pr.socket.send(payload, netip.AddrPortFrom(getGateway(subnet), resolver.ProbePort))
+	}
 }
 
 func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.Addr) {
