@@ -1510,10 +1510,12 @@ func (x *AddWorker) GetSpec() *WorkerSpec {
 
 // JoinWorker enrols a worker. A join token signs the command.
 type JoinWorker struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *WorkerSpec            `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *WorkerSpec            `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// The signature by spec.key of Command.signer_key: see certificate.ProvePossession. Required from feature level 4.
+	PossessionProof []byte `protobuf:"bytes,2,opt,name=possession_proof,json=possessionProof,proto3" json:"possession_proof,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinWorker) Reset() {
@@ -1549,6 +1551,13 @@ func (*JoinWorker) Descriptor() ([]byte, []int) {
 func (x *JoinWorker) GetSpec() *WorkerSpec {
 	if x != nil {
 		return x.Spec
+	}
+	return nil
+}
+
+func (x *JoinWorker) GetPossessionProof() []byte {
+	if x != nil {
+		return x.PossessionProof
 	}
 	return nil
 }
@@ -3345,10 +3354,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\"7\n" +
 	"\tAddWorker\x12*\n" +
-	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"8\n" +
+	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"c\n" +
 	"\n" +
 	"JoinWorker\x12*\n" +
-	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"\xcd\x01\n" +
+	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12)\n" +
+	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\"\xcd\x01\n" +
 	"\fUpdateWorker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\favailability\x18\x02 \x01(\x0e2\x18.quorate.v1.AvailabilityH\x00R\favailability\x88\x01\x01\x120\n" +

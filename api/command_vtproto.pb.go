@@ -645,6 +645,11 @@ func (m *JoinWorker) CloneVT() *JoinWorker {
 	}
 	r := new(JoinWorker)
 	r.Spec = m.Spec.CloneVT()
+	if rhs := m.PossessionProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PossessionProof = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2641,6 +2646,9 @@ func (this *JoinWorker) EqualVT(that *JoinWorker) bool {
 		return false
 	}
 	if !this.Spec.EqualVT(that.Spec) {
+		return false
+	}
+	if string(this.PossessionProof) != string(that.PossessionProof) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5096,6 +5104,13 @@ func (m *JoinWorker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PossessionProof) > 0 {
+		i -= len(m.PossessionProof)
+		copy(dAtA[i:], m.PossessionProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PossessionProof)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.Spec != nil {
 		size, err := m.Spec.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7431,6 +7446,10 @@ func (m *JoinWorker) SizeVT() (n int) {
 	_ = l
 	if m.Spec != nil {
 		l = m.Spec.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PossessionProof)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -11259,6 +11278,40 @@ func (m *JoinWorker) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Spec.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PossessionProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PossessionProof = append(m.PossessionProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.PossessionProof == nil {
+				m.PossessionProof = []byte{}
 			}
 			iNdEx = postIndex
 		default:

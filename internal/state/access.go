@@ -144,8 +144,16 @@ func (c accessController) revokeJoinToken(name string) error {
 	return nil
 }
 
-func (c accessController) joinWorker(request *request, spec *api.WorkerSpec) error {
+// discardJoinToken revokes token as a consequence of the operation in execution.
+func (c accessController) discardJoinToken(request *request, token *api.JoinToken, reason string) {
+	c.joinTokens.delete(token)
+	request.addEvent(eventClassAccess, "join-token.revoke", token.Name, reason)
+	request.accessRevoked = true
+}
+
+func (c accessController) joinWorker(request *request, join *api.JoinWorker) error {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
+	spec := join.Spec
 	token, _ := c.joinTokens.byName.Get(request.signer.name)
 	switch {
 	case token.ExpiresAtMs <= c.header.TimeMs:
@@ -156,6 +164,9 @@ func (c accessController) joinWorker(request *request, spec *api.WorkerSpec) err
 		return fmt.Errorf("worker.join has no worker spec")
 	case len(spec.Labels) > 0:
 		return rejection.New(denied, "a joining worker cannot choose labels: it gets those of join token %q", token.Name)
+	}
+	if err := c.checkJoinProof(request, join); err != nil {
+		return err
 	}
 	spec = spec.CloneVT()
 	spec.Labels = token.Labels

@@ -123,7 +123,7 @@ func defineWorkerOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetJoinWorker, operationDefinition[*api.JoinWorker]{
 			action: "worker.join", featureLevel: 1, role: roleJoinToken, class: eventClassWorkload,
 			getTarget:     func(join *api.JoinWorker) string { return join.GetSpec().GetName() },
-			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.getAccess().joinWorker(r, join.Spec) },
+			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.getAccess().joinWorker(r, join) },
 			captureFields: (*State).captureWorkerFields,
 		}),
 		defineOperation((*api.Operation).GetAddWorker, operationDefinition[*api.AddWorker]{
@@ -305,7 +305,9 @@ func defineClusterOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetStageManagerSet, operationDefinition[*api.StageManagerSet]{
 			action: "replacement.stage", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			apply: func(s *State, _ *request, stage *api.StageManagerSet) error { return s.stageManagerSet(stage.Offers) },
+			apply: func(s *State, r *request, stage *api.StageManagerSet) error {
+				return s.stageManagerSet(r, stage.Offers)
+			},
 		}),
 		defineOperation((*api.Operation).GetCompleteReplacement, operationDefinition[*api.CompleteReplacement]{
 			action: "replacement.complete", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
