@@ -3144,8 +3144,10 @@ type Result struct {
 	PreconditionFailed bool `protobuf:"varint,10,opt,name=precondition_failed,json=preconditionFailed,proto3" json:"precondition_failed,omitempty"`
 	// The services that the command has deployed or rolled back, or whose secrets it has written, afterwards. By name.
 	ServiceRevisions []*ServiceRevision `protobuf:"bytes,11,rep,name=service_revisions,json=serviceRevisions,proto3" json:"service_revisions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The services that the command has removed, as they were, in the order of its operations.
+	RemovedServices []*ServiceRevision `protobuf:"bytes,12,rep,name=removed_services,json=removedServices,proto3" json:"removed_services,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -3251,6 +3253,13 @@ func (x *Result) GetPreconditionFailed() bool {
 func (x *Result) GetServiceRevisions() []*ServiceRevision {
 	if x != nil {
 		return x.ServiceRevisions
+	}
+	return nil
+}
+
+func (x *Result) GetRemovedServices() []*ServiceRevision {
+	if x != nil {
+		return x.RemovedServices
 	}
 	return nil
 }
@@ -3450,7 +3459,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"reader_key\x18\x02 \x01(\fR\treaderKey\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xca\x03\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\x92\x04\n" +
 	"\x06Result\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12*\n" +
@@ -3464,7 +3473,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x10proposal_created\x18\t \x01(\bR\x0fproposalCreated\x12/\n" +
 	"\x13precondition_failed\x18\n" +
 	" \x01(\bR\x12preconditionFailed\x12H\n" +
-	"\x11service_revisions\x18\v \x03(\v2\x1b.quorate.v1.ServiceRevisionR\x10serviceRevisions*P\n" +
+	"\x11service_revisions\x18\v \x03(\v2\x1b.quorate.v1.ServiceRevisionR\x10serviceRevisions\x12F\n" +
+	"\x10removed_services\x18\f \x03(\v2\x1b.quorate.v1.ServiceRevisionR\x0fremovedServices*P\n" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
@@ -3628,11 +3638,12 @@ var file_api_command_proto_depIdxs = []int32{
 	1,  // 67: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
 	42, // 68: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
 	5,  // 69: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	5,  // 70: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }

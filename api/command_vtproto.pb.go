@@ -1351,6 +1351,13 @@ func (m *Result) CloneVT() *Result {
 		}
 		r.ServiceRevisions = tmpContainer
 	}
+	if rhs := m.RemovedServices; rhs != nil {
+		tmpContainer := make([]*ServiceRevision, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RemovedServices = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3643,6 +3650,23 @@ func (this *Result) EqualVT(that *Result) bool {
 	}
 	for i, vx := range this.ServiceRevisions {
 		vy := that.ServiceRevisions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ServiceRevision{}
+			}
+			if q == nil {
+				q = &ServiceRevision{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.RemovedServices) != len(that.RemovedServices) {
+		return false
+	}
+	for i, vx := range this.RemovedServices {
+		vy := that.RemovedServices[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &ServiceRevision{}
@@ -6638,6 +6662,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RemovedServices) > 0 {
+		for iNdEx := len(m.RemovedServices) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RemovedServices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if len(m.ServiceRevisions) > 0 {
 		for iNdEx := len(m.ServiceRevisions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ServiceRevisions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8092,6 +8128,12 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.ServiceRevisions) > 0 {
 		for _, e := range m.ServiceRevisions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedServices) > 0 {
+		for _, e := range m.RemovedServices {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -14933,6 +14975,40 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ServiceRevisions = append(m.ServiceRevisions, &ServiceRevision{})
 			if err := m.ServiceRevisions[len(m.ServiceRevisions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedServices", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedServices = append(m.RemovedServices, &ServiceRevision{})
+			if err := m.RemovedServices[len(m.RemovedServices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

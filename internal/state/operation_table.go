@@ -74,6 +74,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			action: "service.remove", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
 			getTarget: (*api.RemoveService).GetName,
 			apply: func(s *State, r *request, remove *api.RemoveService) error {
+				r.removedServices = append(r.removedServices, s.getServiceRevision(remove.Name))
 				return s.orchestrator.RemoveService(r.command.ID, remove)
 			},
 			captureFields: (*State).captureServiceFields,
