@@ -3064,10 +3064,12 @@ func (*DryRun) Descriptor() ([]byte, []int) {
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
 type LogGrant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	ReaderKey     []byte                 `protobuf:"bytes,2,opt,name=reader_key,json=readerKey,proto3" json:"reader_key,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	ReaderKey   []byte                 `protobuf:"bytes,2,opt,name=reader_key,json=readerKey,proto3" json:"reader_key,omitempty"`
+	ExpiresAtMs int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The only key for which a manager relays requests with this grant. From feature level 4.
+	OperatorKey   []byte `protobuf:"bytes,4,opt,name=operator_key,json=operatorKey,proto3" json:"operator_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3121,6 +3123,13 @@ func (x *LogGrant) GetExpiresAtMs() int64 {
 		return x.ExpiresAtMs
 	}
 	return 0
+}
+
+func (x *LogGrant) GetOperatorKey() []byte {
+	if x != nil {
+		return x.OperatorKey
+	}
+	return nil
 }
 
 // Result is the outcome of the execution that consumed a sequence number.
@@ -3454,12 +3463,13 @@ const file_api_command_proto_rawDesc = "" +
 	"\rCancelCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\"\b\n" +
-	"\x06DryRun\"g\n" +
+	"\x06DryRun\"\x8a\x01\n" +
 	"\bLogGrant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"reader_key\x18\x02 \x01(\fR\treaderKey\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\x92\x04\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12!\n" +
+	"\foperator_key\x18\x04 \x01(\fR\voperatorKey\"\x92\x04\n" +
 	"\x06Result\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12*\n" +

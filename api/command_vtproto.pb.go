@@ -1310,6 +1310,11 @@ func (m *LogGrant) CloneVT() *LogGrant {
 		copy(tmpBytes, rhs)
 		r.ReaderKey = tmpBytes
 	}
+	if rhs := m.OperatorKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OperatorKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3591,6 +3596,9 @@ func (this *LogGrant) EqualVT(that *LogGrant) bool {
 		return false
 	}
 	if this.ExpiresAtMs != that.ExpiresAtMs {
+		return false
+	}
+	if string(this.OperatorKey) != string(that.OperatorKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6610,6 +6618,13 @@ func (m *LogGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OperatorKey) > 0 {
+		i -= len(m.OperatorKey)
+		copy(dAtA[i:], m.OperatorKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OperatorKey)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.ExpiresAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
 		i--
@@ -8078,6 +8093,10 @@ func (m *LogGrant) SizeVT() (n int) {
 	}
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
+	}
+	l = len(m.OperatorKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14598,6 +14617,40 @@ func (m *LogGrant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OperatorKey = append(m.OperatorKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.OperatorKey == nil {
+				m.OperatorKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2326,7 +2326,9 @@ type JoinToken struct {
 	// The labels of every worker that joins. A worker cannot choose labels.
 	Labels []*Label `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty"`
 	// If set, overrides the region that the worker states.
-	Region        string `protobuf:"bytes,6,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,6,opt,name=region,proto3" json:"region,omitempty"`
+	// The operator whose rights the token shares. The cluster sets it, from feature level 4.
+	Creator       string `protobuf:"bytes,7,opt,name=creator,proto3" json:"creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2399,6 +2401,13 @@ func (x *JoinToken) GetLabels() []*Label {
 func (x *JoinToken) GetRegion() string {
 	if x != nil {
 		return x.Region
+	}
+	return ""
+}
+
+func (x *JoinToken) GetCreator() string {
+	if x != nil {
+		return x.Creator
 	}
 	return ""
 }
@@ -2743,14 +2752,15 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x10memory_mib_quota\x18\x05 \x01(\x04R\x0ememoryMibQuota\x12 \n" +
 	"\vconstraints\x18\x06 \x03(\tR\vconstraints\x12!\n" +
 	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\x12!\n" +
-	"\fmax_replicas\x18\b \x01(\rR\vmaxReplicas\"\xbf\x01\n" +
+	"\fmax_replicas\x18\b \x01(\rR\vmaxReplicas\"\xd9\x01\n" +
 	"\tJoinToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12%\n" +
 	"\x0eremaining_uses\x18\x04 \x01(\rR\rremainingUses\x12)\n" +
 	"\x06labels\x18\x05 \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12\x16\n" +
-	"\x06region\x18\x06 \x01(\tR\x06region\"\xad\x01\n" +
+	"\x06region\x18\x06 \x01(\tR\x06region\x12\x18\n" +
+	"\acreator\x18\a \x01(\tR\acreator\"\xad\x01\n" +
 	"\rSecretPayload\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +

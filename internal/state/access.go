@@ -129,9 +129,13 @@ func (c accessController) createJoinToken(request *request, token *api.JoinToken
 		c.joinTokens.delete(other)
 		request.accessRevoked = true
 	}
-	c.joinTokens.set(&api.JoinToken{
+	stored := &api.JoinToken{
 		Name: token.Name, Key: token.Key, ExpiresAtMs: token.ExpiresAtMs, RemainingUses: token.RemainingUses, Labels: labels, Region: token.Region,
-	})
+	}
+	if !c.IsBelowLevel4() {
+		stored.Creator = request.signer.name
+	}
+	c.joinTokens.set(stored)
 	return nil
 }
 
@@ -155,7 +159,10 @@ func (c accessController) joinWorker(request *request, join *api.JoinWorker) err
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	spec := join.Spec
 	token, _ := c.joinTokens.byName.Get(request.signer.name)
+	creator, _ := c.operators.byName.Get(token.Creator)
 	switch {
+	case creator != nil && !c.isActive(creator):
+		return rejection.New(denied, "join token %q was created by operator %q, which is suspended or has expired", token.Name, creator.Name)
 	case token.ExpiresAtMs <= c.header.TimeMs:
 		return rejection.New(denied, "join token %q has expired", token.Name)
 	case token.RemainingUses == 0:
@@ -210,5 +217,8 @@ func (s *State) grantLogAccess(request *request, operation *api.GrantLogAccess) 
 		return fmt.Errorf("reader_key %.32x is not a valid X25519 key", operation.ReaderKey)
 	}
 	request.logGrant = &api.LogGrant{Service: operation.Service, ReaderKey: operation.ReaderKey, ExpiresAtMs: s.header.TimeMs + logGrantLifetimeMs}
+	if !s.IsBelowLevel4() {
+		request.logGrant.OperatorKey = request.signer.operator.Key
+	}
 	return nil
 }

@@ -217,8 +217,8 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetRemoveOperator, operationDefinition[*api.RemoveOperator]{
 			action: "operator.remove", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
 			getTarget: (*api.RemoveOperator).GetName,
-			apply: func(s *State, _ *request, remove *api.RemoveOperator) error {
-				return s.getAccess().removeOperator(remove.Name)
+			apply: func(s *State, r *request, remove *api.RemoveOperator) error {
+				return s.getAccess().removeOperator(r, remove.Name)
 			},
 			captureFields: (*State).captureOperatorFields,
 		}),

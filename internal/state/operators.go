@@ -127,13 +127,16 @@ func (c accessController) checkDispensable(operator *api.Operator) error {
 	}
 }
 
-func (c accessController) removeOperator(name string) error {
+func (c accessController) removeOperator(request *request, name string) error {
 	operator, err := c.findOperatorByName(name)
 	if err == nil {
 		err = c.checkDispensable(operator)
 	}
 	if err == nil {
 		c.deleteOperator(operator)
+		for _, token := range c.joinTokens.listMatching(func(token *api.JoinToken) bool { return token.Creator == name }) {
+			c.discardJoinToken(request, token, stable.Sprintf("its creator %q has been removed", name))
+		}
 	}
 	return err
 }
