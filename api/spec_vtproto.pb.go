@@ -577,6 +577,7 @@ func (m *Operator) CloneVT() *Operator {
 	r.Suspended = m.Suspended
 	r.BackupOnly = m.BackupOnly
 	r.Bounds = m.Bounds.CloneVT()
+	r.AddedAfterEvent = m.AddedAfterEvent
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1635,6 +1636,9 @@ func (this *Operator) EqualVT(that *Operator) bool {
 		return false
 	}
 	if !this.Bounds.EqualVT(that.Bounds) {
+		return false
+	}
+	if this.AddedAfterEvent != that.AddedAfterEvent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3388,6 +3392,11 @@ func (m *Operator) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AddedAfterEvent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedAfterEvent))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Bounds != nil {
 		size, err := m.Bounds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4425,6 +4434,9 @@ func (m *Operator) SizeVT() (n int) {
 	if m.Bounds != nil {
 		l = m.Bounds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AddedAfterEvent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedAfterEvent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9000,6 +9012,25 @@ func (m *Operator) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedAfterEvent", wireType)
+			}
+			m.AddedAfterEvent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedAfterEvent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -147,7 +147,7 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 
 // isEventVisible limits an operator with a prefix to its own commands and to events about its services and secrets.
 func isEventVisible(event *api.Event, reader authority) bool {
-	if reader.scope.Prefix == "" || event.Signer == reader.operator.Name {
+	if reader.scope.Prefix == "" || event.Signer == reader.operator.Name && event.Number > reader.operator.AddedAfterEvent {
 		return true
 	}
 	return (isServiceEvent(event) || strings.HasPrefix(event.Action, "secret.")) && reader.scope.Covers(event.Target)

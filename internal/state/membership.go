@@ -237,7 +237,7 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 
 // raiseFeatureLevel activates level, and migrates the state.
 func (s *State) raiseFeatureLevel(request *request, level uint32) {
-	wasLevel1, wasBelowLevel3 := s.IsLevel1(), s.IsBelowLevel3()
+	wasLevel1, wasBelowLevel3, wasBelowLevel4 := s.IsLevel1(), s.IsBelowLevel3(), s.IsBelowLevel4()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
 	s.orchestrator.RaiseFeatureLevel(level)
@@ -247,5 +247,8 @@ func (s *State) raiseFeatureLevel(request *request, level uint32) {
 	}
 	if wasLevel1 && !s.IsLevel1() {
 		s.fitQuotasToUsage()
+	}
+	if wasBelowLevel4 && !s.IsBelowLevel4() {
+		s.getAccess().disownEarlierEvents()
 	}
 }

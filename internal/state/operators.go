@@ -85,7 +85,11 @@ func (c accessController) addOperator(operator *api.Operator) error {
 		return err
 	}
 	// A command with an unknown field is rejected before it gets here.
-	c.setOperator(operator.CloneVT())
+	operator = operator.CloneVT()
+	if operator.AddedAfterEvent = 0; operator.ServicePrefix != "" && !c.IsBelowLevel4() {
+		operator.AddedAfterEvent = c.header.EventCount
+	}
+	c.setOperator(operator)
 	c.getStore().TrackPrefix(operator.ServicePrefix, 1)
 	return nil
 }
@@ -198,4 +202,13 @@ func (c accessController) listExpiredOperators(previousTimeMs int64) (names []st
 		}
 	}
 	return names
+}
+
+// disownEarlierEvents runs when feature level 4 begins. No earlier level has recorded whether an operator's name had another key.
+func (c accessController) disownEarlierEvents() {
+	for _, operator := range c.operators.listMatching(func(operator *api.Operator) bool { return operator.ServicePrefix != "" }) {
+		operator = operator.CloneVT()
+		operator.AddedAfterEvent = c.header.EventCount
+		c.setOperator(operator)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func TestJoinTokenEndsWithTheRightsOfItsCreator(t *testing.T) {
@@ -26,4 +27,25 @@ func TestJoinTokenEndsWithTheRightsOfItsCreator(t *testing.T) {
 func TestLogGrantNamesItsOperator(t *testing.T) {
 	effects := newCluster(t).applyOperations(buildDeploy("web", 0), buildGrantLogAccess("web", deriveSealingKey("reader").PublicKey().Bytes()))
 	require.Equal(t, derivePublicKey("root"), effects.Results[0].LogGrant.OperatorKey)
+}
+
+func TestNewKeyDoesNotReadTheEventsOfItsName(t *testing.T) {
+	for _, level := range []uint32{3, 4} {
+		c := newClusterAtLevel(t, level)
+		c.applyOperations(buildAddOperator("ci", roleAdmin, ""))
+		c.expectResult("ci", codeApplied, "", buildDeploy("bank", 0))
+		successor := buildAddOperator("ci", roleDeployer, "shop")
+		successor.GetAddOperator().Key = derivePublicKey("successor")
+		c.applyOperations(buildRemoveOperator("ci"), successor)
+		c.activateLevel4()
+		c.expectResult("successor", codeDenied, "", buildDeploy("typo", 0))
+		events := c.queryAs("successor", &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS}).Events
+		require.Len(t, events, 1, "level %d", level)
+		require.Equal(t, "typo", events[0].Target)
+	}
+}
+
+func (c *cluster) activateLevel4() {
+	c.executeReports(&statepb.Report{FeatureLevel: 4}, 0, 1, 2, 3)
+	c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 4}}})
 }
