@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -101,6 +102,15 @@ func (s *State) revokesKey(operation *api.Operation) bool {
 	if suspend := operation.GetSuspendOperator(); suspend != nil {
 		operator, _ := s.operators.byName.Get(suspend.Name)
 		return !operator.GetSuspended()
+	}
+	changes := operation.GetCreateProposal().GetChanges()
+	if approve := operation.GetApproveProposal(); approve != nil {
+		proposal, _ := s.proposals.Get(string(approve.Id))
+		changes = proposal.GetChanges()
+	}
+	if len(changes) > 0 && !s.IsBelowLevel4() {
+		// maxOpenProposals bounds the events of such proposals, because a withdrawal needs a budget.
+		return !slices.ContainsFunc(changes, func(change *api.AccessChange) bool { return !s.revokesKey(change.ToOperation()) })
 	}
 	return operation.GetRemoveOperator() != nil || operation.GetRevokeJoinToken() != nil
 }

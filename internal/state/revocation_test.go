@@ -49,3 +49,16 @@ func (c *cluster) activateLevel4() {
 	c.executeReports(&statepb.Report{FeatureLevel: 4}, 0, 1, 2, 3)
 	c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 4}}})
 }
+
+func TestRemovalIsProposedAndApprovedWithoutEventBudget(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddOperator("bob", roleAdmin, ""), buildAddOperator("stolen", roleAdmin, ""), buildSetThreshold(2))
+	for _, name := range []string{"root", "bob"} {
+		c.state.history.ChargeBudget(deriveKey(name).Public(),
+			&api.Event{Stream: api.EventStream_EVENT_STREAM_ACCESS, TimeMs: c.clockMs, CommandId: make([]byte, 17<<20)})
+	}
+	c.expectResult("root", codeQuota, "budget", buildPropose(buildRemoveOperator("stolen"), buildAddOperator("eve", roleAdmin, "")))
+	id := c.proposeAs("root", buildRemoveOperator("stolen"))
+	c.expectResult("root", codeQuota, "budget", buildWithdraw(id))
+	c.approveAs("bob", id, true)
+}
