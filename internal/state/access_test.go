@@ -144,7 +144,7 @@ func TestLogGrantNamesServiceReaderAndExpiry(t *testing.T) {
 	c.applyOperations(buildDeploy("web", 1))
 	c.expectResult("root", codeInvalid, "reader_key", buildGrantLogAccess("web", make([]byte, 32)))
 	grant := c.applyOperations(buildGrantLogAccess("web", readerKey)).Results[0].LogGrant
-	if !grant.EqualVT(&api.LogGrant{Service: "web", ReaderKey: readerKey, ExpiresAtMs: c.clockMs + logGrantLifetimeMs}) {
+	if !grant.EqualVT(&api.LogGrant{OperatorKey: derivePublicKey("root"), Service: "web", ReaderKey: readerKey, ExpiresAtMs: c.clockMs + logGrantLifetimeMs}) {
 		t.Fatalf("the grant is %v", grant)
 	}
 }

@@ -24,11 +24,6 @@ func TestJoinTokenEndsWithTheRightsOfItsCreator(t *testing.T) {
 	c.expectResult("kept", codeApplied, "", c.buildProvenJoin("kept", "w1"))
 }
 
-func TestLogGrantNamesItsOperator(t *testing.T) {
-	effects := newCluster(t).applyOperations(buildDeploy("web", 0), buildGrantLogAccess("web", deriveSealingKey("reader").PublicKey().Bytes()))
-	require.Equal(t, derivePublicKey("root"), effects.Results[0].LogGrant.OperatorKey)
-}
-
 func TestNewKeyDoesNotReadTheEventsOfItsName(t *testing.T) {
 	for _, level := range []uint32{3, 4} {
 		c := newClusterAtLevel(t, level)

@@ -210,3 +210,17 @@ func TestGapIsReportedAndJoinsNoLines(t *testing.T) {
 		t.Errorf("the lines are %q and hasGap is %v", lines, hasGap)
 	}
 }
+
+func (f *fixture) encodeRequestOf(operatorKey certificate.PublicKey) []byte {
+	grant := f.createGrant(func(result *api.Result) { result.LogGrant.OperatorKey = operatorKey[:] })
+	return api.Encode(&api.LogRequest{FormatVersion: formatVersion, Grant: grant})
+}
+
+func TestManagerRelaysAGrantOnlyForItsOperator(t *testing.T) {
+	f, operatorKey := newFixture(), createKey(20).Public()
+	for _, senderKey := range []certificate.PublicKey{operatorKey, createKey(21).Public()} {
+		if err := CheckRequest(f.encodeRequestOf(operatorKey), f.managers, 0, senderKey); (err == nil) != (senderKey == operatorKey) {
+			t.Errorf("the request of %s with a grant of %s has error %v", senderKey, operatorKey, err)
+		}
+	}
+}
