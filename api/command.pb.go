@@ -401,10 +401,12 @@ func (x *Preconditions) GetStacks() []string {
 
 // ServiceRevision identifies one spec of a service, as ServiceInfo.id and revision do.
 type ServiceRevision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id       uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Revision uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The replica count, in Result.service_revisions only.
+	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *ServiceRevision) GetId() uint64 {
 func (x *ServiceRevision) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *ServiceRevision) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
 	}
 	return 0
 }
@@ -3302,11 +3311,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\asecrets\x18\x02 \x03(\v2\x18.quorate.v1.ObjectDigestR\asecrets\x126\n" +
 	"\toperators\x18\x03 \x03(\v2\x18.quorate.v1.ObjectDigestR\toperators\x122\n" +
 	"\aworkers\x18\x04 \x03(\v2\x18.quorate.v1.ObjectDigestR\aworkers\x12\x16\n" +
-	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"Q\n" +
+	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"m\n" +
 	"\x0fServiceRevision\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\":\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x84\x13\n" +
