@@ -182,7 +182,7 @@ func (m *Manager) createComponents() {
 		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes, Logger: m.config.Logger,
 	}
 	m.queries = query.NewServer(query.Config{
-		States: m.states, Freshness: m.freshness, Archive: m.archive, DataDirectory: m.config.DataDirectory, BuiltPages: m.metrics.reads,
+		States: m.states, Freshness: m.freshness, Archive: m.archive, BuiltPages: m.metrics.reads,
 		Throttling: m.throttling,
 	})
 	m.backfiller = backfill.New(backfill.Config{
