@@ -15,3 +15,5 @@ container runtime, then every subset of 12 candidates. The certified root decide
 
 **Cost and limit.** A level-3 snapshot that has really diverged is refused after up to 4,096 further trials, plus one for each task on such a worker. The
 search can miss if over 12 candidates exist and only some were skipped. The raise to level 4 ends that state.
+
+**Expected failure.** `TestSnapshotOpensAfterAWorkerWithManySkippedTasksReturnsToContainers` shows a miss of the search.

@@ -24,6 +24,6 @@ then has the commands of both. If two of them conflict, the second is rejected, 
 **Cost.** `BackupRequest` and `BackupReply` have new fields. The file format is the same, but a salvage's state may be past its checkpoint. The managers of a
 salvage must be able to reach each other, and while a journal is missing, a faulty manager can make the salvage fail until it is stopped.
 
-**During an upgrade.** A second tester (a model) found that the salvage fails if one of two survivors runs an earlier release, which cannot vouch for the
-other's uncommitted block. The error advised waiting. It now names the manager to upgrade (`TestSalvageOfAVotedBlockNamesTheManagerToUpgrade`). The
-salvage still fails until then, because leaving the block out could lose an acknowledged command.
+**Why the rest has no fix.** Each surviving follower has voted for one branch. The lost journal held a vote for either, and the faulty leader may have
+completed that certificate for a client alone. The survivors' disks are the same in both cases, and no state has the results of both conflicting commands.
+Only that client's receipt could decide, and a salvage takes none. `TestSalvageOfAForkKeepsTheAcknowledgedOfTwoConflictingCommands` is expected to fail.
