@@ -103,5 +103,12 @@ func (st *Store) listSkippedTaskSets() iter.Seq[[]*Task] {
 				return
 			}
 		}
+		for count := len(stopping); count > 0; count-- {
+			// Tasks that changed in one block count together, which bounds the trials during a large scale-down.
+			isBoundary := count == len(stopping) || stopping[count].UpdatedAtMs != stopping[count-1].UpdatedAtMs
+			if isBoundary && !yield(slices.Concat(stranded, stopping[:count])) {
+				return
+			}
+		}
 	}
 }
