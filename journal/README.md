@@ -194,6 +194,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (partly fixed).
 - [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (open).
 - [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
+- [loss-32-raise-forgets-drained-global-volume](loss-32-raise-forgets-drained-global-volume.md): the raise forgets a global service's volume on a drained worker (open).
+- [loss-33-raise-leaves-stopped-volume-unconfirmed](loss-33-raise-leaves-stopped-volume-unconfirmed.md): a service with 0 replicas at the raise starts without its volume (open).
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -218,6 +220,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-22-backup-fills-disks](halt-22-backup-fills-disks.md): a finished backup fills the managers' disks.
 - [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (open).
 - [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (open).
+- [halt-25-shared-volumes-delay-restarts](halt-25-shared-volumes-delay-restarts.md): services that share volumes delay the restarts of other services (open).
 - [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
 - [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
 - [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
