@@ -9,7 +9,7 @@ import (
 
 // CheckVolumeTransfers returns an error if fallback writes a volume that the current spec of s does not, and that another
 // service has taken over or is waiting for. After a rollback both would count as running writers, so the other service would
-// start on an empty volume, or s would start beside it.
+// start on an empty volume, or s would start beside it. Below feature level 4 there are no claims, and no error.
 func (st *Store) CheckVolumeTransfers(s *Service, fallback *api.ServiceSpec) error {
 	vacated := st.listVacatedClaims(s, fallback)
 	if len(vacated) == 0 {
