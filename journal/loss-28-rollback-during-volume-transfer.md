@@ -1,4 +1,4 @@
-# LOSS-28: a rollback during a volume's transfer gives an empty volume or two writers (open)
+# LOSS-28: a rollback during a volume's transfer gives an empty volume or two writers (partly fixed)
 
 Found by an independent tester of the volumes (a model).
 
@@ -9,6 +9,11 @@ Found by an independent tester of the volumes (a model).
 **Cause.** The rollback gives the volume back to the old service, so both count as running writers, which are not drawn to one worker and do not wait
 for each other.
 
-**Partly fixed.** [LOSS-30](loss-30-rollback-during-volume-transfer.md) fixes the automatic rollback. By reading, a manual rollback and a scale-up of the old service remain.
+**Fix.** [LOSS-30](loss-30-rollback-during-volume-transfer.md) fixes the automatic rollback, and a manual one is now refused. A scale-up waits under the rule
+of [LOSS-25](loss-25-rename-without-prune.md), whose remainder applies.
 
-**Test.** The remainder has no reproduction yet.
+**Tests.** `TestManualRollbackDoesNotUndoAVolumeTransfer` and `TestScaleUpDoesNotUndoAVolumeTransfer`.
+
+**Still open.** Random histories with transfers still reached an accepted rollback and two writers of a shared volume. By reading, the check misses an old
+service without a claim of its own, and the per-slot volumes of a receiver without slots. Counting the claims of earlier services of the name was not
+enough. `TestRollbackBeforeTheReceiverOfPerSlotVolumesHasSlots` is expected to fail.

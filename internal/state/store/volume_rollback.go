@@ -52,7 +52,7 @@ func (st *Store) listVacatedClaims(s *Service, fallback *api.ServiceSpec) map[Vo
 		return mount != nil && mount.IsWritable
 	}
 	for _, c := range listClaims(&st.Volumes.claims.bySlot, owner.makeKey()) {
-		isVacated := c.ServiceId == s.ID && isWritten(&previous, c) && !isWritten(&s.Config.Template.Data, c)
+		isVacated := isWritten(&previous, c) && !isWritten(&s.Config.Template.Data, c)
 		if isVacated && (vacated[c.Volume] == nil || c.TakeoverSequence != 0) {
 			vacated[c.Volume] = c
 		}
