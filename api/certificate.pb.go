@@ -693,9 +693,11 @@ type KeyOffer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Manager *Manager               `protobuf:"bytes,1,opt,name=manager,proto3" json:"manager,omitempty"`
 	// Signature of certificate.EncodeManager(manager) by the manager's current key.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The signature by the offered signing key of the current one: see certificate.ProvePossession. From feature level 4.
+	PossessionProof []byte `protobuf:"bytes,3,opt,name=possession_proof,json=possessionProof,proto3" json:"possession_proof,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyOffer) Reset() {
@@ -738,6 +740,13 @@ func (x *KeyOffer) GetManager() *Manager {
 func (x *KeyOffer) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *KeyOffer) GetPossessionProof() []byte {
+	if x != nil {
+		return x.PossessionProof
 	}
 	return nil
 }
@@ -938,10 +947,11 @@ const file_api_certificate_proto_rawDesc = "" +
 	"\x04path\x18\x02 \x01(\v2\x17.quorate.v1.MerkleProofR\x04path\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1b.quorate.v1.CheckpointProofR\n" +
-	"checkpoint\"W\n" +
+	"checkpoint\"\x82\x01\n" +
 	"\bKeyOffer\x12-\n" +
 	"\amanager\x18\x01 \x01(\v2\x13.quorate.v1.ManagerR\amanager\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"a\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
+	"\x10possession_proof\x18\x03 \x01(\fR\x0fpossessionProof\"a\n" +
 	"\x0fSignedStatement\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x1c\n" +

@@ -401,10 +401,12 @@ func (x *Preconditions) GetStacks() []string {
 
 // ServiceRevision identifies one spec of a service, as ServiceInfo.id and revision do.
 type ServiceRevision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id       uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Revision uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The replica count, in Result.service_revisions only.
+	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *ServiceRevision) GetId() uint64 {
 func (x *ServiceRevision) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *ServiceRevision) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
 	}
 	return 0
 }
@@ -1510,10 +1519,12 @@ func (x *AddWorker) GetSpec() *WorkerSpec {
 
 // JoinWorker enrols a worker. A join token signs the command.
 type JoinWorker struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *WorkerSpec            `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *WorkerSpec            `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// The signature by spec.key of Command.signer_key: see certificate.ProvePossession. Required from feature level 4.
+	PossessionProof []byte `protobuf:"bytes,2,opt,name=possession_proof,json=possessionProof,proto3" json:"possession_proof,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinWorker) Reset() {
@@ -1549,6 +1560,13 @@ func (*JoinWorker) Descriptor() ([]byte, []int) {
 func (x *JoinWorker) GetSpec() *WorkerSpec {
 	if x != nil {
 		return x.Spec
+	}
+	return nil
+}
+
+func (x *JoinWorker) GetPossessionProof() []byte {
+	if x != nil {
+		return x.PossessionProof
 	}
 	return nil
 }
@@ -3055,10 +3073,12 @@ func (*DryRun) Descriptor() ([]byte, []int) {
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
 type LogGrant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	ReaderKey     []byte                 `protobuf:"bytes,2,opt,name=reader_key,json=readerKey,proto3" json:"reader_key,omitempty"`
-	ExpiresAtMs   int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	ReaderKey   []byte                 `protobuf:"bytes,2,opt,name=reader_key,json=readerKey,proto3" json:"reader_key,omitempty"`
+	ExpiresAtMs int64                  `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The only key for which a manager relays requests with this grant. From feature level 4.
+	OperatorKey   []byte `protobuf:"bytes,4,opt,name=operator_key,json=operatorKey,proto3" json:"operator_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3114,6 +3134,13 @@ func (x *LogGrant) GetExpiresAtMs() int64 {
 	return 0
 }
 
+func (x *LogGrant) GetOperatorKey() []byte {
+	if x != nil {
+		return x.OperatorKey
+	}
+	return nil
+}
+
 // Result is the outcome of the execution that consumed a sequence number.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3135,8 +3162,10 @@ type Result struct {
 	PreconditionFailed bool `protobuf:"varint,10,opt,name=precondition_failed,json=preconditionFailed,proto3" json:"precondition_failed,omitempty"`
 	// The services that the command has deployed or rolled back, or whose secrets it has written, afterwards. By name.
 	ServiceRevisions []*ServiceRevision `protobuf:"bytes,11,rep,name=service_revisions,json=serviceRevisions,proto3" json:"service_revisions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The services that the command has removed, as they were, in the order of its operations.
+	RemovedServices []*ServiceRevision `protobuf:"bytes,12,rep,name=removed_services,json=removedServices,proto3" json:"removed_services,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -3246,6 +3275,13 @@ func (x *Result) GetServiceRevisions() []*ServiceRevision {
 	return nil
 }
 
+func (x *Result) GetRemovedServices() []*ServiceRevision {
+	if x != nil {
+		return x.RemovedServices
+	}
+	return nil
+}
+
 var File_api_command_proto protoreflect.FileDescriptor
 
 const file_api_command_proto_rawDesc = "" +
@@ -3275,11 +3311,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\asecrets\x18\x02 \x03(\v2\x18.quorate.v1.ObjectDigestR\asecrets\x126\n" +
 	"\toperators\x18\x03 \x03(\v2\x18.quorate.v1.ObjectDigestR\toperators\x122\n" +
 	"\aworkers\x18\x04 \x03(\v2\x18.quorate.v1.ObjectDigestR\aworkers\x12\x16\n" +
-	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"Q\n" +
+	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"m\n" +
 	"\x0fServiceRevision\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\":\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x84\x13\n" +
@@ -3345,10 +3382,11 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\"7\n" +
 	"\tAddWorker\x12*\n" +
-	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"8\n" +
+	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"c\n" +
 	"\n" +
 	"JoinWorker\x12*\n" +
-	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"\xcd\x01\n" +
+	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12)\n" +
+	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\"\xcd\x01\n" +
 	"\fUpdateWorker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\favailability\x18\x02 \x01(\x0e2\x18.quorate.v1.AvailabilityH\x00R\favailability\x88\x01\x01\x120\n" +
@@ -3435,12 +3473,13 @@ const file_api_command_proto_rawDesc = "" +
 	"\rCancelCommand\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\"\b\n" +
-	"\x06DryRun\"g\n" +
+	"\x06DryRun\"\x8a\x01\n" +
 	"\bLogGrant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"reader_key\x18\x02 \x01(\fR\treaderKey\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\"\xca\x03\n" +
+	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12!\n" +
+	"\foperator_key\x18\x04 \x01(\fR\voperatorKey\"\x92\x04\n" +
 	"\x06Result\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12*\n" +
@@ -3454,7 +3493,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x10proposal_created\x18\t \x01(\bR\x0fproposalCreated\x12/\n" +
 	"\x13precondition_failed\x18\n" +
 	" \x01(\bR\x12preconditionFailed\x12H\n" +
-	"\x11service_revisions\x18\v \x03(\v2\x1b.quorate.v1.ServiceRevisionR\x10serviceRevisions*P\n" +
+	"\x11service_revisions\x18\v \x03(\v2\x1b.quorate.v1.ServiceRevisionR\x10serviceRevisions\x12F\n" +
+	"\x10removed_services\x18\f \x03(\v2\x1b.quorate.v1.ServiceRevisionR\x0fremovedServices*P\n" +
 	"\tWriteMode\x12\x15\n" +
 	"\x11WRITE_MODE_UPSERT\x10\x00\x12\x15\n" +
 	"\x11WRITE_MODE_CREATE\x10\x01\x12\x15\n" +
@@ -3618,11 +3658,12 @@ var file_api_command_proto_depIdxs = []int32{
 	1,  // 67: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
 	42, // 68: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
 	5,  // 69: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	5,  // 70: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }

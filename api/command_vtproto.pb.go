@@ -145,6 +145,7 @@ func (m *ServiceRevision) CloneVT() *ServiceRevision {
 	r.Name = m.Name
 	r.Id = m.Id
 	r.Revision = m.Revision
+	r.Replicas = m.Replicas
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -645,6 +646,11 @@ func (m *JoinWorker) CloneVT() *JoinWorker {
 	}
 	r := new(JoinWorker)
 	r.Spec = m.Spec.CloneVT()
+	if rhs := m.PossessionProof; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PossessionProof = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1305,6 +1311,11 @@ func (m *LogGrant) CloneVT() *LogGrant {
 		copy(tmpBytes, rhs)
 		r.ReaderKey = tmpBytes
 	}
+	if rhs := m.OperatorKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OperatorKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1345,6 +1356,13 @@ func (m *Result) CloneVT() *Result {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ServiceRevisions = tmpContainer
+	}
+	if rhs := m.RemovedServices; rhs != nil {
+		tmpContainer := make([]*ServiceRevision, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RemovedServices = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1542,6 +1560,9 @@ func (this *ServiceRevision) EqualVT(that *ServiceRevision) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.Replicas != that.Replicas {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2643,6 +2664,9 @@ func (this *JoinWorker) EqualVT(that *JoinWorker) bool {
 	if !this.Spec.EqualVT(that.Spec) {
 		return false
 	}
+	if string(this.PossessionProof) != string(that.PossessionProof) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3578,6 +3602,9 @@ func (this *LogGrant) EqualVT(that *LogGrant) bool {
 	if this.ExpiresAtMs != that.ExpiresAtMs {
 		return false
 	}
+	if string(this.OperatorKey) != string(that.OperatorKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3635,6 +3662,23 @@ func (this *Result) EqualVT(that *Result) bool {
 	}
 	for i, vx := range this.ServiceRevisions {
 		vy := that.ServiceRevisions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ServiceRevision{}
+			}
+			if q == nil {
+				q = &ServiceRevision{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.RemovedServices) != len(that.RemovedServices) {
+		return false
+	}
+	for i, vx := range this.RemovedServices {
+		vy := that.RemovedServices[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &ServiceRevision{}
@@ -3919,6 +3963,11 @@ func (m *ServiceRevision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Replicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -5095,6 +5144,13 @@ func (m *JoinWorker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PossessionProof) > 0 {
+		i -= len(m.PossessionProof)
+		copy(dAtA[i:], m.PossessionProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PossessionProof)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.Spec != nil {
 		size, err := m.Spec.MarshalToSizedBufferVT(dAtA[:i])
@@ -6571,6 +6627,13 @@ func (m *LogGrant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OperatorKey) > 0 {
+		i -= len(m.OperatorKey)
+		copy(dAtA[i:], m.OperatorKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OperatorKey)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.ExpiresAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresAtMs))
 		i--
@@ -6622,6 +6685,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RemovedServices) > 0 {
+		for iNdEx := len(m.RemovedServices) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RemovedServices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if len(m.ServiceRevisions) > 0 {
 		for iNdEx := len(m.ServiceRevisions) - 1; iNdEx >= 0; iNdEx-- {
@@ -6844,6 +6919,9 @@ func (m *ServiceRevision) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if m.Replicas != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7431,6 +7509,10 @@ func (m *JoinWorker) SizeVT() (n int) {
 	_ = l
 	if m.Spec != nil {
 		l = m.Spec.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PossessionProof)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -8024,6 +8106,10 @@ func (m *LogGrant) SizeVT() (n int) {
 	if m.ExpiresAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresAtMs))
 	}
+	l = len(m.OperatorKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8073,6 +8159,12 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if len(m.ServiceRevisions) > 0 {
 		for _, e := range m.ServiceRevisions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedServices) > 0 {
+		for _, e := range m.RemovedServices {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8813,6 +8905,25 @@ func (m *ServiceRevision) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
+			}
+			m.Replicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replicas |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11259,6 +11370,40 @@ func (m *JoinWorker) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Spec.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PossessionProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PossessionProof = append(m.PossessionProof[:0], dAtA[iNdEx:postIndex]...)
+			if m.PossessionProof == nil {
+				m.PossessionProof = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -14503,6 +14648,40 @@ func (m *LogGrant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OperatorKey = append(m.OperatorKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.OperatorKey == nil {
+				m.OperatorKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14880,6 +15059,40 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ServiceRevisions = append(m.ServiceRevisions, &ServiceRevision{})
 			if err := m.ServiceRevisions[len(m.ServiceRevisions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedServices", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedServices = append(m.RemovedServices, &ServiceRevision{})
+			if err := m.RemovedServices[len(m.RemovedServices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -366,9 +366,12 @@ type WorkerProblem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scope ProblemScope           `protobuf:"varint,1,opt,name=scope,proto3,enum=quorate.v1.ProblemScope" json:"scope,omitempty"`
 	// One line of at most MaxProblemMessageBytes.
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Beside those of scope, the worker gets no new stand-in, or no new task with a secret or config file. From feature level 4.
+	BlocksStandIns    bool `protobuf:"varint,3,opt,name=blocks_stand_ins,json=blocksStandIns,proto3" json:"blocks_stand_ins,omitempty"`
+	BlocksSecretFiles bool `protobuf:"varint,4,opt,name=blocks_secret_files,json=blocksSecretFiles,proto3" json:"blocks_secret_files,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkerProblem) Reset() {
@@ -415,6 +418,20 @@ func (x *WorkerProblem) GetMessage() string {
 	return ""
 }
 
+func (x *WorkerProblem) GetBlocksStandIns() bool {
+	if x != nil {
+		return x.BlocksStandIns
+	}
+	return false
+}
+
+func (x *WorkerProblem) GetBlocksSecretFiles() bool {
+	if x != nil {
+		return x.BlocksSecretFiles
+	}
+	return false
+}
+
 var File_api_network_proto protoreflect.FileDescriptor
 
 const file_api_network_proto_rawDesc = "" +
@@ -435,10 +452,12 @@ const file_api_network_proto_rawDesc = "" +
 	"\fWorkerTunnel\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x12\n" +
-	"\x04port\x18\x02 \x01(\rR\x04port\"Y\n" +
+	"\x04port\x18\x02 \x01(\rR\x04port\"\xb3\x01\n" +
 	"\rWorkerProblem\x12.\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x18.quorate.v1.ProblemScopeR\x05scope\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*[\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +
+	"\x10blocks_stand_ins\x18\x03 \x01(\bR\x0eblocksStandIns\x12.\n" +
+	"\x13blocks_secret_files\x18\x04 \x01(\bR\x11blocksSecretFiles*[\n" +
 	"\n" +
 	"TunnelKind\x12\x1b\n" +
 	"\x17TUNNEL_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +

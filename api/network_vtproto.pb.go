@@ -105,6 +105,8 @@ func (m *WorkerProblem) CloneVT() *WorkerProblem {
 	r := new(WorkerProblem)
 	r.Scope = m.Scope
 	r.Message = m.Message
+	r.BlocksStandIns = m.BlocksStandIns
+	r.BlocksSecretFiles = m.BlocksSecretFiles
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -220,6 +222,12 @@ func (this *WorkerProblem) EqualVT(that *WorkerProblem) bool {
 		return false
 	}
 	if this.Message != that.Message {
+		return false
+	}
+	if this.BlocksStandIns != that.BlocksStandIns {
+		return false
+	}
+	if this.BlocksSecretFiles != that.BlocksSecretFiles {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -467,6 +475,26 @@ func (m *WorkerProblem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlocksSecretFiles {
+		i--
+		if m.BlocksSecretFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.BlocksStandIns {
+		i--
+		if m.BlocksStandIns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Message) > 0 {
 		i -= len(m.Message)
 		copy(dAtA[i:], m.Message)
@@ -568,6 +596,12 @@ func (m *WorkerProblem) SizeVT() (n int) {
 	l = len(m.Message)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BlocksStandIns {
+		n += 2
+	}
+	if m.BlocksSecretFiles {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1105,6 +1139,46 @@ func (m *WorkerProblem) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Message = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksStandIns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BlocksStandIns = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlocksSecretFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BlocksSecretFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -565,9 +565,12 @@ type Query struct {
 	// For the task history: only the task with this ID, and the task that it replaced.
 	TaskId uint64 `protobuf:"varint,40,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	// For the task history, with service: only the tasks of this slot.
-	Slot          uint32 `protobuf:"varint,41,opt,name=slot,proto3" json:"slot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slot uint32 `protobuf:"varint,41,opt,name=slot,proto3" json:"slot,omitempty"`
+	// For the tasks of service, without worker: those of the removed service with this ID, even if another service has its name.
+	// From feature level 4.
+	RemovedServiceId uint64 `protobuf:"varint,80,opt,name=removed_service_id,json=removedServiceId,proto3" json:"removed_service_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -771,6 +774,13 @@ func (x *Query) GetTaskId() uint64 {
 func (x *Query) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *Query) GetRemovedServiceId() uint64 {
+	if x != nil {
+		return x.RemovedServiceId
 	}
 	return 0
 }
@@ -3048,7 +3058,7 @@ var File_api_query_proto protoreflect.FileDescriptor
 const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/query.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\x98\x06\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\xc6\x06\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -3080,7 +3090,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x15include_stopped_tasks\x18\x14 \x01(\bR\x13includeStoppedTasks\x122\n" +
 	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\x12\x17\n" +
 	"\atask_id\x18( \x01(\x04R\x06taskId\x12\x12\n" +
-	"\x04slot\x18) \x01(\rR\x04slot\"\x97\x06\n" +
+	"\x04slot\x18) \x01(\rR\x04slot\x12,\n" +
+	"\x12removed_service_id\x18P \x01(\x04R\x10removedServiceId\"\x97\x06\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +

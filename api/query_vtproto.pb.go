@@ -46,6 +46,7 @@ func (m *Query) CloneVT() *Query {
 	r.MatchRollbackTarget = m.MatchRollbackTarget
 	r.TaskId = m.TaskId
 	r.Slot = m.Slot
+	r.RemovedServiceId = m.RemovedServiceId
 	if rhs := m.Workers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -838,6 +839,9 @@ func (this *Query) EqualVT(that *Query) bool {
 		return false
 	}
 	if this.OmitRejections != that.OmitRejections {
+		return false
+	}
+	if this.RemovedServiceId != that.RemovedServiceId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2025,6 +2029,13 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovedServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedServiceId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.OmitRejections {
 		i--
@@ -4338,6 +4349,9 @@ func (m *Query) SizeVT() (n int) {
 	if m.OmitRejections {
 		n += 3
 	}
+	if m.RemovedServiceId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedServiceId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5867,6 +5881,25 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitRejections = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedServiceId", wireType)
+			}
+			m.RemovedServiceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovedServiceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2118,9 +2118,12 @@ type Operator struct {
 	// The key has no role, and may only take backups.
 	BackupOnly bool `protobuf:"varint,7,opt,name=backup_only,json=backupOnly,proto3" json:"backup_only,omitempty"`
 	// Only for a scaler or a deployer.
-	Bounds        *OperatorBounds `protobuf:"bytes,8,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bounds *OperatorBounds `protobuf:"bytes,8,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// With a prefix: the events up to this number are not the operator's own, whatever their signer's name. The cluster sets it,
+	// from feature level 4.
+	AddedAfterEvent uint64 `protobuf:"varint,9,opt,name=added_after_event,json=addedAfterEvent,proto3" json:"added_after_event,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Operator) Reset() {
@@ -2207,6 +2210,13 @@ func (x *Operator) GetBounds() *OperatorBounds {
 		return x.Bounds
 	}
 	return nil
+}
+
+func (x *Operator) GetAddedAfterEvent() uint64 {
+	if x != nil {
+		return x.AddedAfterEvent
+	}
+	return 0
 }
 
 // OperatorBounds restricts the commands of one key.
@@ -2326,7 +2336,9 @@ type JoinToken struct {
 	// The labels of every worker that joins. A worker cannot choose labels.
 	Labels []*Label `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty"`
 	// If set, overrides the region that the worker states.
-	Region        string `protobuf:"bytes,6,opt,name=region,proto3" json:"region,omitempty"`
+	Region string `protobuf:"bytes,6,opt,name=region,proto3" json:"region,omitempty"`
+	// The operator whose rights the token shares. The cluster sets it, from feature level 4.
+	Creator       string `protobuf:"bytes,7,opt,name=creator,proto3" json:"creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2399,6 +2411,13 @@ func (x *JoinToken) GetLabels() []*Label {
 func (x *JoinToken) GetRegion() string {
 	if x != nil {
 		return x.Region
+	}
+	return ""
+}
+
+func (x *JoinToken) GetCreator() string {
+	if x != nil {
+		return x.Creator
 	}
 	return ""
 }
@@ -2724,7 +2743,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x06 \x01(\rR\tmemoryMib\x12)\n" +
 	"\x06labels\x18\a \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12-\n" +
-	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\x94\x02\n" +
+	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xc0\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12$\n" +
@@ -2734,7 +2753,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\tsuspended\x18\x06 \x01(\bR\tsuspended\x12\x1f\n" +
 	"\vbackup_only\x18\a \x01(\bR\n" +
 	"backupOnly\x122\n" +
-	"\x06bounds\x18\b \x01(\v2\x1a.quorate.v1.OperatorBoundsR\x06bounds\"\xb9\x02\n" +
+	"\x06bounds\x18\b \x01(\v2\x1a.quorate.v1.OperatorBoundsR\x06bounds\x12*\n" +
+	"\x11added_after_event\x18\t \x01(\x04R\x0faddedAfterEvent\"\xb9\x02\n" +
 	"\x0eOperatorBounds\x12#\n" +
 	"\rreplica_quota\x18\x01 \x01(\x04R\freplicaQuota\x12#\n" +
 	"\rservice_quota\x18\x02 \x01(\x04R\fserviceQuota\x12!\n" +
@@ -2743,14 +2763,15 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x10memory_mib_quota\x18\x05 \x01(\x04R\x0ememoryMibQuota\x12 \n" +
 	"\vconstraints\x18\x06 \x03(\tR\vconstraints\x12!\n" +
 	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\x12!\n" +
-	"\fmax_replicas\x18\b \x01(\rR\vmaxReplicas\"\xbf\x01\n" +
+	"\fmax_replicas\x18\b \x01(\rR\vmaxReplicas\"\xd9\x01\n" +
 	"\tJoinToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12%\n" +
 	"\x0eremaining_uses\x18\x04 \x01(\rR\rremainingUses\x12)\n" +
 	"\x06labels\x18\x05 \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12\x16\n" +
-	"\x06region\x18\x06 \x01(\tR\x06region\"\xad\x01\n" +
+	"\x06region\x18\x06 \x01(\tR\x06region\x12\x18\n" +
+	"\acreator\x18\a \x01(\tR\acreator\"\xad\x01\n" +
 	"\rSecretPayload\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1e\n" +
 	"\n" +

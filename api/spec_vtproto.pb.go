@@ -577,6 +577,7 @@ func (m *Operator) CloneVT() *Operator {
 	r.Suspended = m.Suspended
 	r.BackupOnly = m.BackupOnly
 	r.Bounds = m.Bounds.CloneVT()
+	r.AddedAfterEvent = m.AddedAfterEvent
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -630,6 +631,7 @@ func (m *JoinToken) CloneVT() *JoinToken {
 	r.ExpiresAtMs = m.ExpiresAtMs
 	r.RemainingUses = m.RemainingUses
 	r.Region = m.Region
+	r.Creator = m.Creator
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1636,6 +1638,9 @@ func (this *Operator) EqualVT(that *Operator) bool {
 	if !this.Bounds.EqualVT(that.Bounds) {
 		return false
 	}
+	if this.AddedAfterEvent != that.AddedAfterEvent {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1728,6 +1733,9 @@ func (this *JoinToken) EqualVT(that *JoinToken) bool {
 		}
 	}
 	if this.Region != that.Region {
+		return false
+	}
+	if this.Creator != that.Creator {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3384,6 +3392,11 @@ func (m *Operator) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AddedAfterEvent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedAfterEvent))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Bounds != nil {
 		size, err := m.Bounds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3554,6 +3567,13 @@ func (m *JoinToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Creator) > 0 {
+		i -= len(m.Creator)
+		copy(dAtA[i:], m.Creator)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Creator)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.Region) > 0 {
 		i -= len(m.Region)
@@ -4415,6 +4435,9 @@ func (m *Operator) SizeVT() (n int) {
 		l = m.Bounds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AddedAfterEvent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedAfterEvent))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4483,6 +4506,10 @@ func (m *JoinToken) SizeVT() (n int) {
 		}
 	}
 	l = len(m.Region)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Creator)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8985,6 +9012,25 @@ func (m *Operator) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedAfterEvent", wireType)
+			}
+			m.AddedAfterEvent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddedAfterEvent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9421,6 +9467,38 @@ func (m *JoinToken) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Region = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creator", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creator = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

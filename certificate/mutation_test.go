@@ -1,6 +1,7 @@
 package certificate_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -122,7 +123,13 @@ func TestEveryMutationOfACertificateIsRejected(t *testing.T) {
 	t.Run("key offer", func(t *testing.T) {
 		offer := &api.KeyOffer{Manager: newManagerSet(2).Managers[1]}
 		offer.Signature = newKey(1, 1).Sign(managers.Scope(certificate.DomainKeyOffer), certificate.EncodeManager(offer.Manager))
-		expectMutationsRejected(t, offer, func(offer *api.KeyOffer) error { return managers.VerifyKeyOffer(1, offer) })
+		offer.PossessionProof = newKey(2, 1).ProvePossession(managers.ClusterID(), newKey(1, 1).Public())
+		expectMutationsRejected(t, offer, func(offer *api.KeyOffer) error {
+			if !certificate.VerifyPossession(offer.GetManager().GetSigningKey(), managers.ClusterID(), newKey(1, 1).Public(), offer.PossessionProof) {
+				return errors.New("possession_proof is invalid")
+			}
+			return managers.VerifyKeyOffer(1, offer)
+		})
 		for _, index := range []int{-1, 0, 4} {
 			if managers.VerifyKeyOffer(index, offer) == nil {
 				t.Errorf("the offer of manager 1 was accepted for index %d", index)

@@ -71,6 +71,13 @@ func (h *backupHeader) verifyProof() (*BackupInfo, error) {
 		return nil, fmt.Errorf("checkpoint proof: %w", err)
 	}
 	checkpoint, err := h.Trust.Current().VerifyCheckpointProof(proof)
+	if previous, missing := h.Trust.GetManagers(h.Trust.Current().Epoch() - 1); err != nil && missing == nil {
+		// Until an epoch commits, its highest certificate is the one that ended the previous epoch.
+		last, lastError := previous.VerifyCheckpointProof(proof)
+		if lastError == nil && last.NextManagersHash == certificate.HashManagerSet(h.Trust.Current().Set()) {
+			checkpoint, err = last, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

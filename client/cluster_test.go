@@ -107,9 +107,10 @@ func TestJoinTokenAndBackupOnRealManagers(t *testing.T) {
 	token, outcome := cluster.Client.CreateJoinToken(ctx, client.JoinTokenOptions{Name: "rack", Lifetime: time.Hour, Uses: 1})
 	require.NoError(t, outcome.Err)
 	for index, expected := range []client.Status{client.StatusApplied, client.StatusRejected} {
-		key := certificate.GenerateKey().Public()
+		privateKey := certificate.GenerateKey()
+		key := privateKey.Public()
 		spec := &api.WorkerSpec{Name: fmt.Sprint("joiner", index), Key: key[:], Region: "east", CpuMillis: 1000, MemoryMib: 1024}
-		if _, outcome = client.JoinWorker(ctx, token, spec, client.WithReadyTimeout(testcluster.Timeout)); outcome.Status != expected {
+		if _, outcome = client.JoinWorkerWithKey(ctx, token, spec, privateKey, client.WithReadyTimeout(testcluster.Timeout)); outcome.Status != expected {
 			t.Fatalf("use %d of the token is %s with error %v, expected %s", index+1, outcome.Status, outcome.Err, expected)
 		}
 	}

@@ -73,9 +73,17 @@ func ParseJoinToken(token string) (Config, error) {
 	return Config{Key: key, Trust: trust}, nil
 }
 
-// JoinWorker enrols the worker of spec with token. It returns the trust chain for the worker to pin, which is nil only
-// if the token or an option is invalid.
+// JoinWorker is JoinWorkerWithKey without the proof that the caller holds the private key of spec.Key. From feature level 4,
+// the cluster rejects it.
 func JoinWorker(ctx context.Context, token string, spec *api.WorkerSpec, options ...Option) (*certificate.Trust, Outcome) {
+	return JoinWorkerWithKey(ctx, token, spec, nil, options...)
+}
+
+// JoinWorkerWithKey enrols the worker of spec, whose private key is workerKey, with token. It returns the trust chain for the
+// worker to pin, which is nil only if the token or an option is invalid.
+func JoinWorkerWithKey(
+	ctx context.Context, token string, spec *api.WorkerSpec, workerKey *certificate.PrivateKey, options ...Option,
+) (*certificate.Trust, Outcome) {
 	config, err := ParseJoinToken(token)
 	if err != nil {
 		return nil, newRefusedOutcome(err)
@@ -85,6 +93,17 @@ func JoinWorker(ctx context.Context, token string, spec *api.WorkerSpec, options
 		return nil, newRefusedOutcome(err)
 	}
 	defer c.Close()
-	outcome := c.Execute(ctx, &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: &api.JoinWorker{Spec: spec}}})
+	sendJoin := func(proof []byte) Outcome {
+		return c.Execute(ctx, &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: &api.JoinWorker{Spec: spec, PossessionProof: proof}}})
+	}
+	var proof []byte
+	if workerKey != nil {
+		proof = workerKey.ProvePossession(config.Trust.ClusterID(), config.Key.Public())
+	}
+	outcome := sendJoin(proof)
+	// A token cannot read the feature level. Below level 4, the proof is rejected as an unknown field.
+	if proof != nil && outcome.Result.GetCode() == api.ResultCode_RESULT_CODE_INVALID && strings.Contains(outcome.Result.Message, " at feature level ") {
+		outcome = sendJoin(nil)
+	}
 	return c.Trust(), outcome
 }

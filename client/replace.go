@@ -320,6 +320,10 @@ func verifyOffer(managers *certificate.Managers, index int, offer *api.KeyOffer)
 	if err := secret.ValidatePublicKey(offered.SealingKey); err != nil {
 		return nil, fmt.Errorf("its offered sealing key: %w", err)
 	}
+	proof := offer.PossessionProof
+	if len(proof) > 0 && !certificate.VerifyPossession(offered.SigningKey, managers.ClusterID(), certificate.PublicKey(current.SigningKey), proof) {
+		return nil, errors.New("its key offer has an invalid proof of possession")
+	}
 	next := &api.Manager{Name: current.Name, Address: current.Address, SigningKey: offered.SigningKey, SealingKey: offered.SealingKey}
-	return &api.KeyOffer{Manager: next, Signature: offer.Signature}, nil
+	return &api.KeyOffer{Manager: next, Signature: offer.Signature, PossessionProof: proof}, nil
 }

@@ -21,7 +21,7 @@ func (c *Client) SalvageBackup(ctx context.Context, path string) (info *BackupIn
 		}
 		for _, source := range listSalvageSources(base, votes) {
 			info, err = c.downloadBackup(ctx, current, source, path)
-			if err == nil || ctx.Err() != nil {
+			if err == nil || ctx.Err() != nil || len(source.blocks) == 0 {
 				return err
 			}
 			err = fmt.Errorf("%s holds a block at height %d that may have acknowledged commands; let the managers connect and "+

@@ -56,6 +56,10 @@ func selectSalvageSource(base salvageBase, votes managerVotes) backupSource {
 	if len(chains) == 0 {
 		checkpoint := base.checkpoint
 		source.height = checkpoint.Height
+		if checkpoint.EndsEpoch() {
+			// The consensus of the next epoch cannot look up a block of this one.
+			return source
+		}
 		source.blocks = []*api.VotedBlock{{Voter: uint32(base.holder), View: checkpoint.View, Height: checkpoint.Height, Hash: checkpoint.BlockHash[:]}}
 		return source
 	}

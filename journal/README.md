@@ -165,35 +165,119 @@ These entries describe the unreleased commit `caa1d95`.
 
 Each entry records one bug: who found it, how it showed, its cause, its fix and its test. It also says if the bug, or a part of it, is still open.
 
-- [loss-1-rename-beside-another-user](loss-1-rename-beside-another-user.md): a rename loses its volume beside another user.
-- [loss-2-rename-from-another-slot](loss-2-rename-from-another-slot.md): a rename starts empty if the replica was not in slot 1.
-- [loss-3-rename-to-earlier-name](loss-3-rename-to-earlier-name.md): a rename to an earlier name returns to outdated data.
-- [loss-4-global-services](loss-4-global-services.md): global services have no protection of volumes.
+- [loss-1-rename-beside-another-user](loss-1-rename-beside-another-user.md): A rename loses its volume beside another user.
+- [loss-2-rename-from-another-slot](loss-2-rename-from-another-slot.md): A rename starts empty if the replica was not in slot 1.
+- [loss-3-rename-to-earlier-name](loss-3-rename-to-earlier-name.md): A rename to an earlier name returns to outdated data.
+- [loss-4-global-services](loss-4-global-services.md): Global services have no protection of volumes.
 - [loss-5-node-rm-after-redeploy](loss-5-node-rm-after-redeploy.md): `node rm` releases a service that was created again.
-- [loss-6-scale-down-of-shared-slots](loss-6-scale-down-of-shared-slots.md): a scale-down keeps the empty shared volume.
-- [loss-7-unconfirmed-start](loss-7-unconfirmed-start.md): a start that is reported with its exit pins nothing.
-- [loss-8-ninth-mount](loss-8-ninth-mount.md): the ninth mount is not protected.
-- [loss-9-volume-name-as-path](loss-9-volume-name-as-path.md): a volume template names the volume of another team.
-- [loss-10-forced-removal-wait](loss-10-forced-removal-wait.md): a command cancels the wait after `node rm --force`.
-- [loss-11-restore-grace](loss-11-restore-grace.md): a command cancels the grace period of a restore.
+- [loss-6-scale-down-of-shared-slots](loss-6-scale-down-of-shared-slots.md): A scale-down keeps the empty shared volume.
+- [loss-7-unconfirmed-start](loss-7-unconfirmed-start.md): A start that is reported with its exit pins nothing.
+- [loss-8-ninth-mount](loss-8-ninth-mount.md): The ninth mount is not protected.
+- [loss-9-volume-name-as-path](loss-9-volume-name-as-path.md): A volume template names the volume of another team.
+- [loss-10-forced-removal-wait](loss-10-forced-removal-wait.md): A command cancels the wait after `node rm --force`.
+- [loss-11-restore-grace](loss-11-restore-grace.md): A command cancels the grace period of a restore.
 - [loss-12-lost-container-process](loss-12-lost-container-process.md): an engine restart during a start left a second writer.
-- [loss-13-pruned-volume](loss-13-pruned-volume.md): a prune in the restart delay deleted a volume.
+- [loss-13-pruned-volume](loss-13-pruned-volume.md): a prune in the restart delay deleted a volume (partly fixed).
 - [loss-14-external-secret](loss-14-external-secret.md): `stack rm` deleted an external secret.
 - [loss-15-registry-secret](loss-15-registry-secret.md): `--with-registry-auth` overwrote an operator's secret.
 - [loss-16-preconditions](loss-16-preconditions.md): a delayed `stack deploy` took over and pruned services outside its stack.
 - [loss-17-salvage](loss-17-salvage.md): a salvage lacked acknowledged commands.
-- [loss-18-restore-of-older-backup](loss-18-restore-of-older-backup.md): the restore of a backup from before an upgrade loses volumes.
+- [loss-18-restore-of-older-backup](loss-18-restore-of-older-backup.md): The restore of a backup from before an upgrade loses volumes.
 - [loss-19-backup-path](loss-19-backup-path.md): `backup create` replaced a private key.
 - [loss-20-container-not-adopted](loss-20-container-not-adopted.md): a restarted agent overlooked its own container.
 - [loss-21-copy-displaces-agent](loss-21-copy-displaces-agent.md): a copied directory displaced the real agent.
 - [loss-22-clone-holds-lease](loss-22-clone-holds-lease.md): a clone with the same boot ID held a lease beside the original.
-- [loss-23-claim-limit](loss-23-claim-limit.md): volume locations grow past their limit.
+- [loss-23-claim-limit](loss-23-claim-limit.md): Volume locations grow past their limit.
 - [loss-24-lost-worker-directory](loss-24-lost-worker-directory.md): the steps for a lost worker directory start a second writer (open).
 - [loss-25-rename-without-prune](loss-25-rename-without-prune.md): a rename without `--prune` can start on an empty volume (open).
-- [loss-26-damaged-event-segment](loss-26-damaged-event-segment.md): a damaged event segment passes the check before a wipe (open).
-- [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (open).
+- [loss-26-damaged-event-segment](loss-26-damaged-event-segment.md): a damaged event segment passes the check before a wipe.
+- [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (partly fixed).
 - [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (open).
 - [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
+- [loss-32-raise-forgets-drained-global-volume](loss-32-raise-forgets-drained-global-volume.md): the raise forgets a global service's volume on a drained worker (open).
+- [loss-33-raise-leaves-stopped-volume-unconfirmed](loss-33-raise-leaves-stopped-volume-unconfirmed.md): a service with 0 replicas at the raise starts without its volume (open).
+- [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
+- [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
+- [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
+- [halt-4-inherited-throttle](halt-4-inherited-throttle.md): a replacement inherited the throttle of the faulty manager.
+- [halt-5-dry-runs-stall-commits](halt-5-dry-runs-stall-commits.md): Dry runs of one deployer stopped all commits.
+- [halt-6-host-ports](halt-6-host-ports.md): a scale with many host ports stopped all commands.
+- [halt-7-snapshot-after-raise](halt-7-snapshot-after-raise.md): No manager could restart from its snapshot after the raise to level 3.
+- [halt-8-first-name-server-down](halt-8-first-name-server-down.md): Nothing connected by name while the first name server was down.
+- [halt-9-rejoin-tie](halt-9-rejoin-tie.md): one equivocation during one rejoin stopped the cluster for good.
+- [halt-10-rolled-back-image](halt-10-rolled-back-image.md): a manager with a rolled-back disk signed conflicting votes.
+- [halt-11-slow-link](halt-11-slow-link.md): a manager behind a slow link filled it with duplicates.
+- [halt-12-clocks-ahead](halt-12-clocks-ahead.md): two clocks that were ahead stop the cluster.
+- [halt-13-offered-keys](halt-13-offered-keys.md): offered keys that were enrolled as workers blocked replacements.
+- [halt-14-raised-limits](halt-14-raised-limits.md): raised limits sheltered a slow leader.
+- [halt-15-forwarding-search](halt-15-forwarding-search.md): the search for commands to forward scanned the whole backlog.
+- [halt-16-closed-or-stalled-log](halt-16-closed-or-stalled-log.md): a closed or stalled log stopped a daemon.
+- [halt-17-slow-and-lossy-links](halt-17-slow-and-lossy-links.md): commits stall on very slow or lossy links (open).
+- [halt-18-charge-of-later-fields](halt-18-charge-of-later-fields.md): Two releases charged a command with fields of a later level differently.
+- [halt-19-field-count-of-a-block](halt-19-field-count-of-a-block.md): A leader and its followers counted the fields of a block differently.
+- [halt-20-large-certificates](halt-20-large-certificates.md): Large TLS certificates of unknown keys exhausted the managers' memory.
+- [halt-21-pooled-buffers](halt-21-pooled-buffers.md): A fragment of one byte held a pooled buffer of 6 MiB.
+- [halt-22-backup-fills-disks](halt-22-backup-fills-disks.md): a finished backup fills the managers' disks.
+- [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (open).
+- [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (open).
+- [halt-25-shared-volumes-delay-restarts](halt-25-shared-volumes-delay-restarts.md): services that share volumes delay the restarts of other services (open).
+- [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
+- [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
+- [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
+- [task-4-probe-cannot-run](task-4-probe-cannot-run.md): faults of the host failed health checks.
+- [task-5-successor-without-room](task-5-successor-without-room.md): an update stopped containers whose successors fit nowhere.
+- [task-6-outdated-lease-report](task-6-outdated-lease-report.md): an outdated report of a missing lease stopped running tasks.
+- [task-7-eviction-after-outage](task-7-eviction-after-outage.md): workers that had long returned were evicted after an outage.
+- [task-8-timeout-in-outage](task-8-timeout-in-outage.md): An outage ends the wait for a stopping task.
+- [task-9-update-during-eviction](task-9-update-during-eviction.md): an update during an eviction lost its monitoring and its rollback.
+- [task-10-rollback-monitor](task-10-rollback-monitor.md): a rollback to a revision that crashes early replaced all tasks.
+- [task-11-unproven-revision](task-11-unproven-revision.md): a revision that had worked counted as unproven.
+- [task-12-rotation-resumes-update](task-12-rotation-resumes-update.md): new registry credentials resumed a failed update.
+- [task-13-credentials-limit](task-13-credentials-limit.md): registry credentials could not be rotated after 16 versions.
+- [task-14-global-job-runs-again](task-14-global-job-runs-again.md): a completed global job ran again.
+- [task-15-completed-job-reruns](task-15-completed-job-reruns.md): a job that completed while the agent was down ran again.
+- [task-16-global-runtime](task-16-global-runtime.md): a global service got no task when it changed to containers.
+- [task-17-replica-limit](task-17-replica-limit.md): a lower maximum of replicas per worker never converged.
+- [task-18-hung-engine-hides-exit](task-18-hung-engine-hides-exit.md): a hung engine hid a dead container.
+- [task-19-blocked-mount](task-19-blocked-mount.md): a blocked mount blocked the whole worker.
+- [task-20-read-only-disk](task-20-read-only-disk.md): a worker with a read-only disk attracted tasks.
+- [task-22-health-after-agent-restart](task-22-health-after-agent-restart.md): a restarted agent forgot that a task was healthy.
+- [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed.
+- [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): A pinned task loses its reservation in the restart delay.
+- [task-25-worker-without-lease](task-25-worker-without-lease.md): a worker without a lease gets tasks while a manager is down (open).
+- [task-26-false-causes](task-26-false-causes.md): the task history named a false cause.
+- [task-27-hung-disk-hides-exit](task-27-hung-disk-hides-exit.md): a hung disk of a process worker hid a task's exit.
+- [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks drops the fallback (open).
+- [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials do not reach retained revisions (open).
+- [task-30-backup-service-stays-behind](task-30-backup-service-stays-behind.md): a backup service stays with its copy when its database is moved (open).
+- [task-31-down-worker-blocks-shared-volume](task-31-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
+- [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
+- [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services (open).
+- [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever (open).
+- [task-35-global-task-after-reboot](task-35-global-task-after-reboot.md): a global task without restarts stays down after a long reboot (open).
+- [task-36-hung-containerd-hides-exit](task-36-hung-containerd-hides-exit.md): a hung containerd hid a container's exit.
+- [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
+- [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
+- [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
+- [net-4-kernel-wireguard-endpoints](net-4-kernel-wireguard-endpoints.md): a partition erased the endpoints of the kernel's WireGuard.
+- [net-5-unready-tasks-displace-ready-ones](net-5-unready-tasks-displace-ready-ones.md): a scale-up beyond 64 tasks refused connections.
+- [net-6-old-tasks-get-new-networks](net-6-old-tasks-get-new-networks.md): a change of networks or ports applies to the old tasks at once.
+- [net-7-new-task-misses-service](net-7-new-task-misses-service.md): a new task could not resolve a service of its own deploy.
+- [net-8-upstream-outage](net-8-upstream-outage.md): an outage of the upstream DNS server made service names fail.
+- [net-9-stored-endpoints](net-9-stored-endpoints.md): the disk decided which endpoints a worker used.
+- [net-10-task-addresses-on-large-networks](net-10-task-addresses-on-large-networks.md): task names and addresses fail on a large network (open).
+- [net-11-resolved-names-leak](net-11-resolved-names-leak.md): resolved names leak until no name of a large network resolves (partly fixed).
+- [net-12-copied-tunnel-key](net-12-copied-tunnel-key.md): a copied tunnel key gives a ready worker without a tunnel.
+- [net-13-vxlan-after-flush](net-13-vxlan-after-flush.md): any host can inject VXLAN packets after a flush of the ruleset (open).
+- [net-14-hostname-hides-names](net-14-hostname-hides-names.md): the hostname `tasks.db` hid the tasks of `db`.
+- [net-15-closed-listener](net-15-closed-listener.md): a deploy captures a port that a process has just closed.
+- [net-16-address-range-change](net-16-address-range-change.md): a change of the address range is incomplete.
+- [net-17-vxlan-source-address](net-17-vxlan-source-address.md): a VXLAN device keeps an old source address.
+- [net-18-virtual-address-reuse](net-18-virtual-address-reuse.md): a removed service's virtual address is reused at once.
+- [net-19-blocked-tunnel-of-two](net-19-blocked-tunnel-of-two.md): a blocked tunnel does not impair one of two workers (open).
+- [net-20-vxlan-on-one-machine](net-20-vxlan-on-one-machine.md): VXLAN between two workers of one machine carries no traffic (open).
+- [net-21-runtime-copy-after-downgrade](net-21-runtime-copy-after-downgrade.md): the runtime copy of the endpoints outlives a downgrade.
+- [net-22-ttl-during-upgrade](net-22-ttl-during-upgrade.md): a TTL in the range of the tags is refused during an upgrade.
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
@@ -215,118 +299,16 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-19-moved-events](client-19-moved-events.md): `events verify` accepted moved events (partly fixed).
 - [client-20-dry-run](client-20-dry-run.md): `DryRun` and `Execute` disagreed.
 - [client-21-applied-without-receipt](client-21-applied-without-receipt.md): an outcome can be `applied` without a receipt (open).
-- [client-22-removal-waits-by-name](client-22-removal-waits-by-name.md): `service rm` waits for whichever service has the name (open).
+- [client-22-removal-waits-by-name](client-22-removal-waits-by-name.md): `service rm` waited for whichever service had the name.
 - [client-25-override-keeps-env-file](client-25-override-keeps-env-file.md): `environment: !override` keeps the variables of an earlier `env_file` (open).
-- [client-26-preconditions-under-contention](client-26-preconditions-under-contention.md): simultaneous commands exhaust their attempts (open).
-- [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): one unknown field from one worker stopped all commits.
-- [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
-- [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
-- [halt-4-inherited-throttle](halt-4-inherited-throttle.md): a replacement inherited the throttle of the faulty manager.
-- [halt-5-dry-runs-stall-commits](halt-5-dry-runs-stall-commits.md): dry runs of one deployer stopped all commits.
-- [halt-6-host-ports](halt-6-host-ports.md): a scale with many host ports stopped all commands.
-- [halt-7-snapshot-after-raise](halt-7-snapshot-after-raise.md): no manager could restart from its snapshot after the raise to level 3.
-- [halt-8-first-name-server-down](halt-8-first-name-server-down.md): nothing connected by name while the first name server was down.
-- [halt-9-rejoin-tie](halt-9-rejoin-tie.md): one equivocation during one rejoin stopped the cluster for good.
-- [halt-10-rolled-back-image](halt-10-rolled-back-image.md): a manager with a rolled-back disk signed conflicting votes.
-- [halt-11-slow-link](halt-11-slow-link.md): a manager behind a slow link filled it with duplicates.
-- [halt-12-clocks-ahead](halt-12-clocks-ahead.md): two clocks that were ahead stop the cluster (open).
-- [halt-13-offered-keys](halt-13-offered-keys.md): offered keys that are enrolled as workers block replacements (open).
-- [halt-14-raised-limits](halt-14-raised-limits.md): raised limits sheltered a slow leader.
-- [halt-15-forwarding-search](halt-15-forwarding-search.md): the search for commands to forward scanned the whole backlog.
-- [halt-16-closed-or-stalled-log](halt-16-closed-or-stalled-log.md): a closed or stalled log stopped a daemon.
-- [halt-17-slow-and-lossy-links](halt-17-slow-and-lossy-links.md): commits stall on very slow or lossy links (open).
-- [halt-18-charge-of-later-fields](halt-18-charge-of-later-fields.md): two releases charged a command with fields of a later level differently.
-- [halt-19-field-count-of-a-block](halt-19-field-count-of-a-block.md): a leader and its followers counted the fields of a block differently.
-- [halt-20-large-certificates](halt-20-large-certificates.md): large TLS certificates of unknown keys exhausted the managers' memory.
-- [halt-21-pooled-buffers](halt-21-pooled-buffers.md): a fragment of one byte held a pooled buffer of 6 MiB.
-- [halt-22-backup-fills-disks](halt-22-backup-fills-disks.md): a finished backup fills the managers' disks (open).
-- [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (open).
-- [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (open).
-- [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
-- [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
-- [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
-- [net-4-kernel-wireguard-endpoints](net-4-kernel-wireguard-endpoints.md): a partition erased the endpoints of the kernel's WireGuard.
-- [net-5-unready-tasks-displace-ready-ones](net-5-unready-tasks-displace-ready-ones.md): a scale-up beyond 64 tasks refused connections.
-- [net-6-old-tasks-get-new-networks](net-6-old-tasks-get-new-networks.md): a change of networks or ports applies to the old tasks at once (open).
-- [net-7-new-task-misses-service](net-7-new-task-misses-service.md): a new task could not resolve a service of its own deploy.
-- [net-8-upstream-outage](net-8-upstream-outage.md): an outage of the upstream DNS server made service names fail.
-- [net-9-stored-endpoints](net-9-stored-endpoints.md): the disk decided which endpoints a worker used.
-- [net-10-task-addresses-on-large-networks](net-10-task-addresses-on-large-networks.md): task names and addresses fail on a large network (open).
-- [net-11-resolved-names-leak](net-11-resolved-names-leak.md): resolved names leak until no name of a large network resolves (open).
-- [net-12-copied-tunnel-key](net-12-copied-tunnel-key.md): a copied tunnel key gives a ready worker without a tunnel (open).
-- [net-13-vxlan-after-flush](net-13-vxlan-after-flush.md): any host can inject VXLAN packets after a flush of the ruleset (open).
-- [net-14-hostname-hides-names](net-14-hostname-hides-names.md): the hostname `tasks.db` hid the tasks of `db`.
-- [net-15-closed-listener](net-15-closed-listener.md): a deploy captures a port that a process has just closed (open).
-- [net-16-address-range-change](net-16-address-range-change.md): a change of the address range is incomplete (open).
-- [net-17-vxlan-source-address](net-17-vxlan-source-address.md): a VXLAN device keeps an old source address (open).
-- [net-18-virtual-address-reuse](net-18-virtual-address-reuse.md): a removed service's virtual address is reused at once (open).
-- [net-19-blocked-tunnel-of-two](net-19-blocked-tunnel-of-two.md): a blocked tunnel does not impair one of two workers (open).
-- [net-20-vxlan-on-one-machine](net-20-vxlan-on-one-machine.md): VXLAN between two workers of one machine carries no traffic (open).
-- [net-21-runtime-copy-after-downgrade](net-21-runtime-copy-after-downgrade.md): the runtime copy of the endpoints outlives a downgrade (open).
-- [net-22-ttl-during-upgrade](net-22-ttl-during-upgrade.md): a TTL in the range of the tags is refused during an upgrade (open).
-- [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
-- [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
-- [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
-- [sec-4-stated-runtime](sec-4-stated-runtime.md): one worker key turned every update of a stand-in fleet into containers.
-- [sec-5-key-constraints](sec-5-key-constraints.md): a move, a rebalance or an automatic rollback left a key's constraints.
-- [sec-6-quota-gaps](sec-6-quota-gaps.md): a key can exceed its quotas (open).
-- [sec-7-rights-of-a-removed-key](sec-7-rights-of-a-removed-key.md): rights outlast a removed key (open).
-- [sec-8-earlier-token](sec-8-earlier-token.md): an earlier token enrolled a removed worker again.
-- [sec-9-rejection-hides-value](sec-9-rejection-hides-value.md): a rejection event holds no value of an environment variable.
-- [sec-10-events-follow-name](sec-10-events-follow-name.md): a new key reads the events of a removed operator (open).
-- [sec-11-rejections-name-services](sec-11-rejections-name-services.md): rejections name other teams' services (open).
-- [sec-12-unspecified-dns-address](sec-12-unspecified-dns-address.md): `--dns 0.0.0.0` reaches the worker's loopback (open).
-- [sec-13-removal-needs-budget](sec-13-removal-needs-budget.md): an administrator without event budget cannot approve a removal (open).
-- [sec-14-streams-without-budget](sec-14-streams-without-budget.md): a deployer can flush three event streams (open).
-- [sec-15-orders-of-a-replaced-set](sec-15-orders-of-a-replaced-set.md): orders of a replaced manager set stay valid for one lease (open).
-- [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
-- [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
-- [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
-- [task-4-probe-cannot-run](task-4-probe-cannot-run.md): faults of the host failed health checks.
-- [task-5-successor-without-room](task-5-successor-without-room.md): an update stopped containers whose successors fit nowhere.
-- [task-6-outdated-lease-report](task-6-outdated-lease-report.md): an outdated report of a missing lease stopped running tasks.
-- [task-7-eviction-after-outage](task-7-eviction-after-outage.md): workers that had long returned were evicted after an outage.
-- [task-8-timeout-in-outage](task-8-timeout-in-outage.md): an outage ends the wait for a stopping task.
-- [task-9-update-during-eviction](task-9-update-during-eviction.md): an update during an eviction lost its monitoring and its rollback.
-- [task-10-rollback-monitor](task-10-rollback-monitor.md): a rollback to a revision that crashes early replaced all tasks.
-- [task-11-unproven-revision](task-11-unproven-revision.md): a revision that had worked counted as unproven.
-- [task-12-rotation-resumes-update](task-12-rotation-resumes-update.md): new registry credentials resumed a failed update.
-- [task-13-credentials-limit](task-13-credentials-limit.md): registry credentials could not be rotated after 16 versions.
-- [task-14-global-job-runs-again](task-14-global-job-runs-again.md): a completed global job ran again.
-- [task-15-completed-job-reruns](task-15-completed-job-reruns.md): a job that completed while the agent was down ran again.
-- [task-16-global-runtime](task-16-global-runtime.md): a global service got no task when it changed to containers.
-- [task-17-replica-limit](task-17-replica-limit.md): a lower maximum of replicas per worker never converged.
-- [task-18-hung-engine-hides-exit](task-18-hung-engine-hides-exit.md): a hung engine hid a dead container.
-- [task-19-blocked-mount](task-19-blocked-mount.md): a blocked mount blocked the whole worker.
-- [task-20-read-only-disk](task-20-read-only-disk.md): a worker with a read-only disk attracted tasks.
-- [task-22-health-after-agent-restart](task-22-health-after-agent-restart.md): a restarted agent forgot that a task was healthy.
-- [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed.
-- [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): a pinned task loses its reservation in the restart delay.
-- [task-25-worker-without-lease](task-25-worker-without-lease.md): a worker without a lease gets tasks while a manager is down (open).
-- [task-26-false-causes](task-26-false-causes.md): the task history named a false cause.
-- [task-27-hung-disk-hides-exit](task-27-hung-disk-hides-exit.md): a hung disk of a process worker hides a task's exit (open).
-- [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks drops the fallback (open).
-- [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials do not reach retained revisions (open).
-- [task-30-backup-service-stays-behind](task-30-backup-service-stays-behind.md): a backup service stays with its copy when its database is moved (open).
-- [task-31-down-worker-blocks-shared-volume](task-31-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
-- [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
-- [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services (open).
-- [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever (open).
-- [task-35-global-task-after-reboot](task-35-global-task-after-reboot.md): a global task without restarts stays down after a long reboot (open).
-- [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
-- [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
-- [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
-- [test-3-slow-links-on-wall-time](test-3-slow-links-on-wall-time.md): the test of a deploy on slow links depended on the machine's load.
-- [test-4-richer-histories](test-4-richer-histories.md): the generated histories lacked what broke.
-- [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
-- [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
-- [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (open).
-- [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
+- [client-26-preconditions-under-contention](client-26-preconditions-under-contention.md): simultaneous commands exhausted their attempts.
+- [client-27-stopped-job-exits-zero](client-27-stopped-job-exits-zero.md): a job that was stopped before it completed exited with 0.
+- [client-28-superseded-placement](client-28-superseded-placement.md): a superseded update of the placement exited with 0.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
-- [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down (open).
+- [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down.
 - [tool-4-upgrade-forgets-pulls](tool-4-upgrade-forgets-pulls.md): after an upgrade, a service could not restart from its own image.
-- [tool-5-unconfigured-interface](tool-5-unconfigured-interface.md): an agent's crash leaves a container without a network (open).
+- [tool-5-unconfigured-interface](tool-5-unconfigured-interface.md): an agent's crash leaves a container without a network.
 - [tool-6-two-unreadable-secrets](tool-6-two-unreadable-secrets.md): the procedure for a new recovery key took a service down.
 - [tool-7-unreadable-secret](tool-7-unreadable-secret.md): `stack deploy` called an unreadable secret unchanged.
 - [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed.
@@ -335,19 +317,46 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fires for a global service that is down (open).
 - [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
 - [tool-13-interrupted-join](tool-13-interrupted-join.md): an interrupted join lost the enrolment.
-- [tool-14-downgrade-after-drain](tool-14-downgrade-after-drain.md): a drained worker that returns to 0.2.0 starts no container (open).
-- [tool-15-raise-narrows-prefix](tool-15-raise-narrows-prefix.md): the raise narrows a prefix without an event (open).
-- [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): a manager with a hung disk stayed ready and `voting`.
+- [tool-14-downgrade-after-drain](tool-14-downgrade-after-drain.md): a drained worker that returns to 0.2.0 starts no container.
+- [tool-15-raise-narrows-prefix](tool-15-raise-narrows-prefix.md): the raise narrowed a prefix without an event.
+- [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): A manager with a hung disk stayed ready and `voting`.
 - [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage is refused if one survivor had been offline (open).
 - [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.
-- [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage fails before a new epoch has a certificate (open).
-- [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0 (open).
+- [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage failed before a new epoch had a certificate.
+- [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0 (partly fixed).
 - [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` does not resume (open).
+- [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
+- [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
+- [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
+- [sec-4-stated-runtime](sec-4-stated-runtime.md): one worker key turned every update of a stand-in fleet into containers.
+- [sec-5-key-constraints](sec-5-key-constraints.md): a move, a rebalance or an automatic rollback left a key's constraints.
+- [sec-6-quota-gaps](sec-6-quota-gaps.md): a key could exceed its quotas.
+- [sec-7-rights-of-a-removed-key](sec-7-rights-of-a-removed-key.md): rights outlasted a removed key (partly fixed).
+- [sec-8-earlier-token](sec-8-earlier-token.md): an earlier token enrolled a removed worker again.
+- [sec-9-rejection-hides-value](sec-9-rejection-hides-value.md): a rejection event holds no value of an environment variable.
+- [sec-10-events-follow-name](sec-10-events-follow-name.md): a new key read the events of a removed operator.
+- [sec-11-rejections-name-services](sec-11-rejections-name-services.md): rejections named other teams' services.
+- [sec-12-unspecified-dns-address](sec-12-unspecified-dns-address.md): `--dns 0.0.0.0` reaches the worker's loopback.
+- [sec-13-removal-needs-budget](sec-13-removal-needs-budget.md): an administrator without event budget could not approve a removal.
+- [sec-14-streams-without-budget](sec-14-streams-without-budget.md): a deployer can flush three event streams (open).
+- [sec-15-orders-of-a-replaced-set](sec-15-orders-of-a-replaced-set.md): orders of a replaced manager set stay valid for one lease (open).
+- [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
+- [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
+- [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
+- [test-3-slow-links-on-wall-time](test-3-slow-links-on-wall-time.md): the test of a deploy on slow links depended on the machine's load.
+- [test-4-richer-histories](test-4-richer-histories.md): The generated histories lacked what broke.
+- [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
+- [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
+- [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (open).
+- [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
+- [HALT-25-shared-volumes-delay-restarts](HALT-25-shared-volumes-delay-restarts.md): Services that share volumes delay other restarts (open).
+- [LOSS-32-raise-omits-drained-global-volume](LOSS-32-raise-omits-drained-global-volume.md): The raise omits a global service's volume on a drained worker (open).
+- [LOSS-33-raise-leaves-stopped-volume-unconfirmed](LOSS-33-raise-leaves-stopped-volume-unconfirmed.md): The raise leaves a stopped service's volume unconfirmed (open).
 - [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
 - [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
 - [client-targets-of-removed-service](client-targets-of-removed-service.md): Prometheus kept the targets of a removed service.
-- [process-orphaned-secrets](process-orphaned-secrets.md): secrets of a process that never started stayed in memory.
-- [pull-queue-message-lost](pull-queue-message-lost.md): a pull in the engine's queue timed out.
+- [process-orphaned-secrets](process-orphaned-secrets.md): Secrets of a process that never started stayed in memory.
+- [pull-queue-message-lost](pull-queue-message-lost.md): A pull in the engine's queue timed out.
 
 ## Old terms and paths
 

@@ -1,13 +1,11 @@
-# CLIENT-22: `service rm` waits for whichever service has the name (open)
+# CLIENT-22: `service rm` waited for whichever service had the name
 
-Found by an independent tester of the core (a model).
+Found by an independent tester of the core (a model). If a service was created while `service rm` waited for one of the same name, the removal exited with
+0 while the old task ran, or with 6 after it had stopped.
 
-**Trigger.** A service is created while `service rm` waits for one of the same name.
+**Cause.** `ObserveRemoval` watched tasks by the service's name, and the query prefers the live service.
 
-**Effect.** Exit code 0 while the old task runs, or 6 after it has stopped.
+**Fix.** From feature level 4, the result lists the IDs of the removed services, and the wait selects tasks by that ID. `stack rm` and `stack deploy
+--prune` use the same wait.
 
-**Cause.** `ObserveRemoval` watches tasks by the service's name, and the query prefers the live service.
-
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `operations/removal-waits-for-new-service.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestTasksOfARemovedServiceAreSelectedByID`.

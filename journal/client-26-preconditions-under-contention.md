@@ -1,14 +1,11 @@
-# CLIENT-26: simultaneous commands exhaust their attempts (open)
+# CLIENT-26: simultaneous commands exhausted their attempts
 
-Found by an independent tester of the clients and rollouts (a model).
+Found by an independent tester of the clients and rollouts (a model). Of 16 simultaneous deploys of one stack 2 exited with 3, and of 16 label updates of
+one secret 4.
 
-**Trigger.** Many simultaneous deploys of one stack, or label updates of one secret.
+**Cause.** Each attempt has [preconditions](loss-16-preconditions.md) that a concurrent command breaks. The competitors retried at once, so one won each
+round, and each stopped after 10 rounds.
 
-**Effect.** Some exit with 3 after 10 attempts.
+**Fix.** The attempts have a random, exponentially growing delay, and end after 5 minutes instead of after a count.
 
-**Cause.** Each attempt has [preconditions](loss-16-preconditions.md) that a concurrent command breaks. Of 16 simultaneous deploys 2 failed, and of 16
-label updates 4.
-
-**Not fixed yet.** No fix was attempted.
-
-**Test.** No script shows it: seen once, and no script was kept.
+**Test.** `TestEverySimultaneousCommandApplies`, with 100 competitors in virtual time.

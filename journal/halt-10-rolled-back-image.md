@@ -16,3 +16,5 @@ an ordinary restart while one manager is down, in which commits must resume. It 
 **Tests.** `TestStartupCheckNeedsTwoPeersAtOnce` and `TestPeerThatMissedTheStartupCheckStillExposesAStaleJournal` in the simulator.
 
 **Cost.** None: a manager that reaches fewer than two peers could not commit before either.
+
+**Expected failure.** `TestRolledBackManagerSignsNothingWhileItsOnlyWitnessIsUnreachable` shows the conflicting votes.

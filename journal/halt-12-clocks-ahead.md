@@ -1,4 +1,4 @@
-# HALT-12: two clocks that were ahead stop the cluster (open)
+# HALT-12: two clocks that were ahead stop the cluster
 
 Found by an independent tester of the hosts (a model).
 
@@ -9,6 +9,15 @@ Found by an independent tester of the hosts (a model).
 **Cause.** Cluster time never goes back. Clients date their sessions by the managers' clocks, so the state takes each session for expired, and the
 orchestrator's clock stands still.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** A manager whose wall clock is behind cluster time continues from cluster time, at 90% of the rate of its monotonic clock, until the wall clock has
+caught up (`slewedClock`). Reports, clients and workers all get that time, so sessions are valid and timers fire. The manager logs a lead above a minute.
+One faulty manager gains nothing: an honest clock has reached every committed time, and the lower rate keeps errors from adding up. The state machine is
+unchanged, so the fix holds at every feature level.
 
-**Test.** `TestKnownIssues` expects `hosts/corrected-clocks-stop-the-cluster.py` in `internal/e2e/knownissues/testdata` to fail.
+Not chosen: setting cluster time back would revive expired sessions, whose commands could then apply twice, and would break the order of events by time.
+A limit on each step would leave cluster time behind after every outage.
+
+**Test.** `TestClusterTimeContinuesAfterTwoClocksAreSetBack`.
+
+**Cost.** The lead lasts ten times as long as the jump. Meanwhile event times are ahead, timers take 11% longer, and an operator's expiry, which the CLI
+computes from its own clock, comes early by the lead. Operators, join tokens and proposals that the jump has expired stay expired.

@@ -22,3 +22,5 @@ before, and have 15, 27 and 31, where the limit is 39.
 and so get an honest leader deposed at 0.1% loss, with large commands, or with a full pool quota.
 
 **Cost.** Stalls that recur less often than once in a term depose a few more leaders.
+
+**Expected failure.** `TestSecondedFalseAlarmsGiveTheFaultyManagerNoLongerTimeout` shows a stall of 4 s after seconded false alarms.

@@ -26,3 +26,5 @@ such commands out of blocks: a leader of an earlier release still proposes them,
 `TestReplayAtLevel2FindsTheChargeOfEachBlock` cover the counts and the replay.
 
 **Cost.** The log is replayed once more for each such block of 0.3.0 in it. A malformed command is decoded once more for each earlier level.
+
+**Expected failure.** `TestLiveBlockAtLevel2HasTheStateHashOfTheThirdRelease` shows the two state hashes of a live block.

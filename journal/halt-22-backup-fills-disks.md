@@ -1,4 +1,4 @@
-# HALT-22: a finished backup fills the managers' disks (open)
+# HALT-22: a finished backup fills the managers' disks
 
 Found by an independent tester of the operator's tools (a model).
 
@@ -8,6 +8,10 @@ Found by an independent tester of the operator's tools (a model).
 
 **Cause.** All four managers write the backup's file without a check of free space, and keep it for `backupDuration`.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** A backup writes no file on a manager. The state is immutable, so the manager encodes it once for the digest, and again while the client reads.
+A check of free space was not chosen: it would refuse the backup just when the disks are about to fail.
 
-**Test.** `TestKnownIssues` expects `operations/backup-fills-manager-disks.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestBackupServesAnyOffsetWithoutAWritableDirectory`.
+
+**Cost.** The two managers that send the snapshot encode it twice. Every manager holds that state in memory until a minute after the last request, which
+costs what has changed since. A request for an earlier offset encodes the snapshot from its start, and is charged to the key.

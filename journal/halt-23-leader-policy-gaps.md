@@ -12,4 +12,4 @@ followers.
 
 **Not fixed yet.** No fix was attempted.
 
-**Test.** No script shows it: reported by a review, and not reproduced on this code.
+**Expected failure.** `TestLeaderThatFillsItsBlocksIsTimedForACensoredCommand` shows the case of full blocks. The others were not reproduced.

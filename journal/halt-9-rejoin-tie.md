@@ -38,3 +38,5 @@ The stored strategies of the faulty manager never claim to be unavailable, so th
 
 **New seeds,** with this and all other changes to consensus for feature level 4: 20,000 random schedules, 20,000 more with `smalllimits`, 3,000 composed ones and
 2,000 paced ones, from seed 91,000,000 on, without a failure.
+
+**Expected failure.** `TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal` shows the first of the remaining cases.

@@ -1,4 +1,4 @@
-# LOSS-13: a prune in the restart delay deleted a volume
+# LOSS-13: a prune in the restart delay deleted a volume (partly fixed)
 
 **Found by:** an independent tester of earlier leads (a model).
 
@@ -14,6 +14,14 @@ not mounted.
 **Test:** `TestCrashedContainerKeepsItsVolumesInUseUntilItsSuccessorHasThem`, `TestVolumeThatHasHeldDataIsNotCreatedAgain` and
 `TestDriverGetsTheVolumeMasksOfTheAssignment`.
 
-**Cost and limits:** `docker system prune --volumes` removes the exited container first, and a stopped service has none. The engine has no other way
-to hold a volume, so the data is then lost, but the task no longer starts empty. `docker volume rm` can report a volume as in use for 5 minutes after
-a crash.
+**Second fix:** `docker system prune --volumes` removes the exited container first, and a stopped service has none. But the engine skips every volume
+that has a driver option. The driver therefore creates a volume with `size=0`, which sets no quota, unless the volume is disposable. A running container
+for each volume would also hold it, but would need an image, and block `docker volume rm`. `TestDockerPruneDeletesOnlyDisposableVolumes` shows the fix on
+a real engine, also after its restart.
+
+**Cost:** Only `docker volume rm` removes such a volume, and `docker system df` omits it. An agent of 0.3.0 or earlier refuses it because of its option,
+unless the mount is `external`. `docker volume rm` can report a volume as in use for 5 minutes after a crash.
+
+**What remains:** The engine cannot add an option to an existing volume. Creating it again around its data would need writes in the engine's own directory,
+where a crash loses that data. A prune thus still deletes the unused volumes of earlier releases, and those created by hand, but the task does not start
+empty. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.

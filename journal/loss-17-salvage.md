@@ -23,3 +23,7 @@ then has the commands of both. If two of them conflict, the second is rejected, 
 
 **Cost.** `BackupRequest` and `BackupReply` have new fields. The file format is the same, but a salvage's state may be past its checkpoint. The managers of a
 salvage must be able to reach each other, and while a journal is missing, a faulty manager can make the salvage fail until it is stopped.
+
+**Why the rest has no fix.** Each surviving follower has voted for one branch. The lost journal held a vote for either, and the faulty leader may have
+completed that certificate for a client alone. The survivors' disks are the same in both cases, and no state has the results of both conflicting commands.
+Only that client's receipt could decide, and a salvage takes none. `TestSalvageOfAForkKeepsTheAcknowledgedOfTwoConflictingCommands` is expected to fail.

@@ -15,3 +15,6 @@ reboot.
 
 **Cost and limits:** The first start after a move or a change of the host name takes 3 s longer. A copy still wins while the original is cut off,
 since that looks like a move, and the race remains for a copy on a machine with the same name and ID.
+
+**What remains:** A displaced agent gets no certificate that would let it stop its tasks. Serving it one is a change of the protocol, which was not attempted.
+`TestAgentThatACopyHasDisplacedLeavesNoTaskRunning` is expected to fail.

@@ -1,13 +1,20 @@
-# LOSS-27: the data in an image's `VOLUME` path is removed with its task (open)
+# LOSS-27: the data in an image's `VOLUME` path is removed with its task (partly fixed)
 
-Found by a developer (a model), by reading the code.
+**Found by:** a developer (a model), by reading the code.
 
-**Trigger.** A task writes to a path that its image declares with `VOLUME`.
+**How it showed:** A database without a mount started empty after each crash and update.
 
-**Effect.** The data is removed with the task.
+**Cause:** The engine creates an anonymous volume for the path, which belongs to one task. The managers cannot see the image's paths.
 
-**Cause.** The engine creates an anonymous volume for the path, which belongs to one task.
+**Fix:** The command line and the gateway read the paths when they resolve the image, and mount a named volume for each slot there.
+[unsafe-defaults.md](unsafe-defaults.md) compares the options. Paths in `/tmp`, `/run` and `/var/cache` get none, since stateless servers often declare
+them. A volume stays in the spec even if a later image lacks its path.
 
-**Not fixed yet.** No fix was attempted.
+**Test:** `TestVolumesOfAnImageAreProtected`, and `TestDataAtAVolumePathOfTheImageOutlastsItsTask` on a real engine.
 
-**Test.** No script shows it: documented behavior, for which no script was written.
+**Cost:** Such a replica is pinned: it blocks a drain, waits for a worker that is down and updates stop-first, until the path is declared disposable. Its
+volume outlasts the service. Each new image costs the client one pull of its manifest and configuration.
+
+**What remains:** A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
+slot. An existing service gets its volume with its next image, because adding a mount replaces the task, and would itself lose the data.
+`TestVolumesOfAnUnresolvedImageAreProtected` is expected to fail.

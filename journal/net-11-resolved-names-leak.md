@@ -1,4 +1,4 @@
-# NET-11: resolved names leak until no name of a large network resolves (open)
+# NET-11: resolved names leak until no name of a large network resolves (partly fixed)
 
 Found by an independent tester of the service networks (a model).
 
@@ -9,6 +9,12 @@ Found by an independent tester of the service networks (a model).
 **Cause.** The requests for names of small networks are never removed, and the resolver stops at 2,048. [key-shares.md](key-shares.md) describes the
 stale endpoints.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The agent removes the request for a name that a small network no longer has, and the oldest others once fewer than 256 of the 2,048 are free. Large networks share the
+1,024 subscriptions evenly. The resolver is unchanged, so this also holds with one that 0.3.0 has started.
 
-**Test.** `TestKnownIssues` expects `networks/resolved-names-exhaust-subscriptions.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestRequestsOfOtherNetworksLeaveRoomForANewName`.
+
+**Cost.** If a network becomes large after such a removal, a client that kept the address must resolve the name again.
+
+**Still open.** A poll holds a random part of the selections beyond 2,048 or 64 KiB, and a worker follows at most 4,096. The worker does not know tenants, so it cannot share
+polls among them. `TestNetworksOfOneTenantDoNotDelayThoseOfAnother` is expected to fail.

@@ -1,4 +1,4 @@
-# NET-15: a deploy captures a port that a process has just closed (open)
+# NET-15: a deploy captures a port that a process has just closed
 
 Found by an independent tester of the service networks (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester of the service networks (a model).
 
 **Cause.** The agent tracks listeners only while some port is published, and only in memory.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The agent lists the listeners at every check of the host, and keeps them in the router's runtime directory for the next agent.
 
-**Test.** `TestKnownIssues` expects `networks/deploy-captures-restarting-listener.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestListenerIsRememberedWithoutAPublishedPortAndAcrossARestart`.
+
+**Cost.** Four netlink dumps and a small file in memory every 0.8 s. A service that replaces a process of the machine gets its port only after 30 s, as documented.

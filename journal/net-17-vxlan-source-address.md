@@ -1,4 +1,4 @@
-# NET-17: a VXLAN device keeps an old source address (open)
+# NET-17: a VXLAN device keeps an old source address
 
 Found by an independent tester of the hosts (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester of the hosts (a model).
 
 **Cause.** Only the peers' names are resolved again after a failed probe. The worker's own is resolved hourly.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** While any peer is unreachable, the worker resolves its own name again too, at the same intervals.
 
-**Test.** `TestKnownIssues` expects `hosts/vxlan-keeps-old-source-address.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestOwnNameIsResolvedAgainWhileAPeerIsUnreachable`.
+
+**Cost.** At most one more lookup in 30 s.

@@ -1,4 +1,4 @@
-# NET-18: a removed service's virtual address is reused at once (open)
+# NET-18: a removed service's virtual address is reused at once
 
 Found by an independent tester of the service networks (a model).
 
@@ -8,6 +8,9 @@ Found by an independent tester of the service networks (a model).
 
 **Cause.** The allocator gives the address that was freed last to the next new service.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** At feature level 4, the sequence number of services is also the cursor over their 131,072 indexes, and skips those in use. It needs no new stored field.
 
-**Test.** `TestKnownIssues` expects `networks/virtual-address-is-reused-at-once.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestVirtualAddressIsReusedOnlyAfterAllOthers`.
+
+**Cost.** A service that is removed and created again gets another address, so its clients must resolve its name again. The table of services becomes sparse. After 131,072
+creations, the cursor can reach an old service's index soon after that one's removal.

@@ -10,4 +10,4 @@ Found by a developer (a model), in a test of `internal/worker/network/overlay`.
 
 **Not fixed yet.** No fix was attempted.
 
-**Test.** No script shows it: seen in a package test with TUNNEL_KIND_VXLAN in tags_test.go, and not on the programs.
+**Test.** `TestVXLANConnectsTwoWorkersOfOneMachine` is expected to fail.

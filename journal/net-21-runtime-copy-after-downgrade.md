@@ -1,4 +1,4 @@
-# NET-21: the runtime copy of the endpoints outlives a downgrade (open)
+# NET-21: the runtime copy of the endpoints outlives a downgrade
 
 Found by an independent tester of the service networks (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester of the service networks (a model).
 
 **Cause.** The agent prefers its runtime copy without comparing it with the durable file, which is the only one that 0.3.0 updates.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The agent loads both files, and uses the one with the higher position. A file of the current cluster is newer than one of the cluster before a restore.
 
-**Test.** `TestKnownIssues` expects `networks/runtime-copy-outlives-downgrade.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestRestartPrefersADurableFileThatAnEarlierReleaseHasUpdated`.
+
+**Cost.** A start verifies two files instead of one.

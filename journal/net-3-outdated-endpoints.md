@@ -28,3 +28,5 @@ task. A worker checks its connections to its own tasks too. Task IDs are not reu
   would mix the fragments of different datagrams. So such a datagram still passes for 1 in 90 reused addresses.
 - The tag is not secret. A deployer who creates millions of tasks, or 46,000 for UDP, can get a matching one while a worker is outdated.
 - A worker of release 0.3.0 writes no tag, and its packets pass as before, unless their TTL is in the range of the tags.
+
+**Still open.** `TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL` shows the remainder, and is expected to fail.

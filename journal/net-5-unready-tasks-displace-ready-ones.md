@@ -16,3 +16,5 @@ the best class. Ingress ports have no further leaves, because that release would
 **Tests.** `TestEveryWorkerReceivesTheServingTasksOfALargeService`, `TestLeavesOfALargeServiceAreMerged`.
 
 **Cost.** A worker receives up to 256 endpoints of a service that is changing, instead of 64. More than 64 tasks with one `hostname` still share one trie.
+
+**Still open.** `TestEveryWorkerReceivesAServingTaskOfASharedHostname` shows the remainder, and is expected to fail.

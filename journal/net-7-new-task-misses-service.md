@@ -8,8 +8,8 @@ Found by an independent tester of the service networks (a model).
 
 **Fix.** A new task asks for copies of its networks that are at least as new as the worker's assignment, while the engine creates its container. The query has no digest,
 so a manager responds even without a change. The gate opens once the copies are applied, or after 2.5 s, so that a lost quorum blocks no start.
+On a network with over 256 names, this includes the names that the worker has fetched as nonexistent.
 
-**Tests.** `TestRefreshWaitsForACopyAsNewAsTheAssignment`, `TestNewTaskWaitsForACurrentCopyOfItsNetwork`.
+**Tests.** `TestRefreshWaitsForACopyAsNewAsTheAssignment`, `TestNewTaskWaitsForACurrentCopyOfItsNetwork`, `TestRefreshOfANetworkIncludesItsAbsentNames`.
 
-**Cost.** One more directory request for each start, or for each batch of starts. On a network with over 256 names, a name that the worker has already fetched as
-nonexistent still follows with the next poll.
+**Cost.** One more directory request for each start, or for each batch of starts.

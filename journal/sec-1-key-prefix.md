@@ -14,3 +14,5 @@ their format, so workers of release 0.3.0 read them.
 
 **Cost.** Beside 2,000 container workers, one in two million honest joins is refused, and needs a new key. A stand-in that later states the container runtime is not
 checked for 4 bytes, which matters only with VXLAN.
+
+**Still open.** `TestChangeOfRuntimeDoesNotDuplicateAMACAddress` shows the remainder, and is expected to fail.

@@ -1,13 +1,12 @@
-# SEC-10: a new key reads the events of a removed operator (open)
+# SEC-10: a new key read the events of a removed operator
 
-Found by an independent tester of access control (a model).
+Found by an independent tester of access control (a model). A key with a prefix that got the name of a removed operator read that operator's events.
 
-**Trigger.** A new key gets the name of a removed operator.
+**Cause.** Events name their signer, and the filter compared only that name.
 
-**Effect.** It reads that operator's events.
+**Fix.** From feature level 4, an operator with a prefix records the event count at which it was added, and owns only later events. The raise sets that
+count for existing operators.
 
-**Cause.** The filter of events compares operators' names, not their keys.
+**Test.** `TestNewKeyDoesNotReadTheEventsOfItsName`.
 
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `access/events-follow-operator-name.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Cost.** After the raise, a key no longer sees its own earlier events outside its prefix, which are rejections and cancellations.

@@ -1,13 +1,10 @@
-# SEC-11: rejections name other teams' services (open)
+# SEC-11: rejections named other teams' services
 
-Found by an independent tester of access control (a model).
+Found by an independent tester of access control (a model). A key with a prefix published a port of another team's service, and the rejection named that
+service. So did the removal and the write of a secret that such a service uses.
 
-**Trigger.** A command conflicts with another team's service.
+**Cause.** The error for a conflict names the owner, and the code that builds it knows no signer.
 
-**Effect.** The rejection names that service.
+**Fix.** From feature level 4, each operation's error passes through one function that removes the names of services outside the signer's prefix.
 
-**Cause.** The error for a conflict names the owner, whatever the signer's prefix is.
-
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `access/rejections-name-foreign-objects.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestRejectionNamesNoServiceOutsideThePrefix`.

@@ -1,4 +1,4 @@
-# SEC-12: `--dns 0.0.0.0` reaches the worker's loopback (open)
+# SEC-12: `--dns 0.0.0.0` reaches the worker's loopback
 
 Found by an independent tester of access control (a model).
 
@@ -8,6 +8,9 @@ Found by an independent tester of access control (a model).
 
 **Cause.** The driver tests only `IsLoopback`, and the resolver forwards from the worker's namespace.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** An unspecified address, in any notation, counts as loopback, so the task itself asks that server. The router also drops such a server from the settings of a container that
+0.3.0 has started.
 
-**Test.** `TestKnownIssues` expects `access/dns-setting-reaches-host-loopback.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestResolverDoesNotForwardToAnUnspecifiedAddress`.
+
+**Cost.** None.

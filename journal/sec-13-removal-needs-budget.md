@@ -1,13 +1,11 @@
-# SEC-13: an administrator without event budget cannot approve a removal (open)
+# SEC-13: an administrator without event budget could not approve a removal
 
-Found by a developer (a model), and reproduced by an independent tester (a model).
+Found by a developer (a model), and reproduced by an independent tester (a model). An administrator that had exhausted its budget of `access` events could
+neither propose nor approve a removal.
 
-**Trigger.** An administrator has exhausted its budget of `access` events.
+**Cause.** A removal was exempt from the budget, but the proposal that holds it was not.
 
-**Effect.** It cannot propose or approve a removal.
+**Fix.** From feature level 4, a proposal that only removes or suspends keys, and its approval, need no budget. Their events stay bounded: an administrator
+has at most 32 open proposals, and a withdrawal needs a budget.
 
-**Cause.** Proposals and approvals need budget in the stream `access`, even those of a removal.
-
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `access/removal-needs-access-budget.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestRemovalIsProposedAndApprovedWithoutEventBudget`.

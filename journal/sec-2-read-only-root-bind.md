@@ -18,3 +18,7 @@ directory would have left later disks writable.
 **Cost and limits:** A container no longer sees a disk that is mounted after its start. One that reads `/proc` or `/run` through a bind of `/` needs a
 mount and a grant for that path. Other sockets in a read-only mount can still be used, since Linux has no mount option against that. Running
 containers keep their mounts until they are replaced.
+
+**What remains:** A grant for `/proc` or `/run` itself. Requiring `bind:` for them would also allow a writable `/proc`, and hiding their content would break
+the programs that mount them.
+`TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers` is expected to fail.

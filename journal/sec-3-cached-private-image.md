@@ -17,3 +17,6 @@ registry, the agent downloads them and compares their hashes. Refusing such imag
 **Cost and limits:** An image that was pulled by hand no longer starts for a new service while its registry is down; one from `docker load` does.
 Shared layers are downloaded once more. The containerd image store may not record whether an image was pulled or built. Such an image still runs while
 its registry is unreachable, because local builds would otherwise never run.
+
+**What remains:** Without that record, the agent cannot tell such an image from a local build.
+`TestPulledImageOfTheContainerdStoreNeedsItsRegistry` is expected to fail.

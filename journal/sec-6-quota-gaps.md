@@ -1,15 +1,14 @@
-# SEC-6: a key can exceed its quotas (open)
+# SEC-6: a key could exceed its quotas
 
-Found by an independent tester of access control (a model).
+Found by an independent tester of access control (a model), with a start-first update that never finished, with large labels of secrets, and with a deploy
+before any worker had joined.
 
-**Trigger.** A start-first update, large labels of secrets, or a deploy before any worker has joined.
+**Cause.** The usage counted the larger of the old and the new reservation, although both are held, and only the ciphertexts of secrets. The default quota
+is a share of the workers' capacity, and 0 meant none.
 
-**Effect.** A key exceeds its quota.
+**Fix.** From feature level 4, one batch of an unfinished start-first rollout counts twice, labels count in the key's and the cluster's bytes of secrets,
+and the default quota without workers allows no reservation.
 
-**Cause.** The usage counts the larger of the old and the new reservation, although both are held, and only the ciphertexts of secrets. The default
-quota is a share of the workers' capacity, and is absent without workers.
+**Test.** `TestQuotaCountsTheSecondTasksOfAStartFirstUpdate`, `TestQuotaCountsTheLabelsOfSecrets`, `TestDefaultQuotaAllowsNoReservationWithoutWorkers`.
 
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `access/start-first-doubles-quota.sh`, `access/secret-labels-escape-quota.sh`, `access/quota-without-workers.sh`
-in `internal/e2e/knownissues/testdata` to fail.
+**Cost.** A start-first update needs room for one batch in the quota, also when the write of a secret starts it.

@@ -13,3 +13,7 @@ events. The supervisor allocates its exit file before the start, and overwrites 
 
 **Cost and limits:** The engine keeps 256 events, in memory. Without the event nothing on the machine has the exit code, and the task fails with `the
 container was removed from the engine`. A copy-on-write file system may still refuse the overwrite.
+
+**What remains:** The engine stores the same state for a job that has completed and for one that exited with 0 at its shutdown. Telling them apart needs a
+process that outlives the agent, which was not attempted.
+`TestCompletionWithoutAnAgentOutlastsARestartOfTheEngine` is expected to fail.

@@ -15,3 +15,6 @@ restart.
 
 **Cost and limits:** A new task no longer fails after 30 s without an engine, but waits. A container on the host's network still fails if the engine
 exits during the start request, because it may have run.
+
+**What remains:** A gate for containers on the host's network should fix it, and was not attempted.
+`TestInterruptedStartOnTheHostNetworkIsNoFailure` is expected to fail.

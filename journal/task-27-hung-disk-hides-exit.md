@@ -1,13 +1,17 @@
-# TASK-27: a hung disk of a process worker hides a task's exit (open)
+# TASK-27: a hung disk of a process worker hid a task's exit
 
-Found by an independent tester of the operator's tools (a model).
+**Found by:** an independent tester of the operator's tools (a model).
 
-**Trigger.** The disk of a process worker blocks writes.
+**How it showed:** With the worker's file system frozen, a dead task stayed `1/1` and was not replaced.
 
-**Effect.** A dead task stays `1/1` and is not replaced.
+**Cause:** The supervisor wrote its exit file before it exited, and the driver wrote its ledger, under its mutex, before it reported the exit.
 
-**Cause.** The process driver writes its ledger before it reports an exit, and reports no problem of its disk.
+**Fix:** A supervisor that still runs 3 s after its command appends the status to its record in memory, which the driver reads every 2 s. The driver waits
+at most 1 s for writes whose loss is safe. After a write has blocked for 10 s, it reports the condition of a missing engine, so that unstarted tasks go
+elsewhere. A start that was blocked that long returns to the agent, which checks its assignment again. Ending the heartbeats instead would have replaced
+the healthy tasks too, at every long freeze for a snapshot.
 
-**Not fixed yet.** No fix was attempted.
+**Test:** `TestExitIsReportedWhileTheSupervisorWaitsForTheDisk` and `TestBlockedWritesDelayTheDriverOnlyOnce`.
 
-**Test.** `TestKnownIssues` expects `operations/hung-worker-disk-hides-exit.py` in `internal/e2e/knownissues/testdata` to fail.
+**Cost and limits:** One read for each command every 2 s. The condition's message speaks of an engine, and only the worker's problem names the disk.
+A supervisor of an earlier release still hides its exit.

@@ -1,4 +1,4 @@
-# TOOL-14: a drained worker that returns to 0.2.0 starts no container (open)
+# TOOL-14: a drained worker that returns to 0.2.0 starts no container
 
 Found by an independent tester of operations (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester of operations (a model).
 
 **Cause.** The router's namespace and its VXLAN device outlive the agent, and a drain does not remove them.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** An agent that exits removes its router if it has no container, and the cluster has no tunnel key for it, as is the case below feature level 3.
 
-**Test.** `TestKnownIssues` expects `operations/worker-downgrade-after-drain.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestOnlyAnUnusedRouterOfLevel2IsRemoved`.
+
+**Cost.** At level 2, a worker without containers serves no ingress port while its agent is stopped. A killed agent still leaves the router.

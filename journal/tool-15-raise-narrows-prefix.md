@@ -1,13 +1,11 @@
-# TOOL-15: the raise narrows a prefix without an event (open)
+# TOOL-15: the raise narrowed a prefix without an event
 
-Found by an independent tester of operations (a model).
+Found by an independent tester of operations (a model). The raise from level 2 took a volume and a network out of a key's prefix. No event said so, and the
+key's next deploy was denied.
 
-**Trigger.** The raise from level 2 takes a volume or network out of a key's prefix.
+**Cause.** `findPartialMatch` looked only at services and secrets.
 
-**Effect.** No event says so, and the key's next deploy is denied.
+**Fix.** A raise to level 4 also looks at the volumes and networks of the key's services. A raise to exactly level 3 is released behavior, whose events are
+in the state hash, and cannot change.
 
-**Cause.** `findPartialMatch` looks only at services and secrets.
-
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `operations/raise-narrows-prefix-silently.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestRaiseReportsANetworkThatLeavesAPrefix`.

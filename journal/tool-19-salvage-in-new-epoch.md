@@ -1,15 +1,13 @@
-# TOOL-19: a salvage fails before a new epoch has a certificate (open)
+# TOOL-19: a salvage failed before a new epoch had a certificate
 
-Found by an independent tester of consensus (a model).
+Found by a developer (a model) by reading the code, and reproduced by an independent tester of the consensus (a model): two managers were lost between a
+reconfiguration and the new epoch's first commit, and every salvage from the two intact ones failed.
 
-**Trigger.** Two managers are lost between a replacement and the new epoch's first commit.
+**Cause.** A backup's proof had to be of the current epoch, but the highest certificate was the one that ended the previous epoch. Without votes in the
+new epoch, the salvage also named that certificate's block, which the new epoch's consensus cannot look up.
 
-**Effect.** Every salvage fails.
+**Fix.** A backup may have the certificate that began its epoch, and a salvage of that state names only its height.
 
-**Cause.** The proof is verified against the current manager set, but the highest certificate ended the previous epoch. Without votes, the salvage
-also names a block of the old epoch, which the new core does not know.
+**Test.** `TestBackupProofMayBeTheEndOfThePreviousEpoch`, `TestSalvageAtTheEndOfAnEpochNamesOnlyItsHeight`.
 
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `operations/salvage-after-reconfiguration.py`, `operations/salvage-after-reconfiguration-with-vote.py` in
-`internal/e2e/knownissues/testdata` to fail.
+**Cost.** Earlier releases cannot read such a backup.

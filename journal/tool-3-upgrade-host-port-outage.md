@@ -1,4 +1,4 @@
-# TOOL-3: the upgrade from 0.2.0 takes a host-mode port down (open)
+# TOOL-3: the upgrade from 0.2.0 takes a host-mode port down
 
 Found by an independent tester of operations (a model).
 
@@ -9,6 +9,8 @@ Found by an independent tester of operations (a model).
 **Cause.** The agent ignores the engine's own listener only while the old container exists. It then takes it for a process of the machine for
 `listenerHoldTime`.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The agent no longer remembers a listener on the port of such a container.
 
-**Test.** `TestKnownIssues` expects `operations/upgrade-host-port-outage.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestListenerOfTheEngineDoesNotHoldAHostPort`.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# TOOL-5: an agent's crash leaves a container without a network (open)
+# TOOL-5: an agent's crash leaves a container without a network
 
 Found by an independent tester of operations (a model).
 
@@ -8,6 +8,8 @@ Found by an independent tester of operations (a model).
 
 **Cause.** `repairTask` takes an existing veth device for a configured one.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The router's end of the pair is set up only after the container's end is complete, so `repairTask` replaces a pair whose end is down.
 
-**Test.** `TestKnownIssues` expects `operations/upgrade-crash-leaves-container-offline.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestRepairCompletesAnInterfaceThatACrashHasLeftUnconfigured`.
+
+**Cost.** A pair that someone has set down is replaced too. The container keeps its address.

@@ -30,10 +30,7 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 	if err != nil || strings.Contains(image, "@") {
 		return image, err
 	}
-	options := []remote.Option{
-		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(registry.RequireTLS(remote.DefaultTransport)),
-		remote.WithRetryStatusCodes(retriedStatuses...),
-	}
+	options := listRemoteOptions(ctx)
 	// HEAD does not count against pull limits, but its errors have no text, and a registry may omit the digest.
 	descriptor, err := remote.Head(location, options...)
 	if err != nil {
@@ -48,6 +45,13 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 		return "", err
 	}
 	return pinned, nil
+}
+
+func listRemoteOptions(ctx context.Context) []remote.Option {
+	return []remote.Option{
+		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(registry.RequireTLS(remote.DefaultTransport)),
+		remote.WithRetryStatusCodes(retriedStatuses...),
+	}
 }
 
 // LoadCredentials returns this user's credentials for the registry of image, as the value of a secret for

@@ -119,5 +119,9 @@ func (m *Manager) offerKeys() (*api.KeyOffer, error) {
 		return nil, err
 	}
 	signature := status.Keys.Signing.Sign(managers.Scope(certificate.DomainKeyOffer), certificate.EncodeManager(next.Identity))
-	return &api.KeyOffer{Manager: next.Identity, Signature: signature}, nil
+	offer := &api.KeyOffer{Manager: next.Identity, Signature: signature}
+	if !committed.IsBelowLevel4() {
+		offer.PossessionProof = next.Signing.ProvePossession(managers.ClusterID(), status.Keys.Signing.Public())
+	}
+	return offer, nil
 }

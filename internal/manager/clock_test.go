@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager"
@@ -57,4 +60,40 @@ func TestManagersWithSkewedClocksExecuteAndReplayTheSameHashes(t *testing.T) {
 		member.Start()
 	}
 	waitForEqualHashes()
+}
+
+func TestClusterTimeContinuesAfterTwoClocksAreSetBack(t *testing.T) {
+	if !testcluster.HasVirtualTime {
+		t.Skip("scripts/test runs this test without the race detector")
+	}
+	t.Parallel()
+	for _, jump := range []time.Duration{3 * time.Second, 8 * time.Hour} {
+		t.Run(jump.String(), func(t *testing.T) {
+			testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+				var offset atomic.Int64
+				cluster := start(testcluster.Options{ConfigureManager: func(index int, config *manager.Config) {
+					if index < 2 {
+						config.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+					}
+				}})
+				measureLeadMs := func() int64 {
+					info, err := cluster.Client.GetCluster(t.Context())
+					require.NoError(t, err)
+					return info.TimeMs - time.Now().UnixMilli()
+				}
+				offset.Store(int64(jump))
+				time.Sleep(time.Second)
+				require.InDelta(t, jump.Milliseconds(), measureLeadMs(), 500)
+				offset.Store(0)
+				for _, member := range cluster.Managers[1:3] {
+					member.Start()
+					member.WaitUntilReady()
+				}
+				leadMs := measureLeadMs()
+				time.Sleep(40 * time.Second)
+				require.InDelta(t, max(0, leadMs-4000), measureLeadMs(), 500, "the lead falls by a tenth of the elapsed time")
+				cluster.Apply(newDeployOperation(0))
+			})
+		})
+	}
 }

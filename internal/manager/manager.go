@@ -49,7 +49,9 @@ type Config struct {
 	Listener net.Listener
 	Network  transport.Network
 	Logger   *slog.Logger
-	// Now is the wall clock that the manager reports. Timeouts do not use it. Default: time.Now.
+	// GetWallTime is the host's clock. Default: time.Now.
+	GetWallTime func() time.Time
+	// Now is the time that the manager reports. Timeouts do not use it. Default: GetWallTime, corrected by slewedClock.
 	Now func() time.Time
 	// Metrics is optional.
 	Metrics prometheus.Registerer
@@ -108,8 +110,8 @@ type Manager struct {
 
 // New opens the manager's directories. Only one manager can have a key directory open.
 func New(config Config) (*Manager, error) {
-	if config.Now == nil {
-		config.Now = time.Now
+	if config.GetWallTime == nil {
+		config.GetWallTime = time.Now
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -145,7 +147,10 @@ func New(config Config) (*Manager, error) {
 		statusSignal:  wait.NewSignal(),
 	}
 	m.resources = newResources(m.throttling)
-	m.pool.SetClock(config.Now)
+	if config.Now == nil {
+		m.config.Now = (&slewedClock{getWallTime: config.GetWallTime, getClusterTimeMs: m.getClusterTimeMs, logger: config.Logger}).getTime
+	}
+	m.pool.SetClock(m.config.Now)
 	m.pool.SetForwardingBudget(m.resources.admitCopy)
 	m.metrics = newMetrics(m)
 	m.replica, err = replica.New(replica.Config{
@@ -182,7 +187,7 @@ func (m *Manager) createComponents() {
 		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes, Logger: m.config.Logger,
 	}
 	m.queries = query.NewServer(query.Config{
-		States: m.states, Freshness: m.freshness, Archive: m.archive, DataDirectory: m.config.DataDirectory, BuiltPages: m.metrics.reads,
+		States: m.states, Freshness: m.freshness, Archive: m.archive, BuiltPages: m.metrics.reads,
 		Throttling: m.throttling,
 	})
 	m.backfiller = backfill.New(backfill.Config{

@@ -61,7 +61,7 @@ func newMetrics(manager *Manager) *metrics {
 	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.dispatcher.CountWorkers()) })
 	m.addGauge("order_window_bytes", "Bytes of assignment updates that may be in flight.", func() float64 { return float64(manager.dispatcher.GetWindowBytes()) })
 	m.addGauge("pending_commands", "Commands in the pool.", func() float64 { return float64(manager.pool.Size()) })
-	m.addGauge("missing_event_segments", "Segments of the event history that this manager has yet to copy from its peers.",
+	m.addGauge("missing_event_segments", "Segments of the event history that this manager has yet to verify, or to copy from its peers.",
 		func() float64 { return float64(manager.backfiller.CountMissingSegments()) })
 	addFleetGauge := func(name, help string, getCount func(*api.FleetSummary) uint64) {
 		m.addGauge(name, help, func() float64 {

@@ -129,9 +129,13 @@ func (c accessController) createJoinToken(request *request, token *api.JoinToken
 		c.joinTokens.delete(other)
 		request.accessRevoked = true
 	}
-	c.joinTokens.set(&api.JoinToken{
+	stored := &api.JoinToken{
 		Name: token.Name, Key: token.Key, ExpiresAtMs: token.ExpiresAtMs, RemainingUses: token.RemainingUses, Labels: labels, Region: token.Region,
-	})
+	}
+	if !c.IsBelowLevel4() {
+		stored.Creator = request.signer.name
+	}
+	c.joinTokens.set(stored)
 	return nil
 }
 
@@ -144,10 +148,21 @@ func (c accessController) revokeJoinToken(name string) error {
 	return nil
 }
 
-func (c accessController) joinWorker(request *request, spec *api.WorkerSpec) error {
+// discardJoinToken revokes token as a consequence of the operation in execution.
+func (c accessController) discardJoinToken(request *request, token *api.JoinToken, reason string) {
+	c.joinTokens.delete(token)
+	request.addEvent(eventClassAccess, "join-token.revoke", token.Name, reason)
+	request.accessRevoked = true
+}
+
+func (c accessController) joinWorker(request *request, join *api.JoinWorker) error {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
+	spec := join.Spec
 	token, _ := c.joinTokens.byName.Get(request.signer.name)
+	creator, _ := c.operators.byName.Get(token.Creator)
 	switch {
+	case creator != nil && !c.isActive(creator):
+		return rejection.New(denied, "join token %q was created by operator %q, which is suspended or has expired", token.Name, creator.Name)
 	case token.ExpiresAtMs <= c.header.TimeMs:
 		return rejection.New(denied, "join token %q has expired", token.Name)
 	case token.RemainingUses == 0:
@@ -156,6 +171,9 @@ func (c accessController) joinWorker(request *request, spec *api.WorkerSpec) err
 		return fmt.Errorf("worker.join has no worker spec")
 	case len(spec.Labels) > 0:
 		return rejection.New(denied, "a joining worker cannot choose labels: it gets those of join token %q", token.Name)
+	}
+	if err := c.checkJoinProof(request, join); err != nil {
+		return err
 	}
 	spec = spec.CloneVT()
 	spec.Labels = token.Labels
@@ -199,5 +217,8 @@ func (s *State) grantLogAccess(request *request, operation *api.GrantLogAccess) 
 		return fmt.Errorf("reader_key %.32x is not a valid X25519 key", operation.ReaderKey)
 	}
 	request.logGrant = &api.LogGrant{Service: operation.Service, ReaderKey: operation.ReaderKey, ExpiresAtMs: s.header.TimeMs + logGrantLifetimeMs}
+	if !s.IsBelowLevel4() {
+		request.logGrant.OperatorKey = request.signer.operator.Key
+	}
 	return nil
 }

@@ -100,7 +100,7 @@ func TestNoKeyHasTwoKindsOfRights(t *testing.T) {
 		for _, operation := range []*api.Operation{operator, token, worker} {
 			c.expectResult("root", codeConflict, "already belongs to", operation)
 		}
-		c.expectResult("token", codeConflict, "already belongs to", buildJoinWorker(worker.GetAddWorker().Spec))
+		c.expectResult("token", codeConflict, "already belongs to", c.buildProvenJoin("token", keyName))
 	}
 	smallOrder := buildAddOperator("fresh", api.Role_ROLE_VIEWER, "")
 	smallOrder.GetAddOperator().Key = make([]byte, 32)
@@ -116,18 +116,18 @@ func TestJoinTokenFixesLabelsUsesAndExpiry(t *testing.T) {
 	labelled := buildWorkerSpec("w0")
 	labelled.Labels = []*api.Label{{Key: "trusted", Value: "yes"}}
 	c.expectResult("rack", codeDenied, "cannot choose labels", buildJoinWorker(labelled))
-	c.expectResult("rack", codeApplied, "", buildJoinWorker(buildWorkerSpec("w0")))
+	c.expectResult("rack", codeApplied, "", c.buildProvenJoin("rack", "w0"))
 	if spec := c.state.Fleet().GetWorkerSpec(0); spec.Region != "west" || len(spec.Labels) != 1 || spec.Labels[0].Value != "hdd" {
 		t.Fatalf("the worker is %v", spec)
 	}
-	c.expectResult("rack", codeDenied, "no uses left", buildJoinWorker(buildWorkerSpec("w1")), buildJoinWorker(buildWorkerSpec("w2")))
-	lastID := c.expectResult("rack", codeApplied, "", buildJoinWorker(buildWorkerSpec("w1"))).Results[0].CommandId
+	c.expectResult("rack", codeDenied, "no uses left", c.buildProvenJoin("rack", "w1"), c.buildProvenJoin("rack", "w2"))
+	lastID := c.expectResult("rack", codeApplied, "", c.buildProvenJoin("rack", "w1")).Results[0].CommandId
 	require.Equal(t, codeApplied, c.queryAs("rack", &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: lastID}).Code, "the used-up token reads its result")
 	require.Equal(t, codeNotFound, c.queryAs("spare", &api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: lastID}).Code, "another token reads it")
 	require.Equal(t, codeDenied, c.queryAs("spare", &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES}).Code, "a token lists services")
 
 	c.jumpTime(60_000)
-	c.expectResult("spare", codeDenied, "has expired", buildJoinWorker(buildWorkerSpec("w2")))
+	c.expectResult("spare", codeDenied, "has expired", c.buildProvenJoin("spare", "w2"))
 	revoke := &api.Operation{Kind: &api.Operation_RevokeJoinToken{RevokeJoinToken: &api.RevokeJoinToken{Name: "rack"}}}
 	require.True(t, c.applyOperations(revoke).AccessRevoked, "AccessRevoked")
 	require.False(t, c.state.IsJoinToken(deriveKey("rack").Public()), "the revoked token is known")
@@ -144,7 +144,7 @@ func TestLogGrantNamesServiceReaderAndExpiry(t *testing.T) {
 	c.applyOperations(buildDeploy("web", 1))
 	c.expectResult("root", codeInvalid, "reader_key", buildGrantLogAccess("web", make([]byte, 32)))
 	grant := c.applyOperations(buildGrantLogAccess("web", readerKey)).Results[0].LogGrant
-	if !grant.EqualVT(&api.LogGrant{Service: "web", ReaderKey: readerKey, ExpiresAtMs: c.clockMs + logGrantLifetimeMs}) {
+	if !grant.EqualVT(&api.LogGrant{OperatorKey: derivePublicKey("root"), Service: "web", ReaderKey: readerKey, ExpiresAtMs: c.clockMs + logGrantLifetimeMs}) {
 		t.Fatalf("the grant is %v", grant)
 	}
 }

@@ -134,7 +134,7 @@ func TestAutomaticRollbackKeepsTheSignersConstraints(t *testing.T) {
 func TestSecretWriteCannotChangeAForeignServiceOrStack(t *testing.T) {
 	c := newTeamCluster(t, FeatureLevel)
 	c.applyOperations(buildDeploy("payments", 1, "team-script"))
-	c.expectResult("team", codeDenied, `"payments" does not`, c.buildPutSecret("team-script", "b"))
+	c.expectResult("team", codeDenied, "its name does not", c.buildPutSecret("team-script", "b"))
 	put := c.buildPutSecret("team-other", "a")
 	put.GetPutSecret().Labels = []*api.Label{{Key: api.StackLabel, Value: "payments"}}
 	c.expectResult("team", codeDenied, `the stack "payments"`, put)

@@ -93,3 +93,19 @@ func listSharedObjects(task *api.TaskSpec) (objects []sharedObject) {
 	}
 	return objects
 }
+
+// redactServiceNames returns err, which may be nil, without the names of the services outside the scope. The store knows no
+// signer, and names the other party of a conflict as `service "NAME"`. target is a name that the signer has sent, and stays.
+func (a authority) redactServiceNames(err error, target string) error {
+	if err == nil || a.scope.Prefix == "" {
+		return err
+	}
+	message := truncateText(err.Error(), 2*maxMessageBytes)
+	for _, suffix := range strings.Split(message, `service "`)[1:] {
+		if name, _, _ := strings.Cut(suffix, `"`); name != target && !a.scope.Covers(name) {
+			message = strings.ReplaceAll(message, `service "`+name+`"`, "a service outside the key's prefix")
+			message = strings.ReplaceAll(message, `and "`+name+`"`, "and its name")
+		}
+	}
+	return &rejection.Error{Code: rejection.GetCode(err), Message: message}
+}

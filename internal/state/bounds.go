@@ -119,6 +119,9 @@ const (
 // usage holds an amount of each resource. In a quota, 0 means none.
 type usage [resourceCount]int64
 
+// zeroQuota is a quota that allows no usage.
+const zeroQuota = -1
+
 var resourceNames = [resourceCount]string{
 	store.ResourceReplicas: "replicas", store.ResourceCPUMillis: "reserved CPU millis", store.ResourceMemoryMiB: "MiB of reserved memory",
 	store.ResourceServices: "services", store.ResourceGlobalServices: "global services", store.ResourceSpecBytes: "bytes of specs and revisions",
@@ -139,7 +142,7 @@ func (s *State) measureUsage(prefix string, includeSecrets bool) (result usage) 
 			}
 			if s.getStore().GetScope(prefix).Covers(name) {
 				result[resourceSecrets]++
-				result[resourceSecretBytes] += int64(sumCiphertextBytes(stored.Versions))
+				result[resourceSecretBytes] += int64(sumCiphertextBytes(stored.Versions) + s.measureLabelBytes(stored.Labels))
 			}
 		}
 	}
@@ -173,6 +176,9 @@ func (s *State) getQuota(operator *api.Operator) (quota usage) {
 		quota = prefixShareQuota
 		quota[store.ResourceReplicas], quota[store.ResourceServices], quota[resourceSecrets] = defaultReplicaQuota, defaultServiceQuota, defaultSecretQuota
 		quota[store.ResourceCPUMillis], quota[store.ResourceMemoryMiB] = cpuMillis/defaultCapacityDivisor, memoryMiB/defaultCapacityDivisor
+		if s.getStore().Workers.Len() == 0 && !s.IsBelowLevel4() {
+			quota[store.ResourceCPUMillis], quota[store.ResourceMemoryMiB] = zeroQuota, zeroQuota
+		}
 	}
 	if operator.Bounds != nil {
 		for resource, field := range listQuotaFields(operator.Bounds) {
@@ -208,14 +214,25 @@ func checkQuotas(before, after *State, operator *api.Operator, operations []*api
 	}
 	quota := after.getQuota(operator)
 	if resource, amount := findExcess(operator.ServicePrefix, &quota); amount > 0 {
-		return rejection.New(code, "the names that start with %q would have %d %s, and the quota of operator %q is %d",
-			operator.ServicePrefix, amount, resourceNames[resource], operator.Name, quota[resource])
+		return rejection.New(code, "the names that start with %q would have %d %s, and the quota of operator %q is %d%s",
+			operator.ServicePrefix, amount, resourceNames[resource], operator.Name, max(quota[resource], 0), after.explainQuota(resource, quota[resource]))
 	}
 	if resource, amount := findExcess("", &unreservedQuota); amount > 0 {
 		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d",
 			amount, resourceNames[resource], unreservedQuota[resource])
 	}
 	return nil
+}
+
+// explainQuota returns the end of the rejection for an exceeded quota of resource.
+func (s *State) explainQuota(resource int, quota int64) string {
+	switch {
+	case quota == zeroQuota:
+		return " until a worker has joined"
+	case !s.IsBelowLevel4() && (resource == int(store.ResourceCPUMillis) || resource == int(store.ResourceMemoryMiB)):
+		return "; the second tasks of a start-first update count too"
+	}
+	return ""
 }
 
 // fitQuotasToUsage runs when level 1, which has no default quotas, ends. It lets every prefix grow to twice its usage.

@@ -71,7 +71,7 @@ func generateHistory(t testing.TB, level uint32, seed uint64, blockCount int) (b
 			index := random.IntN(len(sessions))
 			client, operations := sessions[index], []*api.Operation{drawOperation(c, random)}
 			if index == 3 {
-				operations[0] = buildJoinWorker(buildWorkerSpec(fmt.Sprint("w", random.IntN(6))))
+				operations[0] = c.buildProvenJoin("token", fmt.Sprint("w", random.IntN(6)))
 			} else if random.IntN(4) == 0 {
 				operations = append(operations, drawOperation(c, random))
 			}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -102,6 +103,15 @@ func (s *State) revokesKey(operation *api.Operation) bool {
 		operator, _ := s.operators.byName.Get(suspend.Name)
 		return !operator.GetSuspended()
 	}
+	changes := operation.GetCreateProposal().GetChanges()
+	if approve := operation.GetApproveProposal(); approve != nil {
+		proposal, _ := s.proposals.Get(string(approve.Id))
+		changes = proposal.GetChanges()
+	}
+	if len(changes) > 0 && !s.IsBelowLevel4() {
+		// maxOpenProposals bounds the events of such proposals, because a withdrawal needs a budget.
+		return !slices.ContainsFunc(changes, func(change *api.AccessChange) bool { return !s.revokesKey(change.ToOperation()) })
+	}
 	return operation.GetRemoveOperator() != nil || operation.GetRevokeJoinToken() != nil
 }
 
@@ -147,7 +157,7 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 
 // isEventVisible limits an operator with a prefix to its own commands and to events about its services and secrets.
 func isEventVisible(event *api.Event, reader authority) bool {
-	if reader.scope.Prefix == "" || event.Signer == reader.operator.Name {
+	if reader.scope.Prefix == "" || event.Signer == reader.operator.Name && event.Number > reader.operator.AddedAfterEvent {
 		return true
 	}
 	return (isServiceEvent(event) || strings.HasPrefix(event.Action, "secret.")) && reader.scope.Covers(event.Target)

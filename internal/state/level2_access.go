@@ -79,7 +79,7 @@ func (s *State) migrateLevel2Access(request *request) {
 	}
 }
 
-// findPartialMatch returns a service or a secret that starts with the prefix of scope, and that scope does not cover.
+// findPartialMatch returns a name in use that starts with the prefix of scope, and that scope does not cover.
 func (s *State) findPartialMatch(scope spec.Scope) (name string, found bool) {
 	if scope.Covers(scope.Prefix + "0") {
 		// The prefix is empty or ends a part.
@@ -89,7 +89,27 @@ func (s *State) findPartialMatch(scope spec.Scope) (name string, found bool) {
 	if found {
 		return name, true
 	}
-	return findUncoveredKey(scope, s.secrets.Ascend(scope.Prefix))
+	if name, found = findUncoveredKey(scope, s.secrets.Ascend(scope.Prefix)); found || s.IsBelowLevel4() {
+		return name, found
+	}
+	return s.findUncoveredSharedObject(scope)
+}
+
+// findUncoveredSharedObject is findPartialMatch for the volumes and networks of the services in scope.
+func (s *State) findUncoveredSharedObject(scope spec.Scope) (name string, found bool) {
+	for service := range s.getStore().ServicesByName.Ascend(scope.Prefix) {
+		if !strings.HasPrefix(service, scope.Prefix) {
+			break
+		}
+		for _, task := range s.Fleet().ListActiveTaskSpecs(service) {
+			for _, object := range listSharedObjects(task) {
+				if strings.HasPrefix(object.name, scope.Prefix) && !scope.Covers(object.name) {
+					return object.name, true
+				}
+			}
+		}
+	}
+	return "", false
 }
 
 func findUncoveredKey[V any](scope spec.Scope, rows iter.Seq2[string, V]) (name string, found bool) {

@@ -31,7 +31,7 @@ func TestSnapshotOpensAfterTheRaiseToLevel3HasSkippedTasks(t *testing.T) {
 	for _, test := range []struct {
 		replicas     uint32
 		finalRuntime api.Runtime
-	}{{1, api.Runtime_RUNTIME_STAND_IN}, {20, api.Runtime_RUNTIME_STAND_IN}, {3, api.Runtime_RUNTIME_CONTAINER}} {
+	}{{1, api.Runtime_RUNTIME_STAND_IN}, {20, api.Runtime_RUNTIME_STAND_IN}, {3, api.Runtime_RUNTIME_CONTAINER}, {20, api.Runtime_RUNTIME_CONTAINER}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			c := newClusterWithStrandedTasks(t, test.replicas)
 			c.raiseToLevel3()

@@ -41,6 +41,11 @@ func (s *State) checkKeysFresh(manager *api.Manager, others []*api.Manager) erro
 	if err := s.getAccess().checkKeyUnused(manager.SigningKey); err != nil {
 		return stable.Errorf("manager %q needs a fresh signing key: %w", manager.Name, err)
 	}
+	return s.checkManagerKeysFresh(manager, others)
+}
+
+// checkManagerKeysFresh is the part of checkKeysFresh that compares the keys with those of managers.
+func (s *State) checkManagerKeysFresh(manager *api.Manager, others []*api.Manager) error {
 	// One unusable sealing key in the set would make every secret write fail.
 	if secret.ValidatePublicKey(manager.SealingKey) != nil {
 		return stable.Errorf("manager %q has the sealing key %.32x, which is not a valid X25519 key", manager.Name, manager.SealingKey)
@@ -104,7 +109,7 @@ func (s *State) beginReplacement(operation *api.BeginReplacement) error {
 
 var errNoReplacement = rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "no manager replacement is in progress")
 
-func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
+func (s *State) stageManagerSet(request *request, offers []*api.KeyOffer) error {
 	replacement := s.membership.Replacement
 	if replacement == nil {
 		return errNoReplacement
@@ -113,6 +118,7 @@ func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
 		return fmt.Errorf("replacement.stage has %d key offers, expected %d", len(offers), certificate.ManagerCount-1)
 	}
 	staged := &api.ManagerSet{Epoch: s.managers.Epoch() + 1}
+	var hasProof [certificate.ManagerCount]bool
 	for index, current := range s.membership.Managers.Managers {
 		if uint32(index) == replacement.Index {
 			staged.Managers = append(staged.Managers, replacement.Newcomer)
@@ -122,6 +128,7 @@ func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
 			return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "%v", err)
 		}
 		offered := copyManager(offers[0].Manager)
+		hasProof[index] = certificate.VerifyPossession(offered.SigningKey, s.ClusterID(), certificate.PublicKey(current.SigningKey), offers[0].PossessionProof)
 		offers = offers[1:]
 		if offered.Name != current.Name || offered.Address != current.Address {
 			return stable.Errorf("the key offer of manager %q at %s names %.64q at %.64q: a survivor keeps its name and address",
@@ -135,18 +142,33 @@ func (s *State) stageManagerSet(offers []*api.KeyOffer) error {
 		}
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "another manager set is already staged: complete or cancel the replacement")
 	}
-	accepted := []*api.Manager{replacement.Newcomer}
-	for _, manager := range staged.Managers {
+	trial, accepted := s.fork(), []*api.Manager{replacement.Newcomer}
+	for index, manager := range staged.Managers {
 		if manager == replacement.Newcomer {
 			continue
 		}
-		if err := s.checkKeysFresh(manager, accepted); err != nil {
+		if err := trial.acceptOfferedKeys(request, manager, hasProof[index], accepted); err != nil {
 			return err
 		}
 		accepted = append(accepted, manager)
 	}
+	*s = *trial
 	s.setReplacement(&api.Replacement{Index: replacement.Index, Newcomer: replacement.Newcomer, StagedManagers: staged})
 	return nil
+}
+
+// acceptOfferedKeys is checkKeysFresh for a survivor. hasProof says that it has proved the possession of the signing key, which
+// no command below feature level 4 can. After an error, s must be discarded.
+func (s *State) acceptOfferedKeys(request *request, offered *api.Manager, hasProof bool, others []*api.Manager) error {
+	if hasProof {
+		if err := s.reclaimOfferedKey(request, offered); err != nil {
+			return err
+		}
+		if s.Fleet().IsRemovedWorker(certificate.PublicKey(offered.SigningKey)) && !s.retiredKeys.Has(string(offered.SigningKey)) {
+			return s.checkManagerKeysFresh(offered, others)
+		}
+	}
+	return s.checkKeysFresh(offered, others)
 }
 
 func (s *State) completeReplacement(setHash []byte) error {
@@ -215,7 +237,7 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 
 // raiseFeatureLevel activates level, and migrates the state.
 func (s *State) raiseFeatureLevel(request *request, level uint32) {
-	wasLevel1, wasBelowLevel3 := s.IsLevel1(), s.IsBelowLevel3()
+	wasLevel1, wasBelowLevel3, wasBelowLevel4 := s.IsLevel1(), s.IsBelowLevel3(), s.IsBelowLevel4()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
 	s.orchestrator.RaiseFeatureLevel(level)
@@ -225,5 +247,11 @@ func (s *State) raiseFeatureLevel(request *request, level uint32) {
 	}
 	if wasLevel1 && !s.IsLevel1() {
 		s.fitQuotasToUsage()
+	}
+	if wasBelowLevel4 && !s.IsBelowLevel4() {
+		s.getAccess().disownEarlierEvents()
+		for _, stored := range s.secrets.All() {
+			s.header.SecretBytes += s.measureLabelBytes(stored.Labels)
+		}
 	}
 }

@@ -27,6 +27,7 @@ type request struct {
 
 	events          []queuedEvent
 	serviceVersions []uint64
+	removedServices []*api.ServiceRevision
 	logGrant        *api.LogGrant
 	accessRevoked   bool
 }

@@ -74,6 +74,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			action: "service.remove", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
 			getTarget: (*api.RemoveService).GetName,
 			apply: func(s *State, r *request, remove *api.RemoveService) error {
+				r.removedServices = append(r.removedServices, s.getServiceRevision(remove.Name))
 				return s.orchestrator.RemoveService(r.command.ID, remove)
 			},
 			captureFields: (*State).captureServiceFields,
@@ -123,7 +124,7 @@ func defineWorkerOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetJoinWorker, operationDefinition[*api.JoinWorker]{
 			action: "worker.join", featureLevel: 1, role: roleJoinToken, class: eventClassWorkload,
 			getTarget:     func(join *api.JoinWorker) string { return join.GetSpec().GetName() },
-			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.getAccess().joinWorker(r, join.Spec) },
+			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.getAccess().joinWorker(r, join) },
 			captureFields: (*State).captureWorkerFields,
 		}),
 		defineOperation((*api.Operation).GetAddWorker, operationDefinition[*api.AddWorker]{
@@ -216,8 +217,8 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetRemoveOperator, operationDefinition[*api.RemoveOperator]{
 			action: "operator.remove", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
 			getTarget: (*api.RemoveOperator).GetName,
-			apply: func(s *State, _ *request, remove *api.RemoveOperator) error {
-				return s.getAccess().removeOperator(remove.Name)
+			apply: func(s *State, r *request, remove *api.RemoveOperator) error {
+				return s.getAccess().removeOperator(r, remove.Name)
 			},
 			captureFields: (*State).captureOperatorFields,
 		}),
@@ -305,7 +306,9 @@ func defineClusterOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetStageManagerSet, operationDefinition[*api.StageManagerSet]{
 			action: "replacement.stage", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			apply: func(s *State, _ *request, stage *api.StageManagerSet) error { return s.stageManagerSet(stage.Offers) },
+			apply: func(s *State, r *request, stage *api.StageManagerSet) error {
+				return s.stageManagerSet(r, stage.Offers)
+			},
 		}),
 		defineOperation((*api.Operation).GetCompleteReplacement, operationDefinition[*api.CompleteReplacement]{
 			action: "replacement.complete", featureLevel: 1, role: roleAdmin, class: eventClassAccess,

@@ -85,7 +85,11 @@ func (c accessController) addOperator(operator *api.Operator) error {
 		return err
 	}
 	// A command with an unknown field is rejected before it gets here.
-	c.setOperator(operator.CloneVT())
+	operator = operator.CloneVT()
+	if operator.AddedAfterEvent = 0; operator.ServicePrefix != "" && !c.IsBelowLevel4() {
+		operator.AddedAfterEvent = c.header.EventCount
+	}
+	c.setOperator(operator)
 	c.getStore().TrackPrefix(operator.ServicePrefix, 1)
 	return nil
 }
@@ -127,13 +131,16 @@ func (c accessController) checkDispensable(operator *api.Operator) error {
 	}
 }
 
-func (c accessController) removeOperator(name string) error {
+func (c accessController) removeOperator(request *request, name string) error {
 	operator, err := c.findOperatorByName(name)
 	if err == nil {
 		err = c.checkDispensable(operator)
 	}
 	if err == nil {
 		c.deleteOperator(operator)
+		for _, token := range c.joinTokens.listMatching(func(token *api.JoinToken) bool { return token.Creator == name }) {
+			c.discardJoinToken(request, token, stable.Sprintf("its creator %q has been removed", name))
+		}
 	}
 	return err
 }
@@ -195,4 +202,13 @@ func (c accessController) listExpiredOperators(previousTimeMs int64) (names []st
 		}
 	}
 	return names
+}
+
+// disownEarlierEvents runs when feature level 4 begins. No earlier level has recorded whether an operator's name had another key.
+func (c accessController) disownEarlierEvents() {
+	for _, operator := range c.operators.listMatching(func(operator *api.Operator) bool { return operator.ServicePrefix != "" }) {
+		operator = operator.CloneVT()
+		operator.AddedAfterEvent = c.header.EventCount
+		c.setOperator(operator)
+	}
 }

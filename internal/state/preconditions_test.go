@@ -100,7 +100,8 @@ func TestResultNamesTheRevisionsAndTheProposalOfItsCommand(t *testing.T) {
 	c.applyOperations(c.buildPutSecret("key", "one"), buildDeploy("web", 1, "key"), buildDeploy("other", 1))
 	result := c.applyOperations(c.buildPutSecret("key", "two"), buildScale("other", 2)).Results[0]
 	require.Len(t, result.ServiceRevisions, 1)
-	require.True(t, result.ServiceRevisions[0].EqualVT(&api.ServiceRevision{Name: "web", Id: c.getService("web").Id, Revision: 2}), "%v", result)
+	require.True(t, result.ServiceRevisions[0].EqualVT(&api.ServiceRevision{Name: "web", Id: c.getService("web").Id, Revision: 2,
+		Replicas: c.getService("web").DesiredTasks}), "%v", result)
 	require.False(t, result.ProposalCreated)
 	require.True(t, c.applyOperations(buildPropose(buildRemoveOperator("bob"))).Results[0].ProposalCreated)
 }

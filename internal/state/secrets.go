@@ -140,6 +140,14 @@ func sumCiphertextBytes(versions []*statepb.SecretVersion) (total uint64) {
 	return total
 }
 
+// measureLabelBytes returns what the labels of a secret add to its quota usage.
+func (c *clusterContext) measureLabelBytes(labels []*api.Label) uint64 {
+	if c.IsBelowLevel4() {
+		return 0
+	}
+	return uint64((&statepb.Secret{Labels: labels}).SizeVT())
+}
+
 func (c secretController) deletePayloads(name string, versions []*statepb.SecretVersion) {
 	for _, version := range versions {
 		c.payloads.Delete(encodePayloadKey(name, version.Version))
@@ -182,7 +190,11 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 		}
 	}
 	used, unused := c.partitionVersions(name, existing.GetVersions())
-	totalBytes := c.header.SecretBytes - sumCiphertextBytes(unused) + uint64(len(payload.Ciphertext))
+	if exists && len(labels) == 0 {
+		labels = existing.Labels
+	}
+	totalBytes := c.header.SecretBytes - sumCiphertextBytes(unused) + uint64(len(payload.Ciphertext)) -
+		c.measureLabelBytes(existing.GetLabels()) + c.measureLabelBytes(labels)
 	switch {
 	case operation.Mode < api.WriteMode_WRITE_MODE_UPSERT || operation.Mode > api.WriteMode_WRITE_MODE_UPDATE:
 		return fmt.Errorf("write mode %d is unknown", operation.Mode)
@@ -195,7 +207,7 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 	case len(used) >= MaxSecretVersions:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"secret %q has %d versions in use, which is the limit: let the rollouts of its services finish", name, len(used))
-	case totalBytes > MaxTotalSecretBytes:
+	case totalBytes > max(MaxTotalSecretBytes, c.header.SecretBytes):
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "secrets would take %d bytes, limit %d", totalBytes, MaxTotalSecretBytes)
 	}
 
@@ -207,9 +219,6 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 	stored := &statepb.Secret{Labels: labels, CreatedAtMs: c.header.TimeMs, UpdatedAtMs: c.header.TimeMs, Versions: append(used, version)}
 	if exists {
 		stored.CreatedAtMs = existing.CreatedAtMs
-		if len(labels) == 0 {
-			stored.Labels = existing.Labels
-		}
 	}
 	c.deletePayloads(name, unused)
 	c.payloads.Set(encodePayloadKey(name, version.Version), payload)
@@ -228,6 +237,7 @@ func (c secretController) removeSecret(name string) error {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q is in use by service %q", name, service)
 	}
 	c.deletePayloads(name, stored.Versions)
+	c.header.SecretBytes -= c.measureLabelBytes(stored.Labels)
 	c.secrets.Delete(name)
 	return nil
 }
@@ -239,7 +249,9 @@ func (c secretController) releaseSecret(name string) error {
 		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
 	}
 	stored = stored.CloneVT()
+	c.header.SecretBytes -= c.measureLabelBytes(stored.Labels)
 	stored.Labels = slices.DeleteFunc(stored.Labels, func(label *api.Label) bool { return label.Key == api.StackLabel })
+	c.header.SecretBytes += c.measureLabelBytes(stored.Labels)
 	c.secrets.Set(name, stored)
 	return nil
 }

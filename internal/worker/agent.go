@@ -78,6 +78,8 @@ type Config struct {
 
 // Agent connects one worker to its managers.
 type Agent struct {
+	revocations revocations
+
 	config      Config
 	description *workerpb.AgentDescription
 	// endRun makes Run return its argument.

@@ -6,9 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 func TestCopyLetsTheOriginalReachRestartedManagersFirst(t *testing.T) {
@@ -32,4 +36,26 @@ func TestCopyLetsTheOriginalReachRestartedManagersFirst(t *testing.T) {
 		c.startAgent()
 		require.NoError(t, c.agent.CheckReady())
 	})
+}
+
+func TestAgentThatACopyHasDisplacedLeavesNoTaskRunning(t *testing.T) {
+	var violation error
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		displacedAt := time.Now().Add(time.Minute)
+		for _, manager := range c.managers {
+			manager.tamper = func(response *workerpb.WorkerResponse) bool {
+				response.IsDuplicateAgent = time.Now().After(displacedAt)
+				return true
+			}
+		}
+		c.expectedRunError = ErrDuplicateAgent
+		c.startAgent()
+		c.commit(1)
+		c.expectRunning(1)
+		advanceClock(3 * time.Minute)
+		require.Error(t, c.agent.CheckReady())
+		records := lo.Must(c.agent.config.Driver.Attach(func(driver.Status) {}))
+		violation = lo.Validate(len(records) == 0 || records[0].Status.Exited, "task 1 runs without an agent")
+	})
+	knownissue.ExpectFailure(t, "LOSS-21", violation)
 }

@@ -39,20 +39,24 @@ func newDirectoryFiles(config *Config) *directoryFiles {
 	return f
 }
 
-// loadMirror returns the stored copies, or an empty mirror. isLost is set if a file exists and none is readable.
-func (f *directoryFiles) loadMirror(workerKey certificate.PublicKey) (_ *discovery.Mirror, isLost bool) {
+// loadMirror returns the copies in the newer file, or an empty mirror. That is the durable one if release 0.3.0, which
+// writes no other, has run meanwhile. isLost is set if a file exists and none is readable.
+func (f *directoryFiles) loadMirror(workerKey certificate.PublicKey) (newest *discovery.Mirror, isLost bool) {
 	for _, path := range []string{f.runtimePath, f.durablePath} {
 		mirror := discovery.NewMirror(workerKey)
-		err := mirror.Load(path, f.clusterID)
-		if err == nil {
-			return mirror, false
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
+		switch err := mirror.Load(path, f.clusterID); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
 			f.logger.Warn("cannot read the stored endpoints", "path", path, "error", err)
 			isLost = true
+		case newest == nil || newest.HasOlderFile(mirror):
+			newest = mirror
 		}
 	}
-	return discovery.NewMirror(workerKey), isLost
+	if newest == nil {
+		return discovery.NewMirror(workerKey), isLost
+	}
+	return newest, false
 }
 
 // storeMirror does not wait for the disk. It is not safe for concurrent use.
@@ -71,7 +75,7 @@ func (f *directoryFiles) storeMirror(mirror *discovery.Mirror) {
 	}
 }
 
-// writeRuntimeFile removes the file if it cannot replace it, because loadMirror prefers it.
+// writeRuntimeFile removes the file if it cannot replace it, because loadMirror prefers it at an equal position.
 func (f *directoryFiles) writeRuntimeFile(encoded []byte) error {
 	if f.runtimePath == "" {
 		return nil

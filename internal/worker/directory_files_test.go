@@ -136,3 +136,17 @@ func TestRefreshWaitsForACopyAsNewAsTheAssignment(t *testing.T) {
 		require.NotEmpty(t, p.mirror.CreateRequest().Queries[0].Digest)
 	})
 }
+
+func TestRestartPrefersADurableFileThatAnEarlierReleaseHasUpdated(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.startAgent()
+		dataPath := &fakeDataPath{runtimeDirectory: t.TempDir()}
+		p := c.createPoller(dataPath)
+		p.acceptUpdate(c.createDirectoryUpdate(10, "old"))
+		p.files.runtimePath = ""
+		p.acceptUpdate(c.createDirectoryUpdate(11, "new"))
+		require.NoError(t, os.WriteFile(p.files.durablePath, <-p.files.unwritten, 0o600))
+		expected := dataPath.views[1][backendSelection].GetHash()
+		require.Equal(t, expected, c.restartPoller(dataPath.runtimeDirectory)[0][backendSelection].GetHash())
+	})
+}

@@ -41,6 +41,7 @@ func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.Heartbea
 	*slot, a.dialErrors[s.index] = sentHeartbeat{}, nil
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
+	a.revocations.recordClaim(s.index, reply.RevokedAdministrators)
 	a.guard.RecordHeartbeatReply(s.index, reply, sent.sentAt, now)
 	return sent, true
 }

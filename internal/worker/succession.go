@@ -95,7 +95,7 @@ func (a *Agent) runUntilSuccession(ctx context.Context) (successor *certificate.
 		defer cancel()
 		// A worker with a lease does not ask, so a succession cannot take workers from a cluster that still commits.
 		for successor == nil && wait.Sleep(ctx, addJitter(successionInterval)) == nil {
-			if !a.hasLease() {
+			if a.saveRevocations(); !a.hasLease() {
 				successor = a.findSuccessor(ctx)
 			}
 		}
@@ -103,6 +103,7 @@ func (a *Agent) runUntilSuccession(ctx context.Context) (successor *certificate.
 	err = a.Run(ctx)
 	cancel()
 	group.Wait()
+	a.saveRevocations()
 	return successor, err
 }
 
@@ -119,7 +120,7 @@ func (a *Agent) findSuccessor(ctx context.Context) *certificate.Trust {
 	a.mutex.Unlock()
 	for _, manager := range trust.Current().Set().Managers {
 		if succession, err := a.fetchSuccession(ctx, manager.Address); err == nil {
-			if successor, err := trust.VerifySuccession(succession); err == nil {
+			if successor, err := a.revocations.verifySuccession(a.config.DataDirectory, trust, succession); err == nil {
 				return successor
 			}
 		}

@@ -66,7 +66,7 @@ func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSp
 		publicKey := identity.Key.Public()
 		spec = spec.CloneVT()
 		spec.Key = publicKey[:]
-		if _, outcome := client.JoinWorker(ctx, token, spec, options...); outcome.Err != nil {
+		if _, outcome := client.JoinWorkerWithKey(ctx, token, spec, identity.Key, options...); outcome.Err != nil {
 			return outcome.Err
 		}
 	}

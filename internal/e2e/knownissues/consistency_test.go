@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"regexp"
@@ -11,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// noScriptMark follows the README's ID of a bug without a script.
+// noScriptMark follows the README's ID of a bug without a script or a test.
 const noScriptMark = "†"
 
 var (
@@ -32,7 +33,7 @@ func TestReadmeListsTheIssuesOfTheTable(t *testing.T) {
 		actual = append(actual, row[1])
 	}
 	for _, issue := range knownIssues {
-		if len(issue.scripts) == 0 {
+		if !issue.isReproduced() {
 			issue.id += noScriptMark
 		}
 		expected = append(expected, issue.id)
@@ -63,7 +64,7 @@ func TestJournalAgreesWithTheTable(t *testing.T) {
 func TestTableListsEveryScript(t *testing.T) {
 	var listedPaths, executablePaths []string
 	for _, issue := range knownIssues {
-		assert.NotEqual(t, len(issue.scripts) > 0, issue.noScriptReason != "", "%s needs either scripts or a noScriptReason", issue.id)
+		assert.NotEqual(t, issue.isReproduced(), issue.noScriptReason != "", "%s needs either a reproduction or a noScriptReason", issue.id)
 		for _, script := range issue.scripts {
 			listedPaths = append(listedPaths, script.path)
 		}
@@ -79,4 +80,18 @@ func TestTableListsEveryScript(t *testing.T) {
 		}
 	}
 	assert.ElementsMatch(t, listedPaths, executablePaths)
+}
+
+func TestListedGoTestsExpectTheirFailure(t *testing.T) {
+	for _, issue := range knownIssues {
+		if issue.test == "" {
+			continue
+		}
+		path, function, _ := strings.Cut(issue.test, ":")
+		source, err := fs.ReadFile(repositoryFiles, path)
+		require.NoError(t, err)
+		for _, expected := range []string{"func " + function + "(", "knownissue.ExpectFailure(", `"` + issue.id + `"`} {
+			assert.True(t, bytes.Contains(source, []byte(expected)), "%s lacks %s", path, expected)
+		}
+	}
 }

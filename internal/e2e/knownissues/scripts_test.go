@@ -154,7 +154,7 @@ func TestKnownIssues(t *testing.T) {
 	group.SetLimit(coreCount / coresPerScript)
 	var scriptCount, reproducedCount atomic.Int32
 	for _, issue := range knownIssues {
-		if len(issue.scripts) == 0 {
+		if !issue.isReproduced() {
 			t.Run(issue.id, func(t *testing.T) { t.Skipf("%s has no script: %s", issue.id, issue.noScriptReason) })
 		}
 		for _, script := range issue.scripts {

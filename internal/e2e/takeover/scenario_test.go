@@ -170,6 +170,7 @@ func (s *scenario) joinWorker() {
 	require.NoError(s.t, err)
 	joining := s.dialStolenManager(config)
 	join := &api.JoinWorker{Spec: newWorkerSpec("joined", s.joinedWorkerKey)}
+	join.PossessionProof = s.joinedWorkerKey.ProvePossession(config.Trust.ClusterID(), config.Key.Public())
 	require.NoError(s.t, joining.Execute(s.t.Context(), &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: join}}).Err)
 }
 

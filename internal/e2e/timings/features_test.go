@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 )
@@ -177,7 +178,9 @@ func (c *cluster) listAdministrationFeatures() []feature {
 		{"join/client", func(tb testing.TB) {
 			token, outcome := c.Client.CreateJoinToken(tb.Context(), client.JoinTokenOptions{Name: c.newName("token"), Lifetime: time.Hour, Uses: 1})
 			require.NoError(tb, outcome.Err)
-			_, outcome = client.JoinWorker(tb.Context(), token, newWorkerSpec(c.newName("joined"), 0))
+			spec, key := newWorkerSpec(c.newName("joined"), 0), certificate.GenerateKey()
+			spec.Key = new(key.Public())[:]
+			_, outcome = client.JoinWorkerWithKey(tb.Context(), token, spec, key)
 			require.NoError(tb, outcome.Err)
 		}},
 		{"backup/cli", func(tb testing.TB) { c.runCLI(tb, "backup", "create", filepath.Join(c.directory, c.newName("backup"))) }},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
@@ -33,8 +34,9 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 		return nil, &commandError{client.Outcome{Status: client.StatusRefused, Err: err}}
 	}
 	runsContainers := service.Task.SelectsContainers(nil, cluster.GetFleet().GetContainerWorkers())
+	var notices []string
 	if runsContainers {
-		if err := pinImage(ctx, service.Task); err != nil {
+		if notices, err = g.resolveImage(ctx, service, cluster); err != nil {
 			return nil, err
 		}
 	}
@@ -46,7 +48,10 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	}
 	document := describeOutcome(outcome)
 	if !runsContainers && cluster.GetFleet().GetContainerWorkers() == 0 {
-		document["warning"] = compose.StandInNotice
+		notices = append(notices, compose.StandInNotice)
+	}
+	if len(notices) > 0 {
+		document["warning"] = strings.Join(notices, "\n")
 	}
 	if !isJob || isDetached || (!runsContainers && !service.Task.RunsCode()) {
 		return document, nil
@@ -54,15 +59,25 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	return g.waitForJob(request, service.Name, outcome, document)
 }
 
-// pinImage gives a container's image its digest before the gateway signs the command. task may be nil.
-func pinImage(ctx context.Context, task *api.TaskSpec) error {
-	if task.GetImage() == "" || task.HasImageDigest() || task.UnresolvedImage {
-		return nil
+// resolveImage gives a container's image its digest, and protects its volumes, before the gateway signs the command.
+func (g *gateway) resolveImage(ctx context.Context, service *api.ServiceSpec, cluster *api.ClusterInfo) (notices []string, err error) {
+	if service.GetTask().GetImage() == "" {
+		return nil, nil
 	}
-	pinned, err := images.ResolveDigest(ctx, task.Image)
+	// A rejected read means that the service is new, or that the command will be rejected too.
+	current, readErr := g.Client.GetService(ctx, service.Name)
+	if readErr != nil && client.GetResultCode(readErr) == api.ResultCode_RESULT_CODE_UNSPECIFIED {
+		return nil, &commandError{client.Outcome{Status: client.StatusRefused, Err: readErr}}
+	}
+	var pinner images.Pinner
+	if !service.Task.HasImageDigest() && !service.Task.UnresolvedImage {
+		err = pinner.PinImage(ctx, service.Task, nil)
+	}
+	if err == nil && cluster.GetFeatureLevel() >= 3 {
+		notices, err = pinner.ProtectVolumes(ctx, service, current.GetSpec())
+	}
 	if err != nil {
-		return newBadRequest("%v; to deploy without the registry, give NAME@sha256:DIGEST or set unresolved_image", err)
+		return nil, newBadRequest("%v; to deploy without the registry, give NAME@sha256:DIGEST or set unresolved_image", err)
 	}
-	task.Image = pinned
-	return nil
+	return notices, nil
 }

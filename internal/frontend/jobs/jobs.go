@@ -33,11 +33,14 @@ const StandInCause = "a stand-in never exits unless its worker has --allow-comma
 
 // Tracker follows one job. Its zero value is ready.
 type Tracker struct {
-	// requestedCount is the replica count of the first status.
+	// requestedCount is the replica count of the command, or else of the first status.
 	requestedCount, completedCount uint32
 	// failingSince is the time of the first failure since a replica last completed, or zero.
 	failingSince time.Time
 }
+
+// SetRequestedCount records the replica count that the command has left, which may have changed before the first status.
+func (t *Tracker) SetRequestedCount(count uint32) { t.requestedCount = count }
 
 // UpdateState takes the job's newest status. The error is set with StateFailed, and has the task's exit code and cause.
 func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error) {

@@ -6,7 +6,7 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// FindAppliedRevision returns the ID, the revision and the spec that the command with result has given the service
+// FindAppliedRevision returns the ID, the revision, the replica count and the spec that the command with result has given the service
 // observed, which later commands may have changed. The spec is nil if the service no longer keeps it. If result does not
 // name the service, as below feature level 4, it returns observed and false.
 func FindAppliedRevision(result *api.Result, observed *api.ServiceInfo) (applied *api.ServiceInfo, found bool) {
@@ -15,7 +15,7 @@ func FindAppliedRevision(result *api.Result, observed *api.ServiceInfo) (applied
 	if index < 0 {
 		return observed, false
 	}
-	applied = &api.ServiceInfo{Id: revisions[index].Id, Revision: revisions[index].Revision}
+	applied = &api.ServiceInfo{Id: revisions[index].Id, Revision: revisions[index].Revision, DesiredTasks: revisions[index].Replicas}
 	if applied.Revision == observed.Revision {
 		applied.Spec = observed.Spec
 	}
@@ -27,8 +27,11 @@ func FindAppliedRevision(result *api.Result, observed *api.ServiceInfo) (applied
 	return applied, true
 }
 
-// HasSameTasks reports whether current is the service applied, and still has its task spec.
+// HasSameTasks reports whether current is the service applied, and still has its task spec and its restrictions of placement.
 func HasSameTasks(current, applied *api.ServiceInfo) bool {
+	placement, appliedPlacement := current.Spec.GetPlacement(), applied.Spec.GetPlacement()
 	// A service shows its ID only from feature level 3, to which the cluster may rise during a wait.
-	return (applied.Id == 0 || current.Id == applied.Id) && current.Spec.GetTask().EqualVT(applied.Spec.GetTask())
+	return (applied.Id == 0 || current.Id == applied.Id) && current.Spec.GetTask().EqualVT(applied.Spec.GetTask()) &&
+		slices.Equal(placement.GetConstraints(), appliedPlacement.GetConstraints()) &&
+		placement.GetMaxReplicasPerWorker() == appliedPlacement.GetMaxReplicasPerWorker()
 }

@@ -189,6 +189,19 @@ func (a *Archive) ReadSegment(record *statepb.SegmentRecord, buffer []byte) ([]b
 	})
 }
 
+// VerifyFile checks every checksum in the file of record, and removes the file if it is damaged.
+func (a *Archive) VerifyFile(record *statepb.SegmentRecord) error {
+	_, err := a.readFile(record, func(file *os.File) ([]byte, error) {
+		for index := range history.FilterBlockCount {
+			if _, err := readFilterBlock(file, record, index); err != nil {
+				return nil, err
+			}
+		}
+		return readBody(file, record, nil)
+	})
+	return err
+}
+
 // HasSegment reports whether the segment of record is pending or has a file.
 func (a *Archive) HasSegment(record *statepb.SegmentRecord) bool {
 	if a.isPending(record) {

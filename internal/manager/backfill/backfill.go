@@ -43,6 +43,8 @@ type Backfiller struct {
 	segmentStreams sync.Map
 	// missing is the result of the last check of the archive. The slice is immutable.
 	missing atomic.Pointer[[]*statepb.SegmentRecord]
+	// unverifiedCount is the number of segments that runVerifier has not reached since the start, or could not read.
+	unverifiedCount atomic.Int64
 	// requested has a segmentKey for each segment that a peer is being asked for.
 	requested sync.Map
 }
@@ -60,13 +62,26 @@ func New(config Config) *Backfiller {
 		servedBytes: fairshare.NewRate[certificate.PublicKey](config.Throttling.NewResource("segment_bytes"), limits),
 	}
 	b.missing.Store(new([]*statepb.SegmentRecord))
+	b.unverifiedCount.Store(1)
 	return b
 }
 
-// CountMissingSegments returns how many segments the archive lacked at the last check.
-func (b *Backfiller) CountMissingSegments() int64 { return int64(len(*b.missing.Load())) }
+// CountMissingSegments returns how many segments the archive lacks, cannot read, or has not verified since the start.
+// It is at least 1 while that is unknown.
+func (b *Backfiller) CountMissingSegments() int64 {
+	// The verifier removes a damaged file before it lowers unverifiedCount, so this order misses none.
+	unverifiedCount, committed := b.unverifiedCount.Load(), b.config.States.GetLatest()
+	if committed == nil {
+		return 1
+	}
+	missing, err := b.config.Archive.ListMissing(committed.State.ListSegments())
+	if err != nil {
+		return max(unverifiedCount, 1)
+	}
+	return unverifiedCount + int64(len(missing))
+}
 
-// Run removes expired segments, and copies those that an installed snapshot skipped or the disk lost.
+// Run removes expired segments, and copies those that an installed snapshot skipped or the disk lost or damaged.
 //
 // Each peer has a goroutine of its own, which waits for no other. A faulty peer therefore delays nothing.
 func (b *Backfiller) Run(ctx context.Context) {
@@ -77,6 +92,7 @@ func (b *Backfiller) Run(ctx context.Context) {
 		copySignals[index] = wait.NewSignal()
 		copiers.Go(func() { b.runCopier(ctx, index, copySignals[index]) })
 	}
+	copiers.Go(func() { b.runVerifier(ctx) })
 	ticker := time.NewTicker(archiveCheckInterval)
 	defer ticker.Stop()
 	var earlierStreams []*api.StreamInfo
@@ -95,7 +111,7 @@ func (b *Backfiller) Run(ctx context.Context) {
 			}
 		}
 		b.checkArchive()
-		if b.CountMissingSegments() == 0 {
+		if len(*b.missing.Load()) == 0 {
 			continue
 		}
 		for _, signal := range copySignals {

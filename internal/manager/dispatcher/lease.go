@@ -3,6 +3,8 @@ package dispatcher
 import (
 	"context"
 
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -18,7 +20,19 @@ func (d *Dispatcher) confirmLease(worker *workerStream, heartbeat *workerpb.Hear
 		Epoch:         worker.epoch,
 		ChangeCounter: d.config.States.GetLatest().State.Fleet().GetChangeCounter(worker.index),
 		ClockMs:       d.config.Now().UnixMilli(),
+
+		RevokedAdministrators: d.listRevokedAdministrators(),
 	}
+}
+
+func (d *Dispatcher) listRevokedAdministrators() (indexes []uint32) {
+	committed := d.config.States.GetLatest().State
+	for index, administrator := range d.config.GetStatus().Trust.Genesis().Administrators {
+		if operator, _ := committed.FindOperator(certificate.PublicKey(administrator.Key)); operator.GetRole() != api.Role_ROLE_ADMIN {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
 }
 
 // serveAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker

@@ -68,7 +68,7 @@ func (d *Dispatcher) RelayToWorker(
 	ctx context.Context, clientKey certificate.PublicKey, request *api.RelayMessage,
 ) (*api.RelayMessage, error) {
 	committed := d.config.States.GetLatest().State
-	err := tasklog.CheckRequest(request.Body, d.config.GetStatus().Trust.Current(), committed.TimeMs())
+	err := tasklog.CheckRequest(request.Body, d.config.GetStatus().Trust.Current(), committed.TimeMs(), clientKey)
 	if err != nil {
 		return nil, err
 	}

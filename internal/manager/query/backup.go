@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"time"
 
@@ -16,21 +14,26 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
-// backupFile holds the snapshot of one key's newest backup request in an unlinked file, which a crash cannot leave behind.
-type backupFile struct {
+// backupStream serves the snapshot of one key's newest backup request. It encodes each chunk on demand from the
+// immutable state, so a backup needs no disk space.
+type backupStream struct {
 	mutex sync.Mutex
-	file  *os.File
+	// state is nil while the stream is closed.
+	state *state.State
 	// source is the request without its offset.
 	source *api.BackupRequest
 	size   uint64
 	digest []byte
 	usedAt time.Time
-	// readBytes is the size of the chunks that have been read from file.
+	// readBytes is the size of the chunks that have been read.
 	readBytes uint64
+	// reader is nil, or returns the snapshot from offset on.
+	reader *io.PipeReader
+	offset uint64
 }
 
-// closeIfIdle closes the file if no request has used it for idleTimeout. It does not wait for a running request.
-func (b *backupFile) closeIfIdle(idleTimeout time.Duration) {
+// closeIfIdle closes the stream if no request has used it for idleTimeout. It does not wait for a running request.
+func (b *backupStream) closeIfIdle(idleTimeout time.Duration) {
 	if !b.mutex.TryLock() {
 		return
 	}
@@ -40,26 +43,38 @@ func (b *backupFile) closeIfIdle(idleTimeout time.Duration) {
 	}
 }
 
-func (b *backupFile) close() {
-	if b.file != nil {
-		b.file.Close()
-		b.file, b.size, b.readBytes = nil, 0, 0
+func (b *backupStream) close() {
+	b.stopEncoder()
+	b.state, b.size, b.readBytes = nil, 0, 0
+}
+
+func (b *backupStream) stopEncoder() {
+	if b.reader != nil {
+		b.reader.Close()
+		b.reader = nil
 	}
 }
 
-func (b *backupFile) write(directory string, request *api.BackupRequest, source *state.State) error {
+func (b *backupStream) restartEncoder() {
+	b.stopEncoder()
+	reader, writer := io.Pipe()
+	b.reader, b.offset = reader, 0
+	go func(source *state.State) { writer.CloseWithError(source.WriteSnapshot(writer)) }(b.state)
+}
+
+// open computes the size and the digest of the snapshot of source.
+func (b *backupStream) open(request *api.BackupRequest, source *state.State) error {
 	b.close()
-	file, err := os.CreateTemp(directory, "backup-")
+	b.state, b.source = source, request
+	b.restartEncoder()
+	hasher := sha256.New()
+	size, err := io.Copy(hasher, b.reader)
 	if err != nil {
+		b.close()
 		return err
 	}
-	hasher := sha256.New()
-	err = errors.Join(os.Remove(file.Name()), source.WriteSnapshot(io.MultiWriter(file, hasher)))
-	size, seekErr := file.Seek(0, io.SeekCurrent)
-	if err != nil || seekErr != nil {
-		return errors.Join(err, seekErr, file.Close())
-	}
-	b.file, b.source, b.size, b.digest = file, request, uint64(size), hasher.Sum(nil)
+	b.stopEncoder()
+	b.size, b.digest = uint64(size), hasher.Sum(nil)
 	return nil
 }
 
@@ -71,7 +86,7 @@ type Salvager interface {
 }
 
 // ServeBackup returns a chunk of the snapshot that request names, or the latest certificate and votes if it names none.
-// Each key has its own file, so no key can interrupt the backup of another.
+// Each key has its own stream, so no key can interrupt the backup of another.
 func (s *Server) ServeBackup(
 	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest, salvager Salvager,
 ) (reply *api.BackupReply, err error) {
@@ -80,27 +95,27 @@ func (s *Server) ServeBackup(
 		return &api.BackupReply{Certificate: s.config.States.GetLatest().Certificate, Votes: votes}, err
 	}
 	source := &api.BackupRequest{Height: request.Height, SalvagedBlocks: request.SalvagedBlocks}
-	stored, _ := s.backups.LoadOrStore(key, &backupFile{})
-	backup := stored.(*backupFile)
+	stored, _ := s.backups.LoadOrStore(key, &backupStream{})
+	backup := stored.(*backupStream)
 	rateError := s.backupBytes.Run(ctx, key, func() float64 {
 		backup.mutex.Lock()
 		defer backup.mutex.Unlock()
-		var discardedBytes uint64
-		if backup.file == nil || !backup.source.EqualVT(source) {
+		var discardedBytes, skippedBytes uint64
+		if backup.state == nil || !backup.source.EqualVT(source) {
 			// A key that keeps changing the height pays for the snapshots that it has not read.
 			discardedBytes = backup.size - min(backup.readBytes, backup.size)
 			err = s.writeBackup(ctx, key, source, salvager, backup)
 		}
 		if err == nil {
-			reply, err = backup.readChunk(request)
+			reply, skippedBytes, err = backup.readChunk(request)
 		}
-		return float64(discardedBytes) + float64(len(reply.GetChunk()))
+		return float64(discardedBytes+skippedBytes) + float64(len(reply.GetChunk()))
 	})
 	return reply, cmp.Or(rateError, err)
 }
 
 func (s *Server) writeBackup(
-	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest, salvager Salvager, backup *backupFile,
+	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest, salvager Salvager, backup *backupStream,
 ) (err error) {
 	var source *state.State
 	if id := (pinID{key, request.Height}); len(request.SalvagedBlocks) > 0 {
@@ -111,35 +126,44 @@ func (s *Server) writeBackup(
 	if err != nil {
 		return err
 	}
-	slotError := s.backupSlot.Run(ctx, key, func() { err = backup.write(s.config.DataDirectory, request, source) })
+	slotError := s.backupSlot.Run(ctx, key, func() { err = backup.open(request, source) })
 	if err = cmp.Or(slotError, err); err != nil {
 		return fmt.Errorf("write the snapshot at height %d: %w", source.Height(), err)
 	}
 	return nil
 }
 
-func (b *backupFile) readChunk(request *api.BackupRequest) (*api.BackupReply, error) {
+// readChunk also returns how many bytes it had to encode to reach the offset of request.
+func (b *backupStream) readChunk(request *api.BackupRequest) (reply *api.BackupReply, skippedBytes uint64, err error) {
 	b.usedAt = time.Now()
-	reply := &api.BackupReply{Digest: b.digest, Size: b.size}
+	reply = &api.BackupReply{Digest: b.digest, Size: b.size}
 	if request.DigestOnly {
-		return reply, nil
+		return reply, 0, nil
 	}
 	if request.Offset > b.size {
-		return nil, fmt.Errorf("offset %d is beyond the snapshot's %d bytes", request.Offset, b.size)
+		return nil, 0, fmt.Errorf("offset %d is beyond the snapshot's %d bytes", request.Offset, b.size)
 	}
-	reply.Chunk = make([]byte, min(backupChunkBytes, b.size-request.Offset))
-	if _, err := b.file.ReadAt(reply.Chunk, int64(request.Offset)); err != nil {
-		return nil, fmt.Errorf("read the snapshot at offset %d: %w", request.Offset, err)
+	if b.reader == nil || request.Offset < b.offset {
+		b.restartEncoder()
 	}
+	reply.Chunk, skippedBytes = make([]byte, min(backupChunkBytes, b.size-request.Offset)), request.Offset-b.offset
+	if _, err = io.CopyN(io.Discard, b.reader, int64(skippedBytes)); err == nil {
+		_, err = io.ReadFull(b.reader, reply.Chunk)
+	}
+	if err != nil {
+		b.stopEncoder()
+		return nil, skippedBytes, fmt.Errorf("read the snapshot at offset %d: %w", request.Offset, err)
+	}
+	b.offset = request.Offset + uint64(len(reply.Chunk))
 	b.readBytes += uint64(len(reply.Chunk))
-	return reply, nil
+	return reply, skippedBytes, nil
 }
 
 func (s *Server) closeIdleBackups(idleTimeout time.Duration) {
 	for _, backup := range s.backups.Range {
-		backup.(*backupFile).closeIfIdle(idleTimeout)
+		backup.(*backupStream).closeIfIdle(idleTimeout)
 	}
 }
 
-// Close releases the files of backups. No request may be running.
+// Close releases the states of backups. No request may be running.
 func (s *Server) Close() { s.closeIdleBackups(0) }

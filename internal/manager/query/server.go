@@ -24,12 +24,10 @@ import (
 
 // Config holds all that a Server uses of the rest of the manager.
 type Config struct {
-	States    *statestore.Store
-	Freshness *freshness.Monitor
-	Archive   *archive.Archive
-	// DataDirectory holds the temporary file of a backup.
-	DataDirectory string
-	BuiltPages    prometheus.Counter
+	States     *statestore.Store
+	Freshness  *freshness.Monitor
+	Archive    *archive.Archive
+	BuiltPages prometheus.Counter
 	// Throttling is optional.
 	Throttling *fairshare.Monitor
 }
@@ -45,7 +43,7 @@ type Server struct {
 	backupBytes *fairshare.Rate[certificate.PublicKey]
 	// backupSlot admits one writer of a snapshot at a time.
 	backupSlot *fairshare.Semaphore[certificate.PublicKey]
-	// backups maps a certificate.PublicKey to its *backupFile.
+	// backups maps a certificate.PublicKey to its *backupStream.
 	backups sync.Map
 }
 
@@ -77,7 +75,7 @@ func NewServer(config Config) *Server {
 	}
 }
 
-// Prune releases the pins and the files of backups that have expired at now.
+// Prune releases the pins and the states of backups that have expired at now.
 func (s *Server) Prune(now time.Time) {
 	s.stateQueries.pins.removeExpired(now)
 	s.archiveQueries.pins.removeExpired(now)

@@ -109,7 +109,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 func (o *agentObservation) findNewCondition(workers *query.Reader, index uint32, lacksLease bool, now time.Time) *statepb.WorkerCondition {
 	o.condition.LacksLease, o.condition.HasDuplicateAgent = lacksLease, now.Sub(o.duplicateSeenAt) < duplicateNoticeDuration
 	if workers.GetNetwork() != nil {
-		o.condition.Tunnel, o.condition.Problem = o.tunnel, o.problem
+		o.condition.Tunnel, o.condition.Problem = o.tunnel, workers.ReduceProblem(o.problem)
 	}
 	isNeeded := workers.NeedsCondition(index, &o.condition)
 	if o.isConditionReported && !isNeeded {

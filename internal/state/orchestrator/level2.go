@@ -15,6 +15,8 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	if level >= 4 && o.store.IsBelowLevel4() {
 		// The migration to level 4 starts from the records of level 3.
 		o.RaiseFeatureLevel(3)
+		// The keys of the wait groups change.
+		o.store.UnblockServices()
 		o.store.FeatureLevel = level
 		o.store.RepublishDirectory()
 		o.migrateLevel3Volumes()

@@ -45,6 +45,7 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 		}
 	}
 	o.store.SetNetwork(next)
+	o.store.ReleasePreviousRange()
 	return nil
 }
 

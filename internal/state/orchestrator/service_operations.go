@@ -119,8 +119,7 @@ func resolveSecrets(next *api.ServiceSpec, secrets SecretResolver) error {
 }
 
 func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cause *api.Cause) *store.Service {
-	o.store.ServiceSequence++
-	s := o.store.InsertService(o.store.ServiceSequence<<store.ServiceIndexBits | uint64(o.store.Services.FindFreeIndex()))
+	s := o.store.InsertService(o.store.AllocateServiceID())
 	// A compare-and-set with the version of an earlier service of the same name must fail.
 	s.CreatedAtMs, s.Version = o.store.TimeMs, o.store.RemovedServiceVersion
 	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: o.store.TimeMs}

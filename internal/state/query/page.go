@@ -72,7 +72,11 @@ func (p *pageBuilder) build() error {
 				"service %s does not start with the reader's prefix %q", spec.Quote(name), p.scope.Prefix)
 		}
 		// The tasks of a removed service stay visible until they have exited.
-		if _, err := p.store.FindServiceByName(name); err != nil {
+		if id := p.query.GetRemovedServiceId(); id != 0 && p.query.GetKind() == api.QueryKind_QUERY_KIND_TASKS {
+			if removed = p.store.FindService(id); removed == nil || !removed.Removed || removed.GetName() != name {
+				return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "no removed service %s with the ID %d has tasks", spec.Quote(name), id)
+			}
+		} else if _, err := p.store.FindServiceByName(name); err != nil {
 			if removed = p.store.FindRemovedService(name); removed == nil || p.query.GetKind() != api.QueryKind_QUERY_KIND_TASKS {
 				return err
 			}

@@ -72,14 +72,15 @@ func NormalizeProblem(problem *api.WorkerProblem) *api.WorkerProblem {
 		max(problem.Scope, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED),
 		api.ProblemScope_PROBLEM_SCOPE_CONTAINERS,
 	)
-	if problem.Message == "" || checkLine("the message", problem.Message, api.MaxProblemMessageBytes) != nil {
-		return &api.WorkerProblem{Scope: scope, Message: "the agent reports a problem without a valid description"}
+	message := problem.Message
+	if message == "" || checkLine("the message", message, api.MaxProblemMessageBytes) != nil {
+		message = "the agent reports a problem without a valid description"
 	}
-	return &api.WorkerProblem{Scope: scope, Message: problem.Message}
+	return &api.WorkerProblem{Scope: scope, Message: message, BlocksStandIns: problem.BlocksStandIns, BlocksSecretFiles: problem.BlocksSecretFiles}
 }
 
 // GetBlockingScope returns the narrowest scope of a problem that keeps task off a worker. It is
-// PROBLEM_SCOPE_UNSPECIFIED for a stand-in, which no problem affects.
+// PROBLEM_SCOPE_UNSPECIFIED for a stand-in, which no scope includes.
 func GetBlockingScope(task *api.TaskSpec) api.ProblemScope {
 	hasIngressPort := false
 	for _, port := range task.GetPorts() {

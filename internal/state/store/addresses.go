@@ -46,6 +46,21 @@ func (st *Store) AllocateAddress(workerIndex uint32, taskSpec *api.TaskSpec) uin
 	return 0
 }
 
+// AllocateServiceID returns the ID of a new service. Its index determines the virtual address, which clients may keep,
+// so from feature level 4 the indexes are taken in turn.
+func (st *Store) AllocateServiceID() uint64 {
+	index := st.Services.FindFreeIndex()
+	if !st.IsBelowLevel4() {
+		// MaxServices leaves some indexes free.
+		for st.Services.Get(GetServiceIndex(st.ServiceSequence)) != nil {
+			st.ServiceSequence++
+		}
+		index = GetServiceIndex(st.ServiceSequence)
+	}
+	st.ServiceSequence++
+	return st.ServiceSequence<<ServiceIndexBits | uint64(index)
+}
+
 func runsContainers(workerSpec *api.WorkerSpec) bool {
 	return workerSpec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER
 }
@@ -62,17 +77,45 @@ func (st *Store) ListContainerWorkers() iter.Seq[*Worker] {
 	}
 }
 
+// findTaskInPreviousRange returns a task of w outside its current subnet, or nil.
+func (st *Store) findTaskInPreviousRange(w *Worker) *Task {
+	for _, t := range w.Tasks {
+		if st.isInPreviousRange(t) {
+			return t
+		}
+	}
+	return nil
+}
+
+func (st *Store) isInPreviousRange(t *Task) bool {
+	return t.Address != 0 && t.Address/directory.SubnetSize != st.GetSubnet(GetWorkerIndex(t.ID))/directory.SubnetSize
+}
+
 // FindServiceInPreviousRange returns the name of a service with a task outside its worker's current subnet, or "".
 func (st *Store) FindServiceInPreviousRange() string {
 	for w := range st.ListContainerWorkers() {
-		subnet := st.GetSubnet(w.Index)
-		for _, t := range w.Tasks {
-			if t.Address != 0 && t.Address/directory.SubnetSize != subnet/directory.SubnetSize {
-				return t.Template.ServiceName
-			}
+		if t := st.findTaskInPreviousRange(w); t != nil {
+			return t.Template.ServiceName
 		}
 	}
 	return ""
+}
+
+// ReleasePreviousRange lets tasks reach the hosts in the previous address range, if no task has an address there.
+func (st *Store) ReleasePreviousRange() {
+	if st.IsBelowLevel4() || !st.Network.GetHasPreviousAddressRange() || st.FindServiceInPreviousRange() != "" {
+		return
+	}
+	next := st.Network.CloneVT()
+	next.HasPreviousAddressRange, next.PreviousAddressRange = false, nil
+	st.SetNetwork(next)
+}
+
+// releaseAddress follows the deletion of t from its worker.
+func (st *Store) releaseAddress(t *Task) {
+	if st.Network.GetHasPreviousAddressRange() && st.isInPreviousRange(t) && st.findTaskInPreviousRange(st.GetWorkerOf(t.ID)) == nil {
+		st.ReleasePreviousRange()
+	}
 }
 
 // SetNetwork replaces the settings, and publishes them with the routes that follow from them.

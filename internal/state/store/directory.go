@@ -14,15 +14,6 @@ import (
 // The directory of service networks is derived from the services, tasks and workers. It is empty at feature level 1,
 // which has no networks, ingress ports or container workers.
 
-// publication is a service's part of the directory.
-type publication struct {
-	endpoints endpointGroups
-	// The directory has publishedEndpoints under each of names, which are those of template.
-	publishedEndpoints endpointGroups
-	names              []directory.Selection
-	template           *Template
-}
-
 func listIngressPorts(taskSpec *api.TaskSpec) (ports []*api.Port) {
 	for _, port := range taskSpec.GetPorts() {
 		if port.GetIngress() != 0 && taskSpec.IsContainer() {
@@ -63,6 +54,9 @@ func (t *Template) listInternalNames() (names []directory.Selection) {
 
 // publishEndpoint records next, the new version of the task subject of s. next is nil after the task's exit.
 func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
+	if next == nil {
+		st.releaseAddress(subject)
+	}
 	if !subject.Template.hasEndpoint {
 		return
 	}
@@ -83,7 +77,12 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 		value = api.AppendEncoded([]byte{}, &endpoint)
 	}
 	key := directory.EncodeID(subject.ID)
-	s.publication.endpoints.setEndpoint(key, value)
+	attachments := subject.Template.attachments
+	if st.IsBelowLevel4() {
+		attachments = level3Attachments
+	}
+	st.Block.SearchCost += SlotWriteCost * (s.publication.endpoints.setEndpoint(attachments, key, value) - 1)
+	s.publication.hasChanged = true
 	if endpoint.Hostname == "" {
 		return
 	}
@@ -102,33 +101,6 @@ func (tr *trees) writeHostname(name directory.Selection, key string, value []byt
 	tr.Directory = tr.Directory.Set(name.Scope, nil, names.Set(name.Name, nil, services))
 }
 
-// PublishService writes the endpoints of s to the directory, under the names of its current spec.
-func (st *Store) PublishService(s *Service) {
-	p, current := &s.publication, s.Config.Template
-	if s.Removed {
-		current = nil
-	}
-	p.endpoints.regroupEndpoints(!st.IsBelowLevel4())
-	if current == p.template && p.endpoints == p.publishedEndpoints {
-		return
-	}
-	if current != p.template {
-		names := current.listNames()
-		if !slices.Equal(names, p.names) {
-			st.Trees.deleteEndpoints(s.ID, p.names, &p.publishedEndpoints)
-		}
-		if !st.IsBelowLevel3() {
-			// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
-			internalKey := directory.EncodeID(directory.HostsID) + directory.EncodeID(s.ID)
-			st.Trees.writeNames(internalKey, p.template.listInternalNames(), nil, nil)
-			st.Trees.writeNames(internalKey, current.listInternalNames(), []byte{}, nil)
-		}
-		p.template, p.names = current, names
-	}
-	st.Trees.writeEndpoints(s.ID, p.names, &p.publishedEndpoints, &p.endpoints)
-	p.publishedEndpoints = p.endpoints
-}
-
 func (tr *trees) writeNames(serviceKey string, all []directory.Selection, value []byte, endpoints *directory.Node) {
 	var names *directory.Node
 	for index, name := range all {
@@ -143,6 +115,7 @@ func (tr *trees) writeNames(serviceKey string, all []directory.Selection, value 
 }
 
 // CheckDirectoryNames rejects a spec with too many names, or with an ingress port of another service. existing may be nil.
+// It skips the leaves of retained ports, whose keys are no service's ID: port reservations protect those.
 func (st *Store) CheckDirectoryNames(existing *Service, next *api.ServiceSpec) error {
 	names := (&Template{ServiceName: next.GetName(), Spec: next.GetTask()}).listNames()
 	if len(names) > maxServiceNames {
@@ -160,7 +133,7 @@ func (st *Store) CheckDirectoryNames(existing *Service, next *api.ServiceSpec) e
 			return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has reached its quota of %d ingress ports", maxIngressPorts)
 		}
 		for leaf := range owners.ListLeaves() {
-			if owner := st.FindService(directory.DecodeID(leaf.Key)); owner != existing && !owner.Removed {
+			if owner := st.FindService(directory.DecodeID(leaf.Key)); owner != nil && owner != existing && !owner.Removed {
 				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "service %q: ingress port %s belongs to service %q", next.GetName(), name.Name, owner.GetName())
 			}
 		}
@@ -182,7 +155,7 @@ func (st *Store) checkHostPorts(existing *Service, next *api.ServiceSpec) error 
 	for _, port := range spec.ListPortTerms(next.GetTask()) {
 		for leaf := range ingressPorts.FindNested(port).ListLeaves() {
 			owner := st.FindService(directory.DecodeID(leaf.Key))
-			if owner != existing && !owner.Removed && !slices.Contains(current.Ports, port) {
+			if owner != nil && owner != existing && !owner.Removed && !slices.Contains(current.Ports, port) {
 				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 					"service %q: host port %s is the ingress port of service %q", next.GetName(), port, owner.GetName())
 			}

@@ -52,14 +52,22 @@ func (g *endpointGroups) setEndpoint(key string, value []byte) {
 	}
 }
 
-// regroupEndpoints divides the endpoints by class if mayDivide is set and they exceed one selection, and otherwise
-// merges them.
-func (g *endpointGroups) regroupEndpoints(mayDivide bool) {
-	endpointCount := 0
+func (g *endpointGroups) countEndpoints() (endpointCount int) {
 	for _, trie := range g.tries {
 		endpointCount += trie.Len()
 	}
-	next := endpointGroups{isDivided: mayDivide && endpointCount > directory.MaxSelectedEndpoints}
+	return endpointCount
+}
+
+// hasSameHashes compares the tries of two sealed values.
+func (g *endpointGroups) hasSameHashes(other *endpointGroups) bool {
+	return slices.EqualFunc(g.tries[:], other.tries[:], func(a, b *directory.Node) bool { return a.GetHash() == b.GetHash() })
+}
+
+// regroupEndpoints divides the endpoints by class if mayDivide is set and they exceed one selection, and otherwise
+// merges them.
+func (g *endpointGroups) regroupEndpoints(mayDivide bool) {
+	next := endpointGroups{isDivided: mayDivide && g.countEndpoints() > directory.MaxSelectedEndpoints}
 	if next.isDivided == g.isDivided {
 		return
 	}
@@ -87,18 +95,18 @@ func (g *endpointGroups) splitBestGroup() (best *directory.Node, others [endpoin
 	return best, others
 }
 
-// writeEndpoints replaces previous by next under names, for the service with serviceID. The service's own leaf has the
-// best group. On networks, each other group has a further leaf.
-func (tr *trees) writeEndpoints(serviceID uint64, names []directory.Selection, previous, next *endpointGroups) {
-	best, others := next.splitBestGroup()
-	tr.writeNames(directory.EncodeID(serviceID), names, []byte{}, best)
-	tr.writeOtherGroups(serviceID, names, previous, others)
+// writeEndpoints replaces previous by the endpoints of entry, for the service with serviceID. The leaf with the entry's key
+// has the best group. On networks, each other group has a further leaf.
+func (tr *trees) writeEndpoints(serviceID uint64, entry *directoryEntry, previous *endpointGroups) {
+	best, others := entry.endpoints.splitBestGroup()
+	tr.writeNames(entry.key, entry.names, []byte{}, best)
+	tr.writeOtherGroups(serviceID, entry.names, previous, others)
 }
 
-// deleteEndpoints removes what writeEndpoints has written for published.
-func (tr *trees) deleteEndpoints(serviceID uint64, names []directory.Selection, published *endpointGroups) {
-	tr.writeNames(directory.EncodeID(serviceID), names, nil, nil)
-	tr.writeOtherGroups(serviceID, names, published, [endpointClassCount]*directory.Node{})
+// deleteEndpoints removes what writeEndpoints has written for entry.
+func (tr *trees) deleteEndpoints(serviceID uint64, entry *directoryEntry) {
+	tr.writeNames(entry.key, entry.names, nil, nil)
+	tr.writeOtherGroups(serviceID, entry.names, &entry.endpoints, [endpointClassCount]*directory.Node{})
 }
 
 func (tr *trees) writeOtherGroups(

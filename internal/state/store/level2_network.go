@@ -36,9 +36,9 @@ func (st *Store) MigrateLevel2Directory() {
 
 func (st *Store) republishNames() {
 	for _, index := range st.ServicesByName.All() {
-		if len(st.Services.Get(index).publication.names) > 0 {
+		if len(st.Services.Get(index).publication.entries) > 0 {
 			s := st.EditService(index)
-			s.publication.template = nil
+			s.publication.config = nil
 			st.PublishService(s)
 		}
 	}

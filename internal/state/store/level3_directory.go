@@ -19,6 +19,11 @@ const maxCombinedCandidates = 12
 // RepublishDirectory publishes every task, service and route as the load of a snapshot would. It follows the raise to
 // feature level 4.
 func (st *Store) RepublishDirectory() {
+	for index, s := st.Services.Seek(0); s != nil; index, s = st.Services.Seek(index + 1) {
+		if len(s.publication.endpoints) > 0 {
+			st.EditService(index).publication.endpoints = nil
+		}
+	}
 	nextGroup := uint32(0)
 	for _, w := range st.Workers.Ascend(0) {
 		for _, t := range w.Tasks {
@@ -32,6 +37,7 @@ func (st *Store) RepublishDirectory() {
 		}
 	}
 	st.republishNames()
+	st.ReleasePreviousRange()
 }
 
 // MatchLevel3Directory returns a copy of st, which was loaded from a snapshot, with the assignments root expectedRoot. It
@@ -94,6 +100,13 @@ func (st *Store) listSkippedTaskSets() iter.Seq[[]*Task] {
 				}
 			}
 			if !yield(subset) {
+				return
+			}
+		}
+		for count := len(stopping); count > 0; count-- {
+			// Tasks that changed in one block count together, which bounds the trials during a large scale-down.
+			isBoundary := count == len(stopping) || stopping[count].UpdatedAtMs != stopping[count-1].UpdatedAtMs
+			if isBoundary && !yield(slices.Concat(stranded, stopping[:count])) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
 )
@@ -36,7 +37,11 @@ var ClusterQuota = Usage{
 
 // specFootprint is the part of a footprint that derives from a config. It has the maximum over the specs that the
 // service may run without a further command, so that an automatic rollback raises no usage.
-type specFootprint struct{ cpuMillis, memoryMiB, ingressPorts, specBytes uint32 }
+type specFootprint struct {
+	cpuMillis, memoryMiB, ingressPorts, specBytes uint32
+	// maxSurge is the number of slots that an unfinished start-first rollout may give a second task.
+	maxSurge uint32
+}
 
 // footprint is what one service contributes to a Usage.
 type footprint struct {
@@ -52,6 +57,11 @@ func measureSpecFootprint(c *ServiceConfig) specFootprint {
 		result.cpuMillis, result.memoryMiB = max(result.cpuMillis, task.GetCpuMillis()), max(result.memoryMiB, task.GetMemoryMib())
 		result.ingressPorts = max(result.ingressPorts, uint32(len(listIngressPorts(task))))
 	}
+	for _, policy := range [...]*api.UpdatePolicy{c.Spec.GetUpdate(), c.Spec.GetRollback()} {
+		if policy.GetStartFirst() && len(c.Retained) > 0 && !c.Template.Data.IsExclusive {
+			result.maxSurge = max(result.maxSurge, spec.GetBatchSize(policy))
+		}
+	}
 	return result
 }
 
@@ -60,6 +70,15 @@ type usageSum struct {
 	fixed Usage
 	// The reservations of the global services on one worker.
 	globalCPUMillis, globalMemoryMiB int64
+	// surge holds the reservations of second tasks, and workerSurge those that global services add on each worker.
+	surge, workerSurge reservation
+}
+
+type reservation struct{ cpuMillis, memoryMiB int64 }
+
+func (r *reservation) addTasks(p *footprint, taskCount int64) {
+	r.cpuMillis += taskCount * int64(p.cpuMillis)
+	r.memoryMiB += taskCount * int64(p.memoryMiB)
 }
 
 func (u *usageSum) add(p *footprint, sign int64) {
@@ -70,6 +89,14 @@ func (u *usageSum) add(p *footprint, sign int64) {
 	u.fixed[ResourceReplicas] += sign * int64(p.replicas)
 	u.fixed[ResourceCPUMillis] += sign * int64(p.replicas) * int64(p.cpuMillis)
 	u.fixed[ResourceMemoryMiB] += sign * int64(p.replicas) * int64(p.memoryMiB)
+	switch {
+	case !p.isGlobal:
+		u.surge.addTasks(p, sign*int64(min(p.maxSurge, p.replicas)))
+	case p.maxSurge <= 1:
+		u.surge.addTasks(p, sign*int64(p.maxSurge))
+	default:
+		u.workerSurge.addTasks(p, sign)
+	}
 	if p.isGlobal {
 		u.fixed[ResourceGlobalServices] += sign
 		u.globalCPUMillis, u.globalMemoryMiB = u.globalCPUMillis+sign*int64(p.cpuMillis), u.globalMemoryMiB+sign*int64(p.memoryMiB)
@@ -187,6 +214,12 @@ func (st *Store) GetUsage(prefix string) Usage {
 	}
 	usage, workerCount := sum.fixed, int64(st.Workers.Len())
 	usage[ResourceReplicas] += workerCount * usage[ResourceGlobalServices]
+	if !st.IsBelowLevel4() {
+		// A global service reserves on the first worker that joins.
+		workerCount = max(workerCount, 1)
+		usage[ResourceCPUMillis] += sum.surge.cpuMillis + workerCount*sum.workerSurge.cpuMillis
+		usage[ResourceMemoryMiB] += sum.surge.memoryMiB + workerCount*sum.workerSurge.memoryMiB
+	}
 	usage[ResourceCPUMillis] += workerCount * sum.globalCPUMillis
 	usage[ResourceMemoryMiB] += workerCount * sum.globalMemoryMiB
 	return usage
@@ -198,7 +231,12 @@ func (st *Store) MeasureGrowth(name string, replicas uint32) Usage {
 	if s := st.LookUpService(name); s != nil {
 		added := footprint{replicas: replicas - min(replicas, s.Replicas)}
 		added.cpuMillis, added.memoryMiB = s.Config.footprint.cpuMillis, s.Config.footprint.memoryMiB
+		if !st.IsBelowLevel4() {
+			added.maxSurge = s.Config.footprint.maxSurge
+		}
 		sum.add(&added, 1)
+		sum.fixed[ResourceCPUMillis] += sum.surge.cpuMillis
+		sum.fixed[ResourceMemoryMiB] += sum.surge.memoryMiB
 	}
 	return sum.fixed
 }

@@ -91,6 +91,9 @@ func (w *WorkerStatus) IsBlockedByProblem(template *Template) bool {
 	if w.Problem == nil {
 		return false
 	}
+	if w.Problem.BlocksStandIns && !template.IsContainer || w.Problem.BlocksSecretFiles && template.Spec.HasSecretFiles() {
+		return true
+	}
 	scope := spec.GetBlockingScope(template.Spec)
 	return scope != api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED && w.Problem.Scope >= scope
 }

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -36,8 +38,8 @@ func TestEquivocationCausesNoTieWhileAFollowerIsDownOrRejoining(t *testing.T) {
 	}
 }
 
-// A may have voted for either block, so no rule can end this view. The cluster needs a salvage.
-func TestStatusNamesATieThatFormedBeforeTheLossOfAJournal(t *testing.T) {
+// runTiedScenario ties a view. A may have voted for either block, so no rule can end it. The cluster needs a salvage.
+func runTiedScenario(t *testing.T) *scenario {
 	s := newScenario(t, 0)
 	x, conflicting := s.captureConflictingBlocks()
 	s.runFor(4 * scenarioLatency)
@@ -48,6 +50,19 @@ func TestStatusNamesATieThatFormedBeforeTheLossOfAJournal(t *testing.T) {
 	s.makeFaultyHonest()
 	s.runFor(livenessBound)
 	s.requireNoViolation()
+	return s
+}
+
+func TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal(t *testing.T) {
+	var violation error
+	if runTiedScenario(t).machines[managerB].running.committed.Height == 0 {
+		violation = errors.New("four honest, connected managers have committed nothing within livenessBound")
+	}
+	knownissue.ExpectFailure(t, "HALT-9", violation)
+}
+
+func TestStatusNamesATieThatFormedBeforeTheLossOfAJournal(t *testing.T) {
+	s := runTiedScenario(t)
 	require.Zero(t, s.machines[managerB].running.committed.Height)
 	require.Contains(t, s.machines[managerA].running.node.Describe().Error, "backup create --without-quorum")
 	require.Empty(t, s.machines[managerB].running.node.Describe().Error)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -62,4 +63,15 @@ func TestPeerThatMissedTheStartupCheckStillExposesAStaleJournal(t *testing.T) {
 	s.network.filter = nil
 	s.setPartitioned(false, managerZ, managerB, managerC)
 	s.requireLiveness()
+}
+
+func TestRolledBackManagerSignsNothingWhileItsOnlyWitnessIsUnreachable(t *testing.T) {
+	s := rollBackA(t)
+	s.startAllProcesses()
+	s.submitCommand()
+	s.runFor(livenessBound)
+	if s.violation != nil {
+		require.ErrorContains(t, s.violation, "m0 voted")
+	}
+	knownissue.ExpectFailure(t, "HALT-10", s.violation)
 }

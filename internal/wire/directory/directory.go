@@ -8,7 +8,7 @@
 //	IngressScope       PORT/PROTOCOL          the same                 the same
 //	RoutesScope        a range of worker indexes -> workerpb.DirectoryRoutes
 //
-// All names of a service share its endpoints, which a large service divides among several leaves (EncodeGroupKey).
+// A service's names on a network share its endpoints there, which a large service divides among leaves (EncodeGroupKey).
 // trie.go is the data structure, and proof.go transfers a Selection to a worker, with evidence that nothing was added,
 // changed or omitted.
 package directory
@@ -90,6 +90,10 @@ func DecodeID(key string) uint64 {
 func EncodeGroupKey(serviceID uint64, class byte) string {
 	return EncodeID(HostsID) + EncodeID(serviceID) + string([]byte{class})
 }
+
+// EncodeRetainedPortKey returns the key of a service under an ingress port that only its earlier revisions have. It
+// decodes to more than any ID, so workers prefer a service that has the port in its current spec.
+func EncodeRetainedPortKey(serviceID uint64) string { return EncodeID(serviceID | 1<<63) }
 
 // DecodeServiceID returns HostsID, or the ID of the service to which a leaf with key under a name belongs.
 func DecodeServiceID(key string) uint64 { return DecodeID(strings.TrimPrefix(key, EncodeID(HostsID))) }

@@ -33,7 +33,7 @@ type StateHeader struct {
 	// Where the sweeps of task claims and of unused secret versions resume.
 	ClaimCursor  uint64 `protobuf:"varint,5,opt,name=claim_cursor,json=claimCursor,proto3" json:"claim_cursor,omitempty"`
 	SecretCursor string `protobuf:"bytes,6,opt,name=secret_cursor,json=secretCursor,proto3" json:"secret_cursor,omitempty"`
-	// The size of all stored secret ciphertexts.
+	// The size of all stored secret ciphertexts and, from feature level 4, of the labels of secrets.
 	SecretBytes   uint64 `protobuf:"varint,7,opt,name=secret_bytes,json=secretBytes,proto3" json:"secret_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

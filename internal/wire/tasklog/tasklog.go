@@ -6,6 +6,7 @@
 package tasklog
 
 import (
+	"bytes"
 	"crypto/hpke"
 	"crypto/rand"
 	"errors"
@@ -58,10 +59,15 @@ func RespondToRequest(
 }
 
 // CheckRequest returns why RespondToRequest would refuse encodedRequest, or nil. A manager relays no other request.
-func CheckRequest(encodedRequest []byte, managers *certificate.Managers, nowMs int64) error {
+// It also refuses the grant of another key than senderKey, so that a grant ends with the rights of its operator.
+func CheckRequest(encodedRequest []byte, managers *certificate.Managers, nowMs int64, senderKey certificate.PublicKey) error {
 	request, err := decodeRequest(encodedRequest)
-	if err == nil {
-		_, err = verifyGrant(request.Grant, managers, nowMs)
+	if err != nil {
+		return err
+	}
+	grant, err := verifyGrant(request.Grant, managers, nowMs)
+	if key := grant.GetOperatorKey(); len(key) > 0 && !bytes.Equal(key, senderKey[:]) {
+		return fmt.Errorf("the log grant belongs to another key than %s", senderKey)
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // textSource is the output of task 1 of the service web.
@@ -209,4 +210,32 @@ func TestGapIsReportedAndJoinsNoLines(t *testing.T) {
 	if !hasGap || !slices.Equal(lines, []string{"tenth"}) {
 		t.Errorf("the lines are %q and hasGap is %v", lines, hasGap)
 	}
+}
+
+func (f *fixture) encodeRequestOf(operatorKey certificate.PublicKey) []byte {
+	grant := f.createGrant(func(result *api.Result) { result.LogGrant.OperatorKey = operatorKey[:] })
+	return api.Encode(&api.LogRequest{FormatVersion: formatVersion, Grant: grant})
+}
+
+func TestManagerRelaysAGrantOnlyForItsOperator(t *testing.T) {
+	f, operatorKey := newFixture(), createKey(20).Public()
+	for _, senderKey := range []certificate.PublicKey{operatorKey, createKey(21).Public()} {
+		if err := CheckRequest(f.encodeRequestOf(operatorKey), f.managers, 0, senderKey); (err == nil) != (senderKey == operatorKey) {
+			t.Errorf("the request of %s with a grant of %s has error %v", senderKey, operatorKey, err)
+		}
+	}
+}
+
+// A faulty manager can relay a request that CheckRequest refuses.
+func TestWorkerRefusesARequestThatHonestManagersRefuse(t *testing.T) {
+	f := newFixture()
+	request := f.encodeRequestOf(createKey(20).Public())
+	if CheckRequest(request, f.managers, 0, createKey(0).Public()) == nil {
+		t.Fatal("an honest manager relays the grant of another key")
+	}
+	var fault error
+	if _, err := f.respondToRequest(request); err == nil {
+		fault = errors.New("the worker responds without a confirmation that the grant's operator still has rights")
+	}
+	knownissue.ExpectFailure(t, "SEC-7", fault)
 }

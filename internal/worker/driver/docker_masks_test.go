@@ -1,15 +1,18 @@
 package driver_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestDockerReadOnlyBindMountGivesNoAccessToOtherContainers(t *testing.T) {
@@ -35,4 +38,13 @@ func TestDockerReadOnlyBindMountGivesNoAccessToOtherContainers(t *testing.T) {
 	// Unlike a socket, the null device can be read.
 	f.launchContainer(9, settings, "read=/host"+engineSocket)
 	f.expectExit(9, 0, "")
+}
+
+func TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers(t *testing.T) {
+	f := newDockerFixture(t)
+	other := f.launchLabelledContainer(1, &api.ContainerSpec{})
+	settings := &api.ContainerSpec{Mounts: []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/proc", Target: "/host", ReadOnly: true}}}
+	f.launchContainer(2, settings, fmt.Sprintf("write=/host/%d/root/file", other.State.Pid))
+	f.waitForExit(2)
+	knownissue.ExpectFailure(t, "SEC-2", lo.Validate(f.getStatus(2).ExitCode != 0, "task 2 has created a file in task 1"))
 }

@@ -45,7 +45,8 @@ type Traits struct {
 	Runtime api.Runtime
 	// IsImmediate is set if Start never blocks and needs no Prepare. The agent then calls it without a goroutine.
 	IsImmediate bool
-	// LacksEngine, unless nil, is true while the driver can start and stop no task because its engine does not respond.
+	// LacksEngine, unless nil, is true while the driver can start and stop no task because its engine does not respond,
+	// or can start none because its disk does not.
 	LacksEngine *atomic.Bool
 	// Problem, unless nil, holds the fault of the machine that the driver cannot repair, or nil.
 	Problem *atomic.Pointer[api.WorkerProblem]

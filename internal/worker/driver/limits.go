@@ -3,6 +3,10 @@ package driver
 import "time"
 
 const (
+	// A secrets directory with less than these counts as full.
+	minFreeSecretBytes  = 32 << 10
+	minFreeSecretInodes = 8
+
 	defaultStopGracePeriod = 10 * time.Second
 	// defaultStopDelay lets clients that refresh their endpoints every second move away from a task before its stop signal.
 	defaultStopDelay = 2 * time.Second

@@ -2,13 +2,21 @@ package app
 
 import (
 	"context"
+	"math/rand/v2"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 )
 
-// maxCommandAttempts bounds how often a command is derived anew after concurrent changes.
-const maxCommandAttempts = 10
+const (
+	// contentionTimeout bounds how long a command is derived anew after concurrent changes. Each failure means that a competitor has
+	// applied, so no number of attempts suits every number of competitors.
+	contentionTimeout = 5 * time.Minute
+	// The limit of the random delay between two attempts doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = time.Second
+)
 
 // ExecuteIf is Execute for operations that were derived from the objects of preconditions, which may be nil.
 func (conn *Connection) ExecuteIf(ctx context.Context, preconditions *api.Preconditions, operations ...*api.Operation) (client.Outcome, error) {
@@ -35,9 +43,12 @@ func (conn *Connection) SubmitIf(
 
 // RetryAfterChange calls attempt, which reads and then sends a command, again if a precondition of that command fails.
 func RetryAfterChange(attempt func() error) error {
-	for attemptCount := 1; ; attemptCount++ {
-		if err := attempt(); !client.IsPreconditionFailure(err) || attemptCount == maxCommandAttempts {
+	deadline := time.Now().Add(contentionTimeout)
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		if err := attempt(); !client.IsPreconditionFailure(err) || time.Now().After(deadline) {
 			return err
 		}
+		// The next attempt returns the error of an interruption.
+		time.Sleep(rand.N(delay))
 	}
 }

@@ -86,6 +86,7 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 				earlierFailure = service.LastFailure
 			} else if conn.Applied != nil {
 				first, isOwnRevision = jobs.FindAppliedRevision(conn.Applied.Result, service)
+				job.SetRequestedCount(first.DesiredTasks)
 			}
 		}
 		// A deploy that changes no task leaves an earlier rollback to finish.
@@ -162,7 +163,16 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 // ObserveRemoval follows the tasks of the removed service name until they have stopped.
 func ObserveRemoval(conn *app.Connection, name string) Observer {
 	var initialCount uint32
-	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: name})
+	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: name}
+	if conn.Applied != nil {
+		// Below feature level 4 the result has no IDs, and the query selects by name.
+		for _, removed := range conn.Applied.Result.GetRemovedServices() {
+			if removed.Name == name {
+				query.RemovedServiceId = removed.Id
+			}
+		}
+	}
+	readNext := watchQuery(conn, query)
 	return func(ctx context.Context) (observation, error) {
 		result, err := readNext(ctx)
 		if err != nil && client.GetResultCode(err) != api.ResultCode_RESULT_CODE_NOT_FOUND {

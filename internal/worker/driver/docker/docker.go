@@ -176,10 +176,12 @@ func (d *Driver) Close() error {
 	for _, t := range d.tasks {
 		t.lockedFiles.Unlock()
 	}
+	var routerErr error
 	if d.router != nil {
+		routerErr = d.router.RemoveIfUnusedAtLevel2(context.Background())
 		d.router.Close()
 	}
-	return errors.Join(d.getEngine().Close(), d.lock.Close())
+	return errors.Join(routerErr, d.getEngine().Close(), d.lock.Close())
 }
 
 // runInBackground does nothing after Close. The caller holds the mutex.

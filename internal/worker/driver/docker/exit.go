@@ -16,6 +16,8 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
+const unobservedExitMessage = "the container exited while the engine was unavailable"
+
 // observation is what the driver knows of a container at one moment.
 type observation struct {
 	// state is nil if the container does not exist, or the engine is unavailable.
@@ -98,7 +100,7 @@ func (d *Driver) waitForExit(t *task) {
 	for {
 		seen, err := d.observeAfterWait(t)
 		if err != nil && t.ctx.Err() == nil && t.pid != 0 && d.hasEngineTimedOut() && !d.mayHaveProcess(t) {
-			seen, err = observation{failure: "the container exited while the engine was unavailable"}, nil
+			seen, err = observation{failure: unobservedExitMessage}, nil
 		}
 		if err == nil && !isRunning(seen.state) {
 			d.finishAfterLastProcess(t, seen)
@@ -130,12 +132,25 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 	}
 	d.mutex.Unlock()
 	waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
-	select {
-	case <-waiter.Result:
-	case err := <-waiter.Error:
-		d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
+	// An engine whose runtime hangs still responds, but learns of no exit.
+	const checksPerTimeout = 3
+	for missedCount := 0; missedCount <= checksPerTimeout; {
+		select {
+		case <-waiter.Result:
+			return d.observeContainer(ctx, t)
+		case err := <-waiter.Error:
+			d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
+			return d.observeContainer(ctx, t)
+		case <-time.After(d.config.EngineTimeout / checksPerTimeout):
+			if t.pid != 0 && !d.mayHaveProcess(t) {
+				missedCount++
+			}
+		}
 	}
-	return d.observeContainer(ctx, t)
+	if seen, err = d.observeContainer(ctx, t); err == nil && isRunning(seen.state) && !d.mayHaveProcesses(t) {
+		return observation{failure: unobservedExitMessage}, nil
+	}
+	return seen, err
 }
 
 // finishAfterLastProcess kills the processes that the engine has lost, and records the exit when none is left.

@@ -133,3 +133,19 @@ func TestCrashedContainerKeepsItsVolumesInUseUntilItsSuccessorHasThem(t *testing
 	e.Remove(3)
 	e.waitUntil("the removal of the stopped container", func() bool { return e.getContainer(3) == nil })
 }
+
+func TestHungRuntimeDoesNotHideAnExit(t *testing.T) {
+	t.Parallel()
+	e := newFakeEngine(t)
+	e.config.EngineTimeout = 300 * time.Millisecond
+	e.restartAgent()
+	c := e.prepareTask(createTask(1))
+	process := e.startProcess(c)
+	e.configure(func() { c.state.Pid = process.Pid })
+	var isWaiting atomic.Bool
+	e.interceptRequests("/wait", func(*http.Request) { isWaiting.Store(true) })
+	e.Start(createTask(1))
+	e.waitUntil("the wait", isWaiting.Load)
+	require.NoError(t, process.Kill())
+	require.Equal(t, "the container exited while the engine was unavailable", e.waitForExit(1).Message)
+}

@@ -102,6 +102,8 @@ func (e *fakeEngine) createHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/_ping", func(response http.ResponseWriter, _ *http.Request) { response.Header().Set("Api-Version", "1.41") })
 	mux.HandleFunc("POST /containers/{id}/wait", func(response http.ResponseWriter, request *http.Request) {
+		// Like the engine, it sends the headers before the exit.
+		_ = http.NewResponseController(response).Flush()
 		var found *fakeContainer
 		if e.configure(func() { found = e.findContainer(request) }); found != nil {
 			select {

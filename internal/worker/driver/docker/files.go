@@ -39,8 +39,7 @@ func (d *Driver) getFilesPrefix() string { return "quorate-" + d.owner + "-" }
 
 // chooseFilesDirectory returns a path that no other user can predict, or "" if the task has no files.
 func (d *Driver) chooseFilesDirectory(spec *api.TaskSpec) string {
-	isFile := func(secret *api.SecretReference) bool { return !secret.RegistryCredentials }
-	if len(spec.GetContainer().GetConfigs()) == 0 && !slices.ContainsFunc(spec.Secrets, isFile) {
+	if !spec.HasSecretFiles() {
 		return ""
 	}
 	return filepath.Join(d.config.SecretsDirectory, d.getFilesPrefix()+rand.Text())

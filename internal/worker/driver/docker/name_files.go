@@ -57,7 +57,7 @@ func (d *Driver) mountNameFiles(ctx context.Context, t *task, hostname string, h
 	}
 	// Only the task itself can reach a server on its own loopback.
 	listedServers := []netip.Addr{overlay.ResolverAddress}
-	if slices.ContainsFunc(servers, netip.Addr.IsLoopback) {
+	if slices.ContainsFunc(servers, overlay.LeadsToLoopback) {
 		listedServers, t.Attachment.HasNextDNSServer = append(listedServers, servers...), true
 	} else {
 		t.Attachment.DNSServers = servers

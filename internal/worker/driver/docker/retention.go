@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// `docker volume prune` deletes every volume that no container has. The container of a task that has ended by itself
-// therefore stays through the restart delay, until a newer one has its volumes.
+// `docker volume prune` deletes every volume without options that no container has, such as an external one. The
+// container of a task that has ended by itself therefore stays through the restart delay, until a newer one has its
+// volumes.
 
 // retainVolumes delays the removal of t, if its named volumes would otherwise be unused. The caller holds the mutex.
 func (d *Driver) retainVolumes(t *task) {

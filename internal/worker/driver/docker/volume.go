@@ -18,6 +18,10 @@ import (
 
 var volumeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]*$`)
 
+// The engine prunes only those volumes of its local driver that have no options. This option sets no quota, and so has
+// no other effect on the volume.
+const sizeOption, unlimitedSize = "size", "0"
+
 // ensureVolumes calls ensureVolume for each named volume of request, and returns their names.
 func (d *Driver) ensureVolumes(ctx context.Context, request driver.Task) (names []string, _ error) {
 	for index, mount := range request.Spec.GetContainer().GetMounts() {
@@ -51,11 +55,19 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 			request.Service, request.Slot)
 	}
 	if errdefs.IsNotFound(err) {
+		if volumeDriver == "local" && len(options) == 0 && mount.ResolveScope() != api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+			options[sizeOption] = unlimitedSize
+		}
 		var created client.VolumeCreateResult
 		created, err = d.getEngine().VolumeCreate(ctx, client.VolumeCreateOptions{
 			Name: mount.Source, Driver: volumeDriver, DriverOpts: options, Labels: map[string]string{ownerLabel: d.owner},
 		})
 		volume = created.Volume
+	}
+	if volumeDriver == "local" {
+		isUnlimitedSize := func(key, value string) bool { return key == sizeOption && value == unlimitedSize }
+		maps.DeleteFunc(options, isUnlimitedSize)
+		maps.DeleteFunc(volume.Options, isUnlimitedSize)
 	}
 	// Only the engine that has created a plugin's volume knows its labels and options.
 	hasLabel := volume.Labels[ownerLabel] != ""

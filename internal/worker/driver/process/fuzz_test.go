@@ -41,13 +41,13 @@ func FuzzOpenLedger(f *testing.F) {
 func FuzzDecodeRecordedEntry(f *testing.F) {
 	f.Add(lo.Must(json.Marshal(processRecord{Entry: entry{FormatVersion: entryVersion, ID: 1, Service: "web", Spec: []byte{1}}})))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		decoded, isValid := decodeRecordedEntry(bytes.NewReader(record))
+		decoded, isValid := decodeProcessRecord(bytes.NewReader(record))
 		if !isValid {
 			return
 		}
-		encoded := lo.Must(json.Marshal(processRecord{Entry: decoded}))
-		again, isValid := decodeRecordedEntry(bytes.NewReader(encoded))
-		if !isValid || !bytes.Equal(lo.Must(json.Marshal(processRecord{Entry: again})), encoded) {
+		encoded := lo.Must(json.Marshal(processRecord{Entry: decoded.Entry}))
+		again, isValid := decodeProcessRecord(bytes.NewReader(encoded))
+		if !isValid || !bytes.Equal(lo.Must(json.Marshal(processRecord{Entry: again.Entry})), encoded) {
 			t.Fatalf("%s decodes to %+v", encoded, again)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,8 +76,8 @@ type ledger struct {
 	entries     map[uint64]entry
 	recordCount int
 	needsSync   bool
-	// hasFailed is set by a failed write, after which log accepts no more.
-	hasFailed bool
+	// hasFailed is set by a failed write, after which log accepts no more. It may be read without mutex.
+	hasFailed atomic.Bool
 }
 
 func openLedger(directory string) (*ledger, map[uint64]entry, error) {
@@ -121,7 +122,7 @@ func (l *ledger) append(e *entry) (storage.Position, error) {
 
 // compact rewrites the entries in a new segment, after reopening the log if a write has failed.
 func (l *ledger) compact() error {
-	if l.hasFailed {
+	if l.hasFailed.Load() {
 		l.log.Close()
 		reopened, _, err := openLedger(l.directory)
 		if err != nil {
@@ -152,12 +153,16 @@ func (l *ledger) close() error {
 	return errors.Join(l.flushQueue(true), l.log.Close())
 }
 
-// writeEntry appends e. With isDurable, concurrent calls share one sync. Without it, the call waits for no sync, and
-// the entry survives a crash of the agent once that sync has ended, but not a power loss.
-func (l *ledger) writeEntry(e entry, isDurable bool) (err error) {
+// queueEntry fixes the position of e in the ledger, and never blocks. writeQueue must follow.
+func (l *ledger) queueEntry(e entry) {
 	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
 	l.queue = append(l.queue, e)
-	l.queueMutex.Unlock()
+}
+
+// writeQueue appends the queued entries. With isDurable, concurrent calls share one sync. Without it, the call waits
+// for no sync, and an entry survives a crash of the agent once that sync has ended, but not a power loss.
+func (l *ledger) writeQueue(isDurable bool) (err error) {
 	if isDurable {
 		l.mutex.Lock()
 		err = l.flushQueue(true)
@@ -183,7 +188,7 @@ func (l *ledger) flushQueue(isDurable bool) (err error) {
 	l.queue = nil
 	l.queueMutex.Unlock()
 	l.needsSync = l.needsSync || len(queue) > 0
-	if l.hasFailed || l.recordCount > 4*len(l.entries)+maxObsoleteRecords {
+	if l.hasFailed.Load() || l.recordCount > 4*len(l.entries)+maxObsoleteRecords {
 		err = l.compact()
 	}
 	for _, e := range queue {
@@ -198,7 +203,7 @@ func (l *ledger) flushQueue(isDurable bool) (err error) {
 		err = l.log.Sync()
 		l.needsSync = err != nil
 	}
-	if l.hasFailed = err != nil; err != nil {
+	if l.hasFailed.Store(err != nil); err != nil {
 		return fmt.Errorf("write the task ledger: %w", err)
 	}
 	return nil
@@ -206,7 +211,11 @@ func (l *ledger) flushQueue(isDurable bool) (err error) {
 
 // saveEntry appends an entry whose loss is safe: the task's first entry still prevents a second run.
 func (d *Driver) saveEntry(e *entry) {
-	if err := d.ledger.writeEntry(*e, false); err != nil {
-		d.config.Logger.Error("cannot record the state of a task", "task", e.ID, "error", err)
-	}
+	taskID := e.ID
+	d.ledger.queueEntry(*e)
+	d.writes.runOptionalWrite(func() {
+		if err := d.ledger.writeQueue(false); err != nil {
+			d.config.Logger.Error("cannot record the state of a task", "task", taskID, "error", err)
+		}
+	})
 }

@@ -13,6 +13,16 @@ const (
 	// acceptTimeout ends those polls, and the probe tries another connection.
 	acceptTimeout = time.Second
 
+	// diskCheckInterval is the time between two checks of the disk.
+	diskCheckInterval = 2 * time.Second
+	// optionalWriteTimeout is how long a write whose loss is safe may delay a report or a stop.
+	optionalWriteTimeout = time.Second
+	// blockedWriteTimeout is the duration of a write after which the disk counts as blocked.
+	blockedWriteTimeout = 10 * time.Second
+	// A disk with less than these counts as full.
+	minFreeDiskBytes = 32 << 10
+	minFreeInodes    = 8
+
 	// trimInterval is the time between two trims of a log that no supervisor writes.
 	trimInterval = 250 * time.Millisecond
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
@@ -34,7 +35,7 @@ type Config struct {
 	SecretsDirectory string
 	// SkipsScanIfEmpty makes Open take an empty ledger as proof that no task runs. It saves one system call for each
 	// process of the machine, but a deleted ledger then orphans its tasks. Set it only to open thousands of new
-	// directories on one machine (journal/task-supervisor.md).
+	// directories on one machine (journal/task-supervisor.md). It also disables the periodic check of the disk.
 	SkipsScanIfEmpty bool
 	// Logger is optional.
 	Logger *slog.Logger
@@ -47,6 +48,11 @@ type Driver struct {
 	logs   *logstore.Store
 	// background counts the goroutines that start and probe tasks, trim logs and watch adopted processes.
 	background sync.WaitGroup
+	// stopDiskMonitor ends the goroutine that sets problem and isDiskBlocked.
+	stopDiskMonitor context.CancelFunc
+	problem         atomic.Pointer[api.WorkerProblem]
+	isDiskBlocked   atomic.Bool
+	writes          writeMonitor
 
 	// mutex guards all fields below, and the tasks.
 	mutex    sync.Mutex
@@ -87,12 +93,16 @@ func Open(config Config) (*Driver, error) {
 	if d.ledger, entries, err = openLedger(filepath.Join(config.Directory, "ledger")); err != nil {
 		return nil, err
 	}
+	var ctx context.Context
+	ctx, d.stopDiskMonitor = context.WithCancel(context.Background())
 	d.mutex.Lock()
 	if err = d.adoptTasks(entries); err == nil {
 		err = d.removeUnusedExitFiles()
 	}
 	if err == nil && !config.SkipsScanIfEmpty {
 		d.removeOrphanedSecrets()
+		d.problem.Store(d.findProblem())
+		d.background.Go(func() { d.monitorDisk(ctx) })
 	}
 	d.mutex.Unlock()
 	if err != nil {
@@ -109,11 +119,13 @@ func (d *Driver) Close() error {
 		return nil
 	}
 	d.isClosed = true
+	d.stopDiskMonitor()
 	for _, t := range d.tasks {
 		t.releaseProcess()
 	}
 	d.mutex.Unlock()
 	d.background.Wait()
+	d.writes.background.Wait()
 	return d.ledger.close()
 }
 
@@ -144,7 +156,9 @@ func (d *Driver) Detach() {
 }
 
 // GetTraits implements driver.Driver.
-func (d *Driver) GetTraits() driver.Traits { return driver.Traits{} }
+func (d *Driver) GetTraits() driver.Traits {
+	return driver.Traits{Problem: &d.problem, LacksEngine: &d.isDiskBlocked}
+}
 
 // Prepare implements driver.Driver. A process needs no preparation.
 func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }
@@ -169,18 +183,30 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 		t.SecretsPath = filepath.Join(d.config.SecretsDirectory, d.getSecretsPrefix()+rand.Text())
 	}
 	d.tasks[t.ID], t.IsSupervised = t, t.RunsCommand
-	if t.RunsCommand {
-		d.logs.Claim(request.Identity)
-	}
 	d.background.Add(1)
 	defer d.background.Done()
 
 	initial := t.entry
+	d.ledger.queueEntry(initial)
 	d.mutex.Unlock()
 	var stat procfs.ProcStat
-	pid, err := 0, d.ledger.writeEntry(initial, true)
+	var pid int
+	var err error
+	wasBlocked := d.writes.runWrite(func() {
+		if initial.RunsCommand {
+			d.logs.Claim(request.Identity)
+		}
+		err = d.ledger.writeQueue(true)
+	})
+	if wasBlocked && d.isDiskBlocked.Load() {
+		// The managers may have moved the task meanwhile, so the agent must check its assignment again.
+		d.mutex.Lock()
+		delete(d.tasks, t.ID)
+		d.saveEntry(&entry{ID: t.ID, Removed: true})
+		return driver.Status{TaskID: t.ID}
+	}
 	if err == nil {
-		pid, err = d.startProcess(t, initial, request.Secrets)
+		d.writes.runWrite(func() { pid, err = d.startProcess(t, initial, request.Secrets) })
 	}
 	if err == nil {
 		// Without a stored PID, the next Open finds the process by its record.
@@ -225,11 +251,14 @@ func (d *Driver) Remove(taskID uint64) {
 	}
 	delete(d.tasks, taskID)
 	d.saveEntry(&entry{ID: taskID, Removed: true})
-	if t.RunsCommand {
+	if !t.RunsCommand {
+		return
+	}
+	d.writes.runOptionalWrite(func() {
 		if err := d.logs.Retire(t.getRecord().Identity); err != nil {
 			d.config.Logger.Error("cannot remove a task's log", "error", err)
 		}
 		// The next Open removes a file that remains.
 		_ = os.Remove(d.getExitPath(t.Token))
-	}
+	})
 }

@@ -20,6 +20,8 @@ import (
 type processRecord struct {
 	supervisor.Input
 	Entry entry `json:"entry"`
+	// exitStatus is nil unless the supervisor has appended it.
+	exitStatus *syscall.WaitStatus
 }
 
 // getRecordName returns the name of the record files of this driver's directory.
@@ -49,7 +51,8 @@ func (d *Driver) listRunningEntries() (entries []entry, err error) {
 		return target == expectedTarget
 	})
 	for _, stat := range processes {
-		if found, isValid := readRecordedEntry(stat.PID); isValid {
+		if record, isValid := readProcessRecord(stat.PID); isValid {
+			found := record.Entry
 			found.PID, found.StartTicks = stat.PID, stat.Starttime
 			entries = append(entries, found)
 		}
@@ -59,22 +62,26 @@ func (d *Driver) listRunningEntries() (entries []entry, err error) {
 
 func getInputPath(pid int) string { return fmt.Sprintf("/proc/%d/fd/0", pid) }
 
-// readRecordedEntry ignores a file of another user, who can choose any name and content.
-func readRecordedEntry(pid int) (_ entry, isValid bool) {
+// readProcessRecord ignores a file of another user, who can choose any name and content.
+func readProcessRecord(pid int) (_ processRecord, isValid bool) {
 	file, err := os.OpenFile(getInputPath(pid), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return entry{}, false
+		return processRecord{}, false
 	}
 	defer file.Close()
 	var stat unix.Stat_t
 	if unix.Fstat(int(file.Fd()), &stat) != nil || int(stat.Uid) != os.Geteuid() || stat.Nlink != 0 {
-		return entry{}, false
+		return processRecord{}, false
 	}
-	return decodeRecordedEntry(file)
+	return decodeProcessRecord(file)
 }
 
-func decodeRecordedEntry(reader io.Reader) (_ entry, isValid bool) {
-	var record processRecord
-	isValid = json.NewDecoder(reader).Decode(&record) == nil && record.Entry.FormatVersion == entryVersion
-	return record.Entry, isValid
+func decodeProcessRecord(reader io.Reader) (record processRecord, isValid bool) {
+	decoder := json.NewDecoder(reader)
+	isValid = decoder.Decode(&record) == nil && record.Entry.FormatVersion == entryVersion
+	var status syscall.WaitStatus
+	if decoder.Decode(&status) == nil {
+		record.exitStatus = &status
+	}
+	return record, isValid
 }

@@ -104,9 +104,14 @@ func (d *Driver) receiveExit(t *task, outcome exit) {
 			d.config.Logger.Error("cannot find the remaining processes of a task", "task", t.ID, "error", err)
 		}
 	}
+	d.recordExit(t, outcome)
+}
+
+// recordExit finishes t, unless that has happened.
+func (d *Driver) recordExit(t *task, outcome exit) {
 	d.mutex.Lock()
 	hasRunProbes := t.RunsCommand && len(t.spec.GetHealthCheck().GetCommand()) > 0 && !d.isClosed
-	if !d.isClosed {
+	if !d.isClosed && !t.Exited {
 		d.finishTask(t, outcome)
 	}
 	d.mutex.Unlock()

@@ -52,6 +52,7 @@ func (m *Mirror) Load(path string, clusterID certificate.Hash) error {
 	if stored.FormatVersion != fileVersion {
 		return fmt.Errorf("format version is %d, expected %d", stored.FormatVersion, fileVersion)
 	}
+	m.loadedClusterID, m.loadedPosition = stored.ClusterID, stored.Newest
 	if stored.ClusterID == clusterID {
 		m.newest = stored.Newest
 	}
@@ -65,4 +66,12 @@ func (m *Mirror) Load(path string, clusterID certificate.Hash) error {
 		}
 	}
 	return nil
+}
+
+// HasOlderFile reports whether m was loaded from an older file than other. Of two clusters, the current one is the newer.
+func (m *Mirror) HasOlderFile(other *Mirror) bool {
+	if m.loadedClusterID == other.loadedClusterID {
+		return m.loadedPosition.IsBefore(other.loadedPosition)
+	}
+	return m.newest.IsBefore(other.newest)
 }

@@ -46,6 +46,9 @@ type Mirror struct {
 	// newest is the highest position that the worker has verified.
 	newest    guard.Position
 	refreshes []pendingRefresh
+	// loadedClusterID and loadedPosition describe the file that Load has read.
+	loadedClusterID certificate.Hash
+	loadedPosition  guard.Position
 }
 
 // NewMirror returns a mirror without subscriptions.

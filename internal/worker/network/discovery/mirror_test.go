@@ -104,3 +104,26 @@ func TestCopiesServeUntilTheFirstUpdateOfARestoredCluster(t *testing.T) {
 	lo.Must(m.AcceptUpdate(createUpdate(restored, 2, "restored", 0, 0, 1, 2), restored.Trust.Current()))
 	expectName(t, m, "restored")
 }
+
+func TestRefreshOfANetworkIncludesItsAbsentNames(t *testing.T) {
+	epoch, absent := linktest.NewEpoch(t), directory.Selection{Scope: "backend", Name: "absent"}
+	m := createMirror(epoch)
+	m.Subscribe([]directory.Selection{selections[0], absent}, guard.Position{})
+	acceptAbsence := func(height uint64) {
+		update := createUpdate(epoch, height, "current", 0, 0, 1, 2)
+		root := m.subscriptions[selections[0]].root
+		update.Proofs[0] = &workerpb.DirectoryProof{Scope: absent.Scope, Name: absent.Name, Nodes: directory.Query{Selection: absent}.Prove(root, 0)}
+		lo.Must(m.AcceptUpdate(update, epoch.Trust.Current()))
+	}
+	acceptAbsence(10)
+	lo.Must(m.AcceptUpdate(createUpdate(epoch, 11, "current", 0, 0, 1, 2), epoch.Trust.Current()))
+	m.AddRefreshes([]Refresh{{Selection: selections[0], Done: make(chan struct{})}}, m.newest)
+	m.FinishRefreshes()
+	require.Len(t, m.refreshes, 1)
+	for _, query := range m.CreateRequest().Queries {
+		require.Empty(t, query.Digest, "a manager would not respond for the name %q", query.Name)
+	}
+	acceptAbsence(11)
+	m.FinishRefreshes()
+	require.Empty(t, m.refreshes)
+}

@@ -17,7 +17,8 @@ type DataPath interface {
 	TakeRefreshes() []Refresh
 }
 
-// Refresh asks for a copy of Selection that is at least as new as the worker's assignment.
+// Refresh asks for a copy of Selection that is at least as new as the worker's assignment. Selection is a whole scope.
+// The request includes the names there that the worker has fetched as nonexistent.
 type Refresh struct {
 	Selection directory.Selection
 	// Done is closed after ApplyView has got that copy, or when Selection is not needed any more.
@@ -38,9 +39,16 @@ func (m *Mirror) AddRefreshes(refreshes []Refresh, mark guard.Position) {
 
 // FinishRefreshes closes Done of each request that the current view satisfies.
 func (m *Mirror) FinishRefreshes() {
+	// oldest holds the lowest position of each scope's copies that a refresh waits for.
+	oldest := map[string]guard.Position{}
+	for selection, held := range m.subscriptions {
+		if position, found := oldest[selection.Scope]; m.needsRefresh(selection) && (!found || held.position.IsBefore(position)) {
+			oldest[selection.Scope] = held.position
+		}
+	}
 	m.refreshes = slices.DeleteFunc(m.refreshes, func(refresh pendingRefresh) bool {
 		held := m.subscriptions[refresh.Selection]
-		isFinished := held == nil || (held.root != nil && !held.position.IsBefore(refresh.mark))
+		isFinished := held == nil || (held.root != nil && !oldest[refresh.Selection.Scope].IsBefore(refresh.mark))
 		if isFinished {
 			close(refresh.Done)
 		}
@@ -48,6 +56,11 @@ func (m *Mirror) FinishRefreshes() {
 	})
 }
 
+// needsRefresh reports whether a refresh waits for the subscription of selection.
 func (m *Mirror) needsRefresh(selection directory.Selection) bool {
-	return slices.ContainsFunc(m.refreshes, func(refresh pendingRefresh) bool { return refresh.Selection == selection })
+	if !slices.ContainsFunc(m.refreshes, func(refresh pendingRefresh) bool { return refresh.Selection.Scope == selection.Scope }) {
+		return false
+	}
+	root := m.subscriptions[selection].root
+	return selection.Name == "" || (root != nil && selection.FindContent(root) == nil)
 }

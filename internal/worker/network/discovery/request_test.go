@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/guard"
 )
@@ -30,4 +31,26 @@ func TestRequestsAreBoundedAndCoverEverySelection(t *testing.T) {
 		}
 		require.Equal(t, len(selections), len(isRequested), "selections requested with nameLength %d", nameLength)
 	}
+}
+
+func TestNetworksOfOneTenantDoNotDelayThoseOfAnother(t *testing.T) {
+	const pollCount = 100
+	selections := []directory.Selection{{Scope: "other"}}
+	for index := range directory.MaxQueries - 1 {
+		selections = append(selections, directory.Selection{Scope: fmt.Sprint("tenant", index)})
+	}
+	mirror, requestCount := NewMirror(certificate.PublicKey{}), 0
+	mirror.Subscribe(selections, guard.Position{})
+	for range pollCount {
+		for _, query := range mirror.CreateRequest().Queries {
+			if query.Scope == "other" {
+				requestCount++
+			}
+		}
+	}
+	var violation error
+	if requestCount < pollCount {
+		violation = fmt.Errorf("%d of %d polls ask for the other tenant's network", requestCount, pollCount)
+	}
+	knownissue.ExpectFailure(t, "NET-11", violation)
 }

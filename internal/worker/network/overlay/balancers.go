@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -19,12 +20,19 @@ type balancerKey struct {
 
 // balancer spreads the connections to a virtual address or an ingress port.
 type balancer struct {
-	// nameCount is the number of names that lead to it.
-	nameCount int
-	// The endpoints of an ingress port have only that one in IngressPorts.
+	// scopes holds the scopes with a name that leads to it.
+	scopes map[string]*scopeEndpoints
+	// endpoints holds those of all scopes. The endpoints of an ingress port have only that one in IngressPorts.
 	endpoints []endpoint
 	// targets holds the addresses that get new connections.
 	targets []netip.Addr
+}
+
+// scopeEndpoints holds the endpoints of a balancer on one network, or those of its ingress port.
+type scopeEndpoints struct {
+	// nameCount is the number of names that lead to them.
+	nameCount int
+	endpoints []endpoint
 }
 
 // addressState is what the balancers know of a task's address.
@@ -42,10 +50,13 @@ type balancers struct {
 	addressRanges []*api.AddressRange
 	// isDead reports whether the task at address, which has been ready since readyAt, is known to be gone or
 	// unreachable.
-	isDead func(address netip.Addr, readyAt time.Time) bool
+	isDead       func(address netip.Addr, readyAt time.Time) bool
+	getNetworkID func(network string) int
 
 	byKey  map[balancerKey]*balancer
 	byName map[directory.Selection][]balancerKey
+	// changedKeys holds the balancers that await planChanges.
+	changedKeys map[balancerKey]bool
 	// subnets holds the addresses of all endpoints.
 	subnets map[netip.Prefix]map[netip.Addr]*addressState
 
@@ -61,7 +72,7 @@ func newBalancers(elements *entries[nftables.Element]) *balancers {
 		isDead: func(netip.Addr, time.Time) bool { return false },
 		byKey:  map[balancerKey]*balancer{}, byName: map[directory.Selection][]balancerKey{},
 		subnets: map[netip.Prefix]map[netip.Addr]*addressState{}, ingressPorts: map[Port]bool{},
-		staleAddresses: map[netip.Addr]bool{},
+		staleAddresses: map[netip.Addr]bool{}, changedKeys: map[balancerKey]bool{},
 	}
 }
 
@@ -71,20 +82,34 @@ func (bs *balancers) replace(name directory.Selection, next map[balancerKey][]en
 	delete(bs.byName, name)
 	for key, endpoints := range next {
 		if bs.byKey[key] == nil {
-			bs.byKey[key] = &balancer{}
+			bs.byKey[key] = &balancer{scopes: map[string]*scopeEndpoints{}}
 		}
-		bs.byKey[key].nameCount++
 		bs.byName[name] = append(bs.byName[name], key)
-		bs.setEndpoints(key, endpoints)
+		scopes := bs.byKey[key].scopes
+		scope := cmp.Or(scopes[name.Scope], &scopeEndpoints{})
+		scopes[name.Scope], bs.changedKeys[key] = &scopeEndpoints{scope.nameCount + 1, endpoints}, true
 	}
 	for _, key := range previousKeys {
-		b := bs.byKey[key]
-		b.nameCount--
-		if b.nameCount == 0 {
-			bs.setEndpoints(key, nil)
+		scopes := bs.byKey[key].scopes
+		if scopes[name.Scope].nameCount--; scopes[name.Scope].nameCount == 0 {
+			delete(scopes, name.Scope)
+			bs.changedKeys[key] = true
+		}
+	}
+}
+
+// planChanges must follow a series of calls of replace.
+func (bs *balancers) planChanges() {
+	for key := range bs.changedKeys {
+		var endpoints []endpoint
+		for _, scope := range bs.byKey[key].scopes {
+			endpoints = append(endpoints, scope.endpoints...)
+		}
+		if bs.setEndpoints(key, endpoints); len(bs.byKey[key].scopes) == 0 {
 			delete(bs.byKey, key)
 		}
 	}
+	bs.changedKeys = map[balancerKey]bool{}
 }
 
 func (bs *balancers) getState(address netip.Addr) *addressState {
@@ -157,14 +182,25 @@ func (bs *balancers) refreshSubnet(subnet netip.Prefix) {
 	}
 }
 
-func (bs *balancers) planBalancer(key balancerKey) {
-	b := bs.byKey[key]
+// selectTargets returns those of endpoints that get new connections. A lower class is a better one.
+func (bs *balancers) selectTargets(endpoints []endpoint) (selected []endpoint, class int) {
 	isAlive := func(e endpoint) bool { return !bs.getState(e.address).isDead }
-	selected := selectEndpoints(b.endpoints,
+	filters := []func(endpoint) bool{
 		func(e endpoint) bool { return isServing(e) && isAlive(e) },
 		func(e endpoint) bool { return isReady(e) && isAlive(e) },
-		isServing, isReady)
-	selected = selected[:min(len(selected), directory.MaxSelectedEndpoints)]
+		isServing, isReady,
+	}
+	for class, filter := range filters {
+		if selected = selectEndpoints(endpoints, filter); len(selected) > 0 {
+			return selected[:min(len(selected), directory.MaxSelectedEndpoints)], class
+		}
+	}
+	return nil, len(filters)
+}
+
+func (bs *balancers) planBalancer(key balancerKey) {
+	b := bs.byKey[key]
+	selected, byNetwork := bs.selectTargetsByNetwork(b)
 	targets := appendAddresses(nil, selected)
 	for _, address := range b.targets {
 		if !slices.Contains(targets, address) {
@@ -184,13 +220,16 @@ func (bs *balancers) planBalancer(key balancerKey) {
 			target := nftables.Element{Set: "ingress_targets", Key: fmt.Sprintf("%s . %d", key.port.formatKey(), index)}
 			elements[target] = fmt.Sprintf("%s . %d", e.address, e.IngressPorts[0].Target)
 		}
-	case b.nameCount > 0:
+	case len(b.scopes) > 0:
 		if len(selected) == 0 {
 			verdict = "goto refuse"
+		} else if byNetwork != nil {
+			verdict = "jump pick_network"
 		}
 		for _, addressRange := range bs.addressRanges {
 			address := ConvertAddress(directory.GetServiceAddress(addressRange, key.serviceID))
 			elements[nftables.Element{Set: "services", Key: address.String()}] = verdict
+			addNetworkTargets(elements, address, byNetwork)
 			for index, e := range selected {
 				elements[nftables.Element{Set: "service_targets", Key: fmt.Sprintf("%s . %d", address, index)}] = e.address.String()
 			}

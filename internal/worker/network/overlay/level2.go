@@ -66,3 +66,19 @@ func removeLevel2Rules(ctx context.Context, s *site) error {
 	// That release's resolver exits when its files are gone.
 	return os.RemoveAll(getLevel2Directory(s))
 }
+
+// RemoveIfUnusedAtLevel2 is RemoveAll for a worker that has no task, and no tunnel key in the cluster. Such a worker may
+// return to the release of feature level 2, which cannot create its network beside the router.
+func (r *Router) RemoveIfUnusedAtLevel2(ctx context.Context) error {
+	r.pathMutex.Lock()
+	defer r.pathMutex.Unlock()
+	r.mutex.Lock()
+	hasTasks := len(r.tasks) > 0
+	r.mutex.Unlock()
+	if own := r.path.peers.own; hasTasks || own == nil || own.Tunnel != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
+	defer cancel()
+	return r.path.removeAll(ctx)
+}

@@ -52,6 +52,8 @@ const (
 	listenerHoldTime = 30 * time.Second
 	// maxRequestedNames bounds the names that a worker follows on large networks.
 	maxRequestedNames = 1024
+	// spareRequestCount is the number of further names that tasks can request between two polls.
+	spareRequestCount = 256
 	// maxConcurrentRepairs bounds the tasks whose interface is being replaced.
 	maxConcurrentRepairs = 16
 

@@ -3,9 +3,11 @@ package overlay
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/netip"
+	"os"
 	"time"
 
 	"github.com/vishvananda/netlink/nl"
@@ -20,6 +22,39 @@ type listener struct {
 
 // listeners holds when each listener was last seen.
 type listeners map[listener]time.Time
+
+// listenersFileName is the file in the worker's runtime directory that passes the listeners to the next agent.
+const listenersFileName = "listeners.json"
+
+type storedListener struct {
+	Address netip.Addr `json:"address"`
+	Port    Port       `json:"port"`
+	SeenAt  time.Time  `json:"seen_at"`
+}
+
+// loadListeners returns no listeners if the file at path is unreadable.
+func loadListeners(path string) listeners {
+	var stored []storedListener
+	loaded, now := listeners{}, time.Now()
+	if encoded, err := os.ReadFile(path); err == nil && json.Unmarshal(encoded, &stored) == nil {
+		for _, entry := range stored {
+			// The result has a monotonic reading, and is not in the future.
+			loaded[listener{entry.Address, entry.Port}] = now.Add(min(entry.SeenAt.Sub(now), 0))
+		}
+	}
+	return loaded
+}
+
+func (l listeners) saveFile(path string) {
+	var stored []storedListener
+	for entry, seenAt := range l {
+		stored = append(stored, storedListener{entry.address, entry.port, seenAt})
+	}
+	if encoded, err := json.Marshal(stored); err == nil {
+		// Without the file, the next agent knows only the sockets that are open.
+		_ = os.WriteFile(path, encoded, 0o600)
+	}
+}
 
 // The structures of linux/inet_diag.h. The netlink library cannot select sockets by state, and would list every
 // connection of the machine.

@@ -137,6 +137,9 @@ func (d *dataPath) planSubnets() {
 	elements := elementMap{}
 	for _, subnet := range slices.Concat(d.ownSubnets, slices.Collect(maps.Keys(d.peers.bySubnet))) {
 		elements[nftables.Element{Set: "subnets", Key: subnet.Addr().String()}] = ""
+		if gateway, found := d.peers.findPreviousGateway(subnet); found {
+			elements[nftables.Element{Set: "previous_gateways", Key: subnet.Addr().String()}] = gateway.String()
+		}
 	}
 	d.planner.elements.replace(routerOwner{}, elements)
 }

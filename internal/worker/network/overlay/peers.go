@@ -131,6 +131,16 @@ func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *director
 	ps.hasChanged = ps.hasChanged || len(ps.ordered) != previousCount || !haveSamePath(previousOwn, ps.own)
 }
 
+// findPreviousGateway returns this worker's gateway in the previous address range, if subnet is a peer's in that range. A
+// peer whose agent is stopped accepts no source address of the current range.
+func (ps *peerSet) findPreviousGateway(subnet netip.Prefix) (_ netip.Addr, found bool) {
+	own, p := listSubnets(ps.own), ps.bySubnet[subnet]
+	if len(own) < 2 || p == nil || subnet == p.subnets[0] {
+		return netip.Addr{}, false
+	}
+	return getGateway(own[1]), true
+}
+
 // haveSamePath compares two routes, which may be nil, except for what the kernel does not need.
 func haveSamePath(a, b *workerpb.DirectoryRoute) bool {
 	return a.GetSubnet() == b.GetSubnet() && a.GetPreviousSubnet() == b.GetPreviousSubnet() &&
@@ -245,9 +255,27 @@ func (ps *peerSet) findLinkMTU() int {
 	return min(cmp.Or(routes[0].MTU, link.Attrs().MTU), maxLinkMTU)
 }
 
-// checkAddresses returns what is wrong with this worker's own address. ownRanges holds addresses that tasks cannot use
-// for anything outside the cluster.
+// findOwnerOfTunnelKey returns the peer because of which the cluster ignores this worker's WireGuard key, or nil.
+func (ps *peerSet) findOwnerOfTunnelKey() *peer {
+	if ps.settings.GetTunnel() != api.TunnelKind_TUNNEL_KIND_WIREGUARD {
+		return nil
+	}
+	key := ps.site.privateKey.PublicKey()
+	for _, p := range ps.ordered {
+		if bytes.Equal(p.route.Tunnel.GetPublicKey(), key[:]) {
+			return p
+		}
+	}
+	return nil
+}
+
+// checkAddresses returns what is wrong with this worker's own address or key. ownRanges holds addresses that tasks cannot
+// use for anything outside the cluster.
 func (ps *peerSet) checkAddresses(ownRanges []netip.Prefix) (api.ProblemScope, error) {
+	if owner := ps.findOwnerOfTunnelKey(); owner != nil {
+		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+			fmt.Errorf("delete containers/wireguard.key and restart the agent: the worker at %s has the same key", owner.route.Address)
+	}
 	host := ps.own.GetAddress()
 	if len(ps.ordered) > 0 && ps.lookups.hasFailed(host) {
 		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,

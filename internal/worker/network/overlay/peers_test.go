@@ -28,3 +28,17 @@ func TestRouteWithoutATunnelDoesNotReplaceOneWithItsKeyPrefix(t *testing.T) {
 		require.Equal(t, genuine.Subnet, other.ordered[0].route.Subnet)
 	}
 }
+
+func TestCopiedTunnelKeyImpairsTheCopy(t *testing.T) {
+	ps := newPeerSet(&site{Config: Config{Owner: "absent"}})
+	key := ps.site.privateKey.PublicKey()
+	ps.settings, ps.own = &api.NetworkSettings{Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD}, &workerpb.DirectoryRoute{}
+	ps.addPeer(&peer{}, &workerpb.DirectoryRoute{Address: "192.0.2.1", Tunnel: &api.WorkerTunnel{PublicKey: key[:]}})
+	scope, err := ps.checkAddresses(nil)
+	require.ErrorContains(t, err, "wireguard.key")
+	require.Equal(t, api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS, scope)
+
+	ps.settings.Tunnel = api.TunnelKind_TUNNEL_KIND_VXLAN
+	_, err = ps.checkAddresses(nil)
+	require.NoError(t, err)
+}

@@ -53,12 +53,14 @@ type (
 
 func newPlanner(setElement func(nftables.Element, *string), setRecord func(resolver.Key, *string)) *planner {
 	elements := newEntries(setElement)
-	return &planner{
+	p := &planner{
 		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements),
 		tasks: map[uint64]*localTask{},
 		names: map[directory.Selection]*directory.Node{}, networks: map[string]networkState{},
 		networkIDs: map[string]int{},
 	}
+	p.balancers.getNetworkID = p.getNetworkID
+	return p
 }
 
 func encodeRecord(record any) string {
@@ -137,9 +139,11 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 			)
 		}
 	}
+	// The resolver forwards from the worker's namespace. The label of a container of release 0.3.0 can have such a server.
+	servers := slices.DeleteFunc(slices.Clone(task.DNSServers), LeadsToLoopback)
 	records[resolver.GetClientKey(task.Address)] = encodeRecord(resolver.Client{
-		Networks: task.Networks, IsInternal: !isExternal, Servers: task.DNSServers,
-		HasNextServer: task.HasNextDNSServer,
+		Networks: task.Networks, IsInternal: !isExternal, Servers: servers,
+		HasNextServer: task.HasNextDNSServer || (len(servers) == 0 && len(task.DNSServers) > 0),
 	})
 }
 
@@ -169,6 +173,7 @@ func (p *planner) setAddressRanges(ranges []*api.AddressRange) {
 	for name, services := range p.names {
 		p.planName(name, services, true)
 	}
+	p.balancers.planChanges()
 }
 
 // nameChange is the new content of a name. A name of a large network can be known without existing.
@@ -194,6 +199,7 @@ func (p *planner) applyView(view discovery.View) {
 	for name, change := range changes {
 		p.planName(name, change.services, change.isKnown)
 	}
+	p.balancers.planChanges()
 	p.planNetworks(networks)
 }
 

@@ -82,6 +82,8 @@ func (pr *prober) probePeers(
 		changedSubnets = append(changedSubnets, p.subnets...)
 		if p.isUnreachable {
 			peers.lookups.markSuspect(p.route.Address)
+			// Peers accept VXLAN only from the address that this worker's name has now.
+			peers.lookups.markSuspect(peers.own.GetAddress())
 		}
 		// The intervals double, because a reset abandons a handshake. After 5 s, WireGuard retries by itself.
 		p.needsReset = slices.Contains([]int{maxMissedProbes, 2 * maxMissedProbes, 4 * maxMissedProbes}, p.missedCount)
@@ -95,7 +97,10 @@ func (pr *prober) probePeers(
 
 func (pr *prober) sendProbe(p *peer) {
 	payload := binary.BigEndian.AppendUint64(nil, uint64(time.Since(pr.startedAt)))
-	pr.socket.send(payload, netip.AddrPortFrom(getGateway(p.subnets[0]), resolver.ProbePort))
+	// The peer may know only one of two address ranges.
+	for _, subnet := range p.subnets {
+		pr.socket.send(payload, netip.AddrPortFrom(getGateway(subnet), resolver.ProbePort))
+	}
 }
 
 func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.Addr) {

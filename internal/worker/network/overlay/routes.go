@@ -146,6 +146,9 @@ func (r *routes) writePeers(peers *peerSet, tunnels *tunnels, ownSubnet netip.Pr
 			route.Type, route.LinkIndex, route.Src = unix.RTN_UNICAST, link.Attrs().Index, getGateway(
 				ownSubnet,
 			).AsSlice()
+			if gateway, found := peers.findPreviousGateway(subnet); found {
+				route.Src = gateway.AsSlice()
+			}
 			if p.sendTransport != wireGuardTransport {
 				route.Gw, route.Flags = p.getNextHop().AsSlice(), unix.RTNH_F_ONLINK
 			}

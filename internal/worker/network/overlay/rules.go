@@ -80,6 +80,21 @@ func (routerRules) ListTargetCounts() []int { return listNumbers(1, directory.Ma
 // ListTagTTLs returns the possible values of taskTag.ttl.
 func (routerRules) ListTagTTLs() []int { return listNumbers(minTagTTL, maxTagTTL-minTagTTL+1) }
 
+// ListDSCPs returns the values of the DSCP field.
+func (routerRules) ListDSCPs() []int { return listNumbers(0, dscpCount) }
+
+// MapFlaggedDSCPs maps each DSCP without tagFlag to the one with it.
+func (routerRules) MapFlaggedDSCPs() map[int]int {
+	flagged := map[int]int{}
+	for dscp := range dscpCount {
+		flagged[dscp&^tagFlag] = dscp | tagFlag
+	}
+	return flagged
+}
+
+// ListNetworkRanks returns the ranks of network_targets.go.
+func (routerRules) ListNetworkRanks() []int { return listNumbers(0, networkRankCount) }
+
 // ListMembershipIndexes returns the indexes of a task's networks.
 func (r routerRules) ListMembershipIndexes() []int { return listNumbers(0, r.MembershipCount) }
 

@@ -4,9 +4,12 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 // GetSelectionSignal implements discovery.Consumer.
@@ -68,24 +71,33 @@ func (r *Router) ListSelections() []directory.Selection {
 		}
 	}
 	requests := r.site.getResolver()
-	var existing, others []directory.Selection
-	for _, requested := range requests.ListRequests() {
-		switch network := (directory.Selection{Scope: requested.Scope}); {
-		case !isUsed[requested.Scope]:
-			requests.RemoveRequest(requested)
-		case !network.IsTooLarge(view[network]):
-		case view[requested] != nil:
-			existing = append(existing, requested)
+	used, unused := lo.FilterReject(requests.ListRequests(), func(name directory.Selection, _ int) bool { return isUsed[name.Scope] })
+	selected, expired := selectRequests(used, view)
+	for _, name := range append(unused, expired...) {
+		requests.RemoveRequest(name)
+	}
+	return append(selections, selected...)
+}
+
+// selectRequests takes requests, newest first, and returns those to subscribe to and those to remove. Large networks
+// share the subscriptions evenly. The requests of small networks are kept while there is room, in case they become large.
+func selectRequests(requests []directory.Selection, view discovery.View) (selected, expired []directory.Selection) {
+	var existing, others, dormant []directory.Selection
+	for _, name := range requests {
+		network := directory.Selection{Scope: name.Scope}
+		switch names, isFetched := view[network]; {
+		case network.IsTooLarge(names) && view[name] != nil:
+			existing = append(existing, name)
+		case network.IsTooLarge(names):
+			others = append(others, name)
+		case isFetched && names.FindNested(name.Name) == nil:
+			expired = append(expired, name)
 		default:
-			others = append(others, requested)
+			dormant = append(dormant, name)
 		}
 	}
-	for index, requested := range append(existing, others...) {
-		if index < maxRequestedNames {
-			selections = append(selections, requested)
-		} else {
-			requests.RemoveRequest(requested)
-		}
-	}
-	return selections
+	ordered := lo.Interleave(lo.PartitionBy(append(existing, others...), func(name directory.Selection) string { return name.Scope })...)
+	selectedCount := min(len(ordered), maxRequestedNames)
+	dormantCount := min(len(dormant), resolver.MaxRequests-spareRequestCount-selectedCount)
+	return ordered[:selectedCount], slices.Concat(expired, ordered[selectedCount:], dormant[dormantCount:])
 }

@@ -54,3 +54,8 @@ const (
 func makeMAC(kind byte, identifier []byte) net.HardwareAddr {
 	return append(net.HardwareAddr{0x02, kind}, identifier[:directory.MACPrefixLength]...)
 }
+
+// LeadsToLoopback reports whether a packet to address goes to the loopback interface of its sender's namespace.
+func LeadsToLoopback(address netip.Addr) bool {
+	return address.IsLoopback() || address.Unmap().WithZone("").IsUnspecified()
+}

@@ -17,6 +17,10 @@ import (
 const (
 	// A TTL outside this range means that the packet has no tag. Systems start at 64, 128 or 255.
 	minTagTTL, maxTagTTL = 130, 219
+	// tagFlag is the bit of the DSCP that tells a tag from a TTL that a task has chosen. No class selector, AF or EF
+	// codepoint has it.
+	tagFlag   = 1
+	dscpCount = 64
 	// datagramIDMask leaves out the bits of the IP identification that UDP segmentation offload increments.
 	datagramIDMask = 0xff80
 	// ttlMarkOffset separates the marks that stand for a TTL from those that stand for an identification.

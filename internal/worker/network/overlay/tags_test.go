@@ -20,6 +20,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/namespace"
+	"github.com/quorate/quorate/internal/worker/network/nftables"
 )
 
 func getWorkerKey(workerIndex int) certificate.PublicKey {
@@ -27,9 +29,13 @@ func getWorkerKey(workerIndex int) certificate.PublicKey {
 }
 
 // openRouters returns two routers that WireGuard connects, with view. Nothing updates them, as with stopped agents.
-func openRouters(t *testing.T, view discovery.View) (routers [2]*Router) {
+func openRouters(t *testing.T, view discovery.View) [2]*Router {
+	return openRoutersWithTunnel(t, view, api.TunnelKind_TUNNEL_KIND_WIREGUARD)
+}
+
+func openRoutersWithTunnel(t *testing.T, view discovery.View, tunnel api.TunnelKind) (routers [2]*Router) {
 	group := &workerpb.DirectoryRoutes{
-		Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD},
+		Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: tunnel},
 	}
 	for index := range routers {
 		router, err := Open(Config{Owner: fmt.Sprint(index, "123456789ab"), Directory: t.TempDir(), Logger: slog.Default()})
@@ -136,4 +142,39 @@ func TestOutdatedEndpointDoesNotLeadToAnotherTask(t *testing.T) {
 			requireResult(syscall.ECONNREFUSED, 5000)
 		})
 	}
+}
+
+func TestTTLOfAnUntaggedPacketIsNotTakenForATag(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	address := getTaskAddress(1, 9)
+	routers := openRouters(t, setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: address}))
+	// Without this element, the sender writes no tag, like release 0.3.0.
+	routers[0].path.table.SetElement(nftables.Element{Set: "endpoint_ttls", Key: ConvertAddress(address).String()}, nil)
+	client := startTask(t, routers[0], 1, getTaskAddress(0, 2), "red")
+	startServer(t, startTask(t, routers[1], uint64(address), address, "red"))
+	for _, ttl := range []int{64, minTagTTL + 1, 200, 255} {
+		require.NoError(t, dockertest.RunInNetworkNamespace(client, func() error {
+			return namespace.SetSysctls(map[string]string{"ipv4/ip_default_ttl": fmt.Sprint(ttl)})
+		}))
+		require.NoError(t, sendRequest(client, "tcp4", "10.64.0.1:80", 0), "TTL %d", ttl)
+		require.NoError(t, sendRequest(client, "udp4", "10.64.0.1:80", 5000), "TTL %d", ttl)
+	}
+}
+
+func TestTagPreservesTheDSCP(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	address := getTaskAddress(1, 9)
+	routers := openRouters(t, setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: address}))
+	client, server := startTask(t, routers[0], 1, getTaskAddress(0, 2), "red"), startTask(t, routers[1], uint64(address), address, "red")
+	startServer(t, server)
+	for path, chain := range map[string]string{
+		client: "type filter hook output priority 0; ip dscp set ef;",
+		server: "type filter hook input priority 0; ip dscp != ef meta l4proto tcp reject with tcp reset;",
+	} {
+		require.NoError(t, dockertest.RunInNetworkNamespace(path, func() error {
+			_, err := nftables.RunProgram(t.Context(), "table ip test { chain test { "+chain+" }; }", "nft", "-f", "-")
+			return err
+		}))
+	}
+	require.NoError(t, sendRequest(client, "tcp4", "10.64.0.1:80", 0))
 }

@@ -158,10 +158,14 @@ func (s *site) routeToTask(link netlink.Link, address netip.Addr) error {
 // repairTask restores the path to a task whose route or neighbor entry is missing.
 func (s *site) repairTask(task *localTask) error {
 	link, err := findLink(s.links, getLinkName(task.Address))
-	if link != nil {
-		err = s.routeToTask(link, task.Address)
-	} else if err == nil {
+	// The router's end is set up only after the task's end is complete.
+	isComplete := link != nil && link.Attrs().RawFlags&unix.IFF_UP != 0
+	if err == nil && !isComplete {
 		err = s.connectTask(task.Attachment, task.process)
+	}
+	// An adopted task whose process is unknown keeps the interface that it has.
+	if isComplete || link != nil && errors.Is(err, errProcessExited) {
+		err = s.routeToTask(link, task.Address)
 	}
 	if err == nil || errors.Is(err, errProcessExited) || errors.Is(err, unix.ENODEV) {
 		return nil

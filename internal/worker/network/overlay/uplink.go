@@ -53,7 +53,7 @@ type (
 )
 
 func newUplink(s *site, flows *flowCleaner) *uplink {
-	u := &uplink{site: s, flows: flows, table: nftables.NewTable(s.getHostName(), true), listeners: listeners{}}
+	u := &uplink{site: s, flows: flows, table: nftables.NewTable(s.getHostName(), true), listeners: loadListeners(s.getPath(listenersFileName))}
 	u.elements = newEntries(u.table.SetElement)
 	u.table.SetNamespace(s.host)
 	return u
@@ -185,13 +185,19 @@ func (u *uplink) update(
 // planPorts leaves each address on which a process of the machine listens to that process, so that a deploy cannot
 // capture the traffic of sshd, a manager or a local registry.
 func (u *uplink) planPorts(hostPorts map[Port]*localTask) (conflict error) {
-	if len(u.requested) > 0 {
-		conflict = u.listeners.refresh(time.Now())
+	if err := u.listeners.refresh(time.Now()); len(u.requested) > 0 {
+		conflict = err
 	}
+	u.listeners.saveFile(u.site.getPath(listenersFileName))
 	elements, served := elementMap{}, maps.Clone(u.requested)
 	var occupied []string
 	for listener := range u.listeners {
-		if task := hostPorts[listener.port]; !u.requested[listener.port] || (task != nil && task.IsOfEngine) {
+		if task := hostPorts[listener.port]; task != nil && task.IsOfEngine {
+			// This is the engine's listener, which must not hold the port against the task's successor.
+			delete(u.listeners, listener)
+			continue
+		}
+		if !u.requested[listener.port] {
 			continue
 		}
 		if listener.address.IsUnspecified() {

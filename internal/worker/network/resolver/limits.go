@@ -21,8 +21,8 @@ const (
 	// maxClientQueries bounds the queries of one task that are being looked up, and separately those that are being
 	// forwarded.
 	maxClientQueries = 256
-	// maxRequests bounds the files of requested names, also while no agent removes any.
-	maxRequests = 2048
+	// MaxRequests bounds the files of requested names, also while no agent removes any.
+	MaxRequests = 2048
 	// shardCount is the number of files for each class of records. A change or a lookup reads one of them.
 	shardCount = 1024
 )

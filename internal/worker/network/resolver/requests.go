@@ -27,7 +27,7 @@ func (d Directory) AddRequest(name directory.Selection) (time.Time, error) {
 	if info, err := os.Stat(d.getRequestPath(name)); err == nil {
 		return info.ModTime(), nil
 	}
-	if entries, _ := os.ReadDir(d.getRequestsPath()); len(entries) >= maxRequests {
+	if entries, _ := os.ReadDir(d.getRequestsPath()); len(entries) >= MaxRequests {
 		return time.Time{}, fmt.Errorf("%d names have been requested", len(entries))
 	}
 	return time.Now(), errors.Join(

@@ -57,8 +57,7 @@ func applyImageOptions(
 	task, secretName := spec.Task, options.registrySecret
 	if !task.UnresolvedImage {
 		if err := options.pinner.PinImage(ctx, task, current); err != nil {
-			// A registry's timeout must not be reported as one of the managers, so the error is not wrapped.
-			return nil, fmt.Errorf("service %q: %s; to deploy without the registry, give NAME@sha256:DIGEST or --no-resolve-image", spec.Name, err.Error())
+			return nil, newRegistryError(spec, err)
 		}
 	}
 	if options.withRegistryAuth {
@@ -85,27 +84,55 @@ func applyImageOptions(
 	return written, nil
 }
 
+// protectImageVolumes follows applyImageOptions, and returns the notices of images.Pinner.ProtectVolumes. current is the
+// service's spec until now, or nil. cluster may be nil if the image and the mounts are unchanged.
+func protectImageVolumes(
+	ctx context.Context, conn *app.Connection, options *imageOptions, spec, current *api.ServiceSpec, cluster *api.ClusterInfo,
+) ([]string, error) {
+	if cluster.GetFeatureLevel() < 3 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
+	defer cancel()
+	notices, err := options.pinner.ProtectVolumes(ctx, spec, current)
+	if err != nil {
+		return nil, newRegistryError(spec, err)
+	}
+	for index, notice := range notices {
+		notices[index] = "service " + spec.Name + ": " + notice
+	}
+	return notices, nil
+}
+
+// newRegistryError does not wrap cause, because a registry's timeout must not be reported as one of the managers.
+func newRegistryError(spec *api.ServiceSpec, cause error) error {
+	return fmt.Errorf("service %q: %s; to deploy without the registry, give NAME@sha256:DIGEST or --no-resolve-image", spec.Name, cause.Error())
+}
+
 // applyImageOptionsToStack also adds the secrets with registry credentials to the stack. current holds the cluster, its services and its secrets.
 func applyImageOptionsToStack(
 	ctx context.Context, conn *app.Connection, options *imageOptions, stack *compose.Stack, current *api.QueryResult,
 ) error {
-	currentTasks := map[string]*api.TaskSpec{}
+	currentSpecs := map[string]*api.ServiceSpec{}
 	for _, service := range current.Services {
-		currentTasks[getServiceName(service)] = service.GetSpec().GetTask()
+		currentSpecs[getServiceName(service)] = service.GetSpec()
 	}
-	written := make([]*compose.Secret, len(stack.Services))
+	written, notices := make([]*compose.Secret, len(stack.Services)), make([][]string, len(stack.Services))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentResolutions)
 	for index, spec := range stack.Services {
-		if spec.Task.SelectsContainers(currentTasks[spec.Name], current.Cluster.GetFleet().GetContainerWorkers()) {
+		if spec.Task.SelectsContainers(currentSpecs[spec.Name].GetTask(), current.Cluster.GetFleet().GetContainerWorkers()) {
 			// As in Swarm, a service keeps its credentials through deploys that name none.
-			for _, reference := range currentTasks[spec.Name].GetSecrets() {
+			for _, reference := range currentSpecs[spec.Name].GetTask().GetSecrets() {
 				if reference.RegistryCredentials {
 					spec.Task.Secrets = append(spec.Task.Secrets, &api.SecretReference{Name: reference.Name, RegistryCredentials: true})
 				}
 			}
 			group.Go(func() (err error) {
-				written[index], err = applyImageOptions(groupCtx, conn, options, spec, currentTasks[spec.Name])
+				written[index], err = applyImageOptions(groupCtx, conn, options, spec, currentSpecs[spec.Name].GetTask())
+				if err == nil {
+					notices[index], err = protectImageVolumes(groupCtx, conn, options, spec, currentSpecs[spec.Name], current.Cluster)
+				}
 				return err
 			})
 		}
@@ -113,6 +140,7 @@ func applyImageOptionsToStack(
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	conn.PrintNotices(slices.Concat(notices...))
 	for index, credentials := range written {
 		if credentials == nil {
 			continue

@@ -49,7 +49,7 @@ func getNodeStatus(node *api.WorkerInfo) string {
 	switch {
 	case node.Down:
 		return "down"
-	case node.Problem.GetScope() != api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED:
+	case node.Problem.BlocksTasks():
 		return "impaired"
 	}
 	return "ready"

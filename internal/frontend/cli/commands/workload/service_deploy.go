@@ -76,10 +76,11 @@ func newServiceCreateCommand(a *app.App) *cobra.Command {
 }
 
 // adaptSpec reduces spec to what the cluster can do with it, pins a container's image, and prints the notices that editor
-// has collected. It returns the secret that the same command must write, if any. current is the service's task spec until now, or nil.
+// has collected. It returns the secret that the same command must write, if any. currentSpec is the service's spec until now, or nil.
 func adaptSpec(
-	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec *api.ServiceSpec, current *api.TaskSpec,
+	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec, currentSpec *api.ServiceSpec,
 ) (credentials *compose.Secret, err error) {
+	current := currentSpec.GetTask()
 	var cluster *api.ClusterInfo
 	needsLevel3 := compose.ReduceToLevel2(spec.CloneVT()) != nil
 	if !current.IsContainer() || needsLevel3 {
@@ -98,7 +99,17 @@ func adaptSpec(
 	if !spec.Task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
 		return nil, nil
 	}
-	return applyImageOptions(ctx, conn, image, spec, current)
+	if credentials, err = applyImageOptions(ctx, conn, image, spec, current); err != nil {
+		return nil, err
+	}
+	if cluster == nil && (spec.Task.Image != current.GetImage() || !spec.Task.Container.EqualVT(current.GetContainer())) {
+		if cluster, err = conn.GetCluster(ctx); err != nil {
+			return nil, err
+		}
+	}
+	notices, err := protectImageVolumes(ctx, conn, image, spec, currentSpec, cluster)
+	conn.PrintNotices(notices)
+	return credentials, err
 }
 
 func setImageAndCommand(spec *api.ServiceSpec, arguments []string, flags *pflag.FlagSet) error {
@@ -182,7 +193,7 @@ func updateService(
 		if err := editor.Apply(spec); err != nil {
 			return client.Outcome{}, err
 		}
-		credentials, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec.Task)
+		credentials, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec)
 		if err != nil {
 			return client.Outcome{}, err
 		}

@@ -37,7 +37,8 @@ const (
 	exitFileFormat  = "version 1 wait status %d\n"
 )
 
-// Input is the JSON object in the file that is a supervisor's standard input. Other keys are ignored.
+// Input is the JSON object in the file that is a supervisor's standard input. Other keys are ignored. A supervisor
+// that outlives its command by exitNoticeDelay appends the command's wait status to that file, as a JSON number.
 type Input struct {
 	Command *Command `json:"command,omitzero"`
 }
@@ -120,6 +121,8 @@ func superviseCommand() int {
 	if s.isShuttingDown && status == 0 {
 		status = syscall.WaitStatus(syscall.SIGTERM)
 	}
+	// A blocked write of the exit file or the log would keep this process from exiting. Its input is a file in memory.
+	time.AfterFunc(exitNoticeDelay, func() { _ = json.NewEncoder(os.Stdin).Encode(status) })
 	if !s.isShuttingDown {
 		_ = writeExit(s.ExitPath, status)
 	}

@@ -1,0 +1,169 @@
+package images
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/remote"
+
+	"github.com/quorate/quorate/api"
+)
+
+// optionalReadTimeout bounds the wait for a registry that a deploy by digest must not depend on.
+const optionalReadTimeout = 3 * time.Second
+
+// temporaryDirectories hold nothing that a program may expect to find again. Many images of stateless servers declare one.
+var temporaryDirectories = []string{"/tmp/", "/var/tmp/", "/run/", "/var/run/", "/var/cache/"}
+
+// ProtectVolumes mounts a named volume for each slot at each VOLUME path of the image of service that has no other
+// mount. The engine would give each task an empty one, and managers cannot see those paths. It needs feature level 3,
+// and follows PinImage. current is the service's spec until now, or nil.
+//
+// It asks the registry only if the image has changed or a mount was removed, so it never restarts an unchanged task.
+// It returns a notice for each volume that current lacks.
+func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.ServiceSpec) (notices []string, _ error) {
+	if service.Job {
+		return nil, nil
+	}
+	for _, target := range listGeneratedTargets(current) {
+		addVolume(service, target)
+	}
+	if p.Policy == ResolveNever || !service.Task.HasImageDigest() || !mayHaveNewVolumes(service, current) {
+		return nil, nil
+	}
+	tag, _, _ := strings.Cut(service.Task.Image, "@")
+	_, needsRegistry := p.resolvers.Load(tag)
+	targets, err := p.readVolumesOnce(ctx, service.Task.Image, needsRegistry)
+	if err != nil && !needsRegistry {
+		return []string{fmt.Sprintf("%v; data at a VOLUME path without a mount is lost with its task", err)}, nil
+	}
+	for _, target := range targets {
+		isTemporary := slices.ContainsFunc(temporaryDirectories, func(directory string) bool { return strings.HasPrefix(target+"/", directory) })
+		if !isTemporary && addVolume(service, target) {
+			notices = append(notices, fmt.Sprintf("each replica keeps %q in the volume %s, and stays on its worker; "+
+				"if that data may be lost, mount the path with the scope disposable", target, formatVolumeName(service.Name, target)))
+		}
+	}
+	return notices, err
+}
+
+func listMounts(service *api.ServiceSpec) []*api.Mount {
+	return service.GetTask().GetContainer().GetMounts()
+}
+
+func findMount(service *api.ServiceSpec, target string) *api.Mount {
+	for _, mount := range listMounts(service) {
+		if path.Clean(mount.Target) == path.Clean(target) {
+			return mount
+		}
+	}
+	return nil
+}
+
+// formatVolumeName starts with serviceName, so that a key's prefix covers it.
+func formatVolumeName(serviceName, target string) string {
+	hash := sha256.Sum256([]byte(path.Clean(target)))
+	return fmt.Sprintf("%s.{{.Task.Slot}}.%x", serviceName, hash[:6])
+}
+
+// listGeneratedTargets returns the paths at which addVolume has mounted a volume in service, which may be nil.
+func listGeneratedTargets(service *api.ServiceSpec) (targets []string) {
+	for _, mount := range listMounts(service) {
+		if mount.Source == formatVolumeName(service.Name, mount.Target) {
+			targets = append(targets, path.Clean(mount.Target))
+		}
+	}
+	return targets
+}
+
+func mayHaveNewVolumes(service, current *api.ServiceSpec) bool {
+	isRemoved := func(mount *api.Mount) bool { return findMount(service, mount.Target) == nil }
+	return service.Task.Image != current.GetTask().GetImage() || slices.ContainsFunc(listMounts(current), isRemoved)
+}
+
+// addVolume mounts a named volume at target and returns true, unless service already says what is there.
+func addVolume(service *api.ServiceSpec, target string) bool {
+	mount := findMount(service, target)
+	if mount == nil {
+		mount = &api.Mount{Target: target}
+		service.Task.Container = cmp.Or(service.Task.Container, &api.ContainerSpec{})
+		service.Task.Container.Mounts = append(service.Task.Container.Mounts, mount)
+	}
+	isAnonymous := mount.Type == api.MountType_MOUNT_TYPE_VOLUME && mount.Source == "" && len(mount.VolumeOptions) == 0
+	mayBeLocal := mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO || mount.Scope == api.MountScope_MOUNT_SCOPE_LOCAL
+	if !isAnonymous || !mayBeLocal || mount.ReadOnly {
+		return false
+	}
+	mount.Source = formatVolumeName(service.Name, target)
+	return true
+}
+
+func (p *Pinner) readVolumesOnce(ctx context.Context, image string, needsRegistry bool) ([]string, error) {
+	if !needsRegistry {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, optionalReadTimeout)
+		defer cancel()
+	}
+	read, _ := p.volumeReaders.LoadOrStore(image, sync.OnceValues(func() ([]string, error) { return readVolumes(ctx, image) }))
+	targets, err := read.(func() ([]string, error))()
+	if err != nil {
+		return nil, fmt.Errorf("read the volumes of image %q: %w", image, err)
+	}
+	return targets, nil
+}
+
+// readVolumes returns the sorted VOLUME paths of image.
+func readVolumes(ctx context.Context, image string) ([]string, error) {
+	_, location, err := parseImage(image)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := remote.Get(location, listRemoteOptions(ctx)...)
+	if err != nil {
+		return nil, err
+	}
+	linuxImage, err := selectLinuxImage(descriptor)
+	if linuxImage == nil || err != nil {
+		return nil, err
+	}
+	file, err := linuxImage.ConfigFile()
+	if err != nil {
+		return nil, err
+	}
+	targets := map[string]bool{}
+	for target := range file.Config.Volumes {
+		targets[path.Join("/", target)] = true
+	}
+	return slices.Sorted(maps.Keys(targets)), nil
+}
+
+// selectLinuxImage returns nil for an index without such an image. It prefers amd64, whose entry every mirror has.
+func selectLinuxImage(descriptor *remote.Descriptor) (v1.Image, error) {
+	image, err := descriptor.Image()
+	if err == nil || !descriptor.MediaType.IsIndex() {
+		return image, err
+	}
+	index, err := descriptor.ImageIndex()
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := index.IndexManifest()
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range manifest.Manifests {
+		if entry.Platform != nil && entry.Platform.OS == "linux" {
+			return index.Image(entry.Digest)
+		}
+	}
+	return nil, nil
+}

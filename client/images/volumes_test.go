@@ -1,0 +1,105 @@
+package images
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/google/go-containerregistry/pkg/v1/empty"
+	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+)
+
+func buildDatabaseImage(version string) v1.Image {
+	return lo.Must(mutate.Config(empty.Image, v1.Config{Env: []string{version}, Volumes: map[string]struct{}{"/data/": {}, "/tmp": {}, "/var/cache/db": {}}}))
+}
+
+// parseService returns the service db with image. In text, GENERATED is the name of the volume for /data.
+func parseService(image, text string) *api.ServiceSpec {
+	service := &api.ServiceSpec{}
+	lo.Must0(prototext.Unmarshal([]byte(strings.ReplaceAll(text, "GENERATED", formatVolumeName("db", "/data"))), service))
+	service.Name, service.Task = "db", cmp.Or(service.Task, &api.TaskSpec{})
+	service.Task.Image = image
+	return service
+}
+
+func protectVolumes(t *testing.T, service, current *api.ServiceSpec) ([]string, error) {
+	var pinner Pinner
+	require.NoError(t, pinner.PinImage(t.Context(), service.Task, current.GetTask()))
+	return pinner.ProtectVolumes(t.Context(), service, current)
+}
+
+func TestVolumesOfAnImageAreProtected(t *testing.T) {
+	registry := startRegistry(t)
+	oldImage := lo.Must(registry.PushImage("db:1", buildDatabaseImage("1")))
+	armIndex := mutate.AppendManifests(empty.Index, mutate.IndexAddendum{
+		Add: buildDatabaseImage("2"), Descriptor: v1.Descriptor{Platform: &v1.Platform{OS: "linux", Architecture: "arm64"}},
+	})
+	image := lo.Must(registry.PushImage("db:2", armIndex))
+	const (
+		generated  = `task {container {mounts {source: "GENERATED" target: "/data"}}} `
+		named      = `task {container {mounts {source: "rows" target: "/data"}}} `
+		disposable = `task {container {mounts {target: "/data" scope: MOUNT_SCOPE_DISPOSABLE}}} `
+	)
+	for name, test := range map[string]struct{ currentImage, current, requested, expected string }{
+		"no mount":             {expected: generated},
+		"anonymous volume":     {requested: `task {container {mounts {target: "/data"}}}`, expected: generated},
+		"disposable":           {requested: disposable, expected: disposable},
+		"job":                  {requested: "job: true", expected: "job: true"},
+		"redeploy":             {image, generated, "", generated},
+		"redeploy from before": {image, "", "", ""},
+		"update from before":   {oldImage, "", "", generated},
+		"removed mount":        {image, named, "", generated},
+		"named volume":         {requested: named, expected: named},
+	} {
+		var current *api.ServiceSpec
+		if test.currentImage != "" {
+			current = parseService(test.currentImage, test.current)
+		}
+		service := parseService(registry.Address+"/db:2", test.requested)
+		_, err := protectVolumes(t, service, current)
+		require.NoError(t, err, name)
+		require.True(t, service.EqualVT(parseService(image, test.expected)), "%s: %v", name, service)
+	}
+}
+
+func TestOnlyADeployByDigestProceedsWithoutTheVolumesOfItsImage(t *testing.T) {
+	registry := startRegistry(t)
+	image := lo.Must(registry.PushImage("db:1", buildDatabaseImage("1")))
+	var requestCount atomic.Int32
+	registry.BeforeRequest.Store(new(func(request *http.Request) {
+		requestCount.Add(1)
+		request.URL.Path = strings.Replace(request.URL.Path, "/blobs/", "/absent/", 1)
+	}))
+	_, err := protectVolumes(t, parseService(image, ""), parseService(image, ""))
+	require.NoError(t, err)
+	require.Zero(t, requestCount.Load(), "requests for an unchanged image")
+
+	_, err = protectVolumes(t, parseService(registry.Address+"/db:1", ""), nil)
+	require.ErrorContains(t, err, "read the volumes")
+	notices, err := protectVolumes(t, parseService(image, ""), nil)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(notices, ""), "is lost with its task")
+}
+
+func TestVolumesOfAnUnresolvedImageAreProtected(t *testing.T) {
+	registry, pinner := startRegistry(t), Pinner{Policy: ResolveNever}
+	lo.Must(registry.PushImage("db:1", buildDatabaseImage("1")))
+	service := parseService(registry.Address+"/db:1", "")
+	require.NoError(t, pinner.PinImage(t.Context(), service.Task, nil))
+	lo.Must(pinner.ProtectVolumes(t.Context(), service, nil))
+	var violation error
+	if findMount(service, "/data") == nil {
+		violation = errors.New("the VOLUME path /data has no named volume, so its data is removed with each task")
+	}
+	knownissue.ExpectFailure(t, "LOSS-27", violation)
+}

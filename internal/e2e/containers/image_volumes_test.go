@@ -1,0 +1,28 @@
+package containers
+
+import (
+	"testing"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDataAtAVolumePathOfTheImageOutlastsItsTask(t *testing.T) {
+	f := newFixture(t, 2)
+	lo.Must(f.registry.PushProgram("db:1", v1.Config{Volumes: map[string]struct{}{"/data": {}}, Labels: map[string]string{"test": f.directory}}))
+	deployStack := func(step, expectedPattern string) {
+		f.writeFile("stack.yaml", "services: {db: {image: 'REGISTRY/db:1', command: ["+step+", wait]}}")
+		f.expectSuccess("stack deploy -c stack.yaml shop", expectedPattern)
+	}
+	deployStack("write=/data/row", `each replica keeps "/data"`)
+	containerIDs := f.listContainerIDs()
+	deployStack("write=/data/row", "")
+	require.Equal(t, containerIDs, f.listContainerIDs(), "an unchanged deploy has replaced the task")
+	deployStack("read=/data/row", "")
+	f.waitForOutput("service logs shop_db", "written")
+
+	f.expectSuccess("service create --name records REGISTRY/db:1 write=/data/row wait", `each replica keeps "/data"`)
+	f.expectSuccess("service update --detach --args read=/data/row records", "")
+	f.waitForOutput("service logs records", "written")
+}

@@ -1,0 +1,33 @@
+package app
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/quorate/quorate/client"
+)
+
+func TestEverySimultaneousCommandApplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var revision atomic.Int64
+		var group sync.WaitGroup
+		for range 100 {
+			group.Go(func() {
+				assert.NoError(t, RetryAfterChange(func() error {
+					expected := revision.Load()
+					time.Sleep(50 * time.Millisecond)
+					if !revision.CompareAndSwap(expected, expected+1) {
+						return &client.RejectedError{PreconditionFailed: true}
+					}
+					return nil
+				}))
+			})
+		}
+		group.Wait()
+	})
+}

@@ -1,0 +1,11 @@
+package query
+
+import "github.com/quorate/quorate/api"
+
+// ReduceProblem returns problem, which may be nil, without the fields that no report may have at the state's feature level.
+func (q *Reader) ReduceProblem(problem *api.WorkerProblem) *api.WorkerProblem {
+	if problem == nil || !q.store.IsBelowLevel4() {
+		return problem
+	}
+	return &api.WorkerProblem{Scope: problem.Scope, Message: problem.Message}
+}

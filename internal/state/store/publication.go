@@ -1,0 +1,139 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/internal/wire/directory"
+)
+
+// publication is a service's part of the directory.
+type publication struct {
+	endpoints serviceEndpoints
+	// entries is what the directory has. It follows from config and, unless hasChanged is set, from endpoints.
+	entries    []directoryEntry
+	config     *ServiceConfig
+	hasChanged bool
+}
+
+// directoryEntry holds the names of a service that have the same leaves.
+type directoryEntry struct {
+	names []directory.Selection
+	// key is that of the leaf with the best group of endpoints.
+	key       string
+	endpoints endpointGroups
+}
+
+// PublishService writes the names and endpoints of s to the directory.
+func (st *Store) PublishService(s *Service) {
+	p, config := &s.publication, s.Config
+	if s.Removed {
+		config = nil
+	}
+	if config == p.config && !p.hasChanged {
+		return
+	}
+	p.endpoints.regroupEndpoints(!st.IsBelowLevel4())
+	if config != p.config && !st.IsBelowLevel3() {
+		// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
+		internalKey := directory.EncodeID(directory.HostsID) + directory.EncodeID(s.ID)
+		if p.config != nil {
+			st.Trees.writeNames(internalKey, p.config.Template.listInternalNames(), nil, nil)
+		}
+		if config != nil {
+			st.Trees.writeNames(internalKey, config.Template.listInternalNames(), []byte{}, nil)
+		}
+	}
+	entries := st.listDirectoryEntries(s)
+	hasSameLeaves := slices.EqualFunc(entries, p.entries, func(a, b directoryEntry) bool { return a.key == b.key && slices.Equal(a.names, b.names) })
+	if !hasSameLeaves {
+		for _, entry := range p.entries {
+			st.Trees.deleteEndpoints(s.ID, &entry)
+		}
+	}
+	for index, entry := range entries {
+		if !hasSameLeaves {
+			st.Trees.writeEndpoints(s.ID, &entry, &endpointGroups{})
+		} else if previous := p.entries[index].endpoints; previous != entry.endpoints {
+			st.Trees.writeEndpoints(s.ID, &entry, &previous)
+		}
+	}
+	p.entries, p.config, p.hasChanged = entries, config, false
+}
+
+// listDirectoryEntries returns the names of the current revision of s, and the other candidates that lead to a
+// task. Each name has the tasks that are on its network, or that have its ingress port.
+func (st *Store) listDirectoryEntries(s *Service) (entries []directoryEntry) {
+	if s.Removed {
+		return nil
+	}
+	all, current := s.publication.endpoints, s.Config.Template.names
+	if len(all)+len(current) == 0 {
+		return nil
+	}
+	ownKey := directory.EncodeID(s.ID)
+	if st.IsBelowLevel4() {
+		if len(current) == 0 {
+			return nil
+		}
+		return []directoryEntry{{current, ownKey, all.findEndpoints(level3Attachments[0])}}
+	}
+	names, largestCount := st.listCandidateNames(s), 0
+	byName := make([]endpointGroups, len(names))
+	for index, name := range names {
+		if byName[index] = all.findEndpoints(getAttachment(name)); name.IsNetwork() {
+			largestCount = max(largestCount, byName[index].countEndpoints())
+		}
+	}
+	for nameIndex, name := range names {
+		key, endpoints, isCurrent := ownKey, byName[nameIndex], containsSelection(current, name)
+		switch {
+		case !isCurrent && endpoints.countEndpoints() == 0:
+			continue
+		case !isCurrent && !name.IsNetwork():
+			key = directory.EncodeRetainedPortKey(s.ID)
+		case name.IsNetwork() && endpoints.countEndpoints() < largestCount:
+			// A worker of feature level 3 has one list of endpoints for a service, which this part must not replace.
+			key = directory.EncodeGroupKey(s.ID, servingClass)
+		}
+		index := slices.IndexFunc(entries, func(entry directoryEntry) bool { return entry.key == key && entry.endpoints == endpoints })
+		if index < 0 {
+			index, entries = len(entries), append(entries, directoryEntry{key: key, endpoints: endpoints})
+		}
+		entries[index].names = append(entries[index].names, name)
+	}
+	return entries
+}
+
+// listCandidateNames returns the sorted names of the revisions that slots of s may have. On a network that none of those
+// has, it adds the names of the stopping tasks that are not lost, which can outlast their rollout.
+func (st *Store) listCandidateNames(s *Service) []directory.Selection {
+	names, abandoned := s.Config.Template.names, []directory.Selection(nil)
+	for _, set := range s.publication.endpoints {
+		if !slices.Equal(set.attachments, s.Config.Template.attachments) {
+			abandoned = append(abandoned, set.attachments...)
+		}
+	}
+	for r := range s.Config.ListSlotRevisions() {
+		if _, abandoned = partitionSelections(abandoned, r.Template.attachments); !slices.Equal(r.Template.names, names) {
+			names = sortSelections(slices.Concat(names, r.Template.names))
+		}
+	}
+	if !slices.ContainsFunc(abandoned, directory.Selection.IsNetwork) {
+		return names
+	}
+	names, abandoned = slices.Clone(names), sortSelections(abandoned)
+	isListed := map[*Template]bool{}
+	for taskID := range s.StoppingTasks.Ascend(0) {
+		t := st.FindTask(taskID)
+		if t.Lost || isListed[t.Template] {
+			continue
+		}
+		isListed[t.Template] = true
+		for _, name := range t.Template.names {
+			if name.IsNetwork() && containsSelection(abandoned, getAttachment(name)) {
+				names = append(names, name)
+			}
+		}
+	}
+	return sortSelections(names)
+}

@@ -1,0 +1,61 @@
+package driver_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/moby/moby/client"
+	"github.com/moby/moby/client/pkg/versions"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/spec/taskspec"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+)
+
+// These tests prune the shared engine, so none runs in parallel.
+
+// writeAndStop leaves a file in the volume of mount, and no container.
+func (f *fixture) writeAndStop(taskID uint64, mount *api.Mount) {
+	spec := f.createSpec("write="+mount.Target+"/file", "print=ready", "wait")
+	spec.Container = &api.ContainerSpec{Mounts: []*api.Mount{mount}}
+	f.launchTask(taskID, taskspec.ExpandPlaceholders(spec, taskspec.Identity{TaskID: taskID}))
+	f.waitForOutput(taskID, "ready")
+	f.Stop(taskID)
+	f.waitForExit(taskID)
+	f.Remove(taskID)
+	// Close waits for the removal.
+	f.restartAgent()
+}
+
+func (f *fixture) pruneVolumes() (deletedNames []string) {
+	// Earlier engines prune named volumes by default, and reject the option.
+	options := client.VolumePruneOptions{All: versions.GreaterThanOrEqualTo(shared.engine.ClientVersion(), "1.42")}
+	return lo.Must(shared.engine.VolumePrune(f.t.Context(), options)).Report.VolumesDeleted
+}
+
+func TestDockerPruneDeletesOnlyDisposableVolumes(t *testing.T) {
+	f := newDockerFixture(t)
+	name := filepath.Base(f.secretsDirectory)
+	data := &api.Mount{Source: name, Target: "/data"}
+	f.writeAndStop(1, data)
+	f.writeAndStop(2, &api.Mount{Source: name + "-{{.Task.ID}}", Target: "/data"})
+	f.writeAndStop(3, &api.Mount{Source: name + "-cache", Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})
+	require.Subset(t, f.pruneVolumes(), []string{name + "-2", name + "-cache"})
+	require.NoError(t, shared.engine.Stop())
+	require.NoError(t, shared.engine.Start())
+	f.pruneVolumes()
+	f.launchContainer(4, &api.ContainerSpec{Mounts: []*api.Mount{data}}, "read=/data/file")
+	f.expectOutput(4, "written")
+}
+
+func TestDockerPruneKeepsAVolumeOfAnEarlierRelease(t *testing.T) {
+	f := newDockerFixture(t)
+	name := filepath.Base(f.secretsDirectory)
+	lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: name, Labels: map[string]string{"quorate.owner": "earlier"}}))
+	f.writeAndStop(1, &api.Mount{Source: name, Target: "/data"})
+	f.pruneVolumes()
+	_, err := shared.engine.VolumeInspect(t.Context(), name, client.VolumeInspectOptions{})
+	knownissue.ExpectFailure(t, "LOSS-13", err)
+}
