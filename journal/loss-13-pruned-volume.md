@@ -19,9 +19,13 @@ that has a driver option. The driver therefore creates a volume with `size=0`, w
 for each volume would also hold it, but would need an image, and block `docker volume rm`. `TestDockerPruneDeletesOnlyDisposableVolumes` shows the fix on
 a real engine, also after its restart.
 
-**Cost:** Only `docker volume rm` removes such a volume, and `docker system df` omits it. An agent of 0.3.0 or earlier refuses it because of its option,
-unless the mount is `external`. `docker volume rm` can report a volume as in use for 5 minutes after a crash.
+**A regression of that fix,** found by a reviewer (a model): an agent of 0.3.0 refuses a volume with the option, and advises removing it, but a worker may
+return to 0.3.0 until level 4 is active. Heartbeat replies now carry the level, and the driver sets the option only once two managers report level 4.
+`TestDockerVolumeHasOnlyTheOptionsOfItsSpecBelowLevel4` and `TestDriverGetsTheFeatureLevelThatTwoManagersReport` show that.
+
+**Cost:** Only `docker volume rm` removes such a volume, and `docker system df` omits it.
+`docker volume rm` can report a volume as in use for 5 minutes after a crash.
 
 **What remains:** The engine cannot add an option to an existing volume. Creating it again around its data would need writes in the engine's own directory,
-where a crash loses that data. A prune thus still deletes the unused volumes of earlier releases, and those created by hand, but the task does not start
+where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, and those created by hand, but the task does not start
 empty. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.

@@ -2,8 +2,10 @@ package worker
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -41,9 +43,20 @@ func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.Heartbea
 	*slot, a.dialErrors[s.index] = sentHeartbeat{}, nil
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
+	a.peers[s.index].featureLevel = reply.FeatureLevel
 	a.revocations.recordClaim(s.index, reply.RevokedAdministrators)
 	a.guard.RecordHeartbeatReply(s.index, reply, sent.sentAt, now)
 	return sent, true
+}
+
+// getFeatureLevel returns the highest level that two managers, and so an honest one, have reported.
+func (a *Agent) getFeatureLevel() uint32 {
+	var levels [certificate.ManagerCount]uint32
+	for index := range a.peers {
+		levels[index] = a.peers[index].featureLevel
+	}
+	slices.Sort(levels[:])
+	return levels[len(levels)-certificate.Witnesses]
 }
 
 // sendHeartbeats runs on the agent's timer, which also drives every retry.

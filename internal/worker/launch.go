@@ -66,7 +66,7 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 		return true
 	}
 	request, err := a.createRequest(identity, encodedSpec)
-	request.Address = assigned.Address
+	request.Address, request.FeatureLevel = assigned.Address, a.getFeatureLevel()
 	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
 	var fetches []*secretFetch
 	if err == nil {

@@ -23,13 +23,37 @@ func (d *observedDriver) Prepare(_ context.Context, task driver.Task) error {
 	return nil
 }
 
+func (c *fakeCluster) startObservedAgent() *observedDriver {
+	c.startContainerAgent()
+	observed := &observedDriver{Driver: c.driver}
+	c.agent.mutex.Lock()
+	defer c.agent.mutex.Unlock()
+	c.agent.config.Driver = observed
+	return observed
+}
+
+func TestDriverGetsTheFeatureLevelThatTwoManagersReport(t *testing.T) {
+	for levels, expected := range map[[certificate.ManagerCount]uint32]uint32{{4, 0, 0, 0}: 0, {3, 3, 9, 3}: 3, {4, 3, 0, 4}: 4} {
+		runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+			for index, manager := range c.managers {
+				manager.tamper = func(response *workerpb.WorkerResponse) bool {
+					if response.Heartbeat != nil {
+						response.Heartbeat.FeatureLevel = levels[index]
+					}
+					return true
+				}
+			}
+			observed := c.startObservedAgent()
+			c.commitContainers(1)
+			require.EqualValues(t, 1, observed.prepared.ID)
+			require.Equal(t, expected, observed.prepared.FeatureLevel, levels)
+		})
+	}
+}
+
 func TestDriverGetsTheVolumeMasksOfTheAssignment(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		c.startContainerAgent()
-		observed := &observedDriver{Driver: c.driver}
-		c.agent.mutex.Lock()
-		c.agent.config.Driver = observed
-		c.agent.mutex.Unlock()
+		observed := c.startObservedAgent()
 		key, specHash, checkpoint := workerKey.Public(), certificate.HashTaskSpec(containerSpec), c.createCheckpoint(c.height+1)
 		leaf := api.Encode(&workerpb.Assignment{WorkerKey: key[:], ChangeCounter: c.height + 1, Tasks: []*workerpb.AssignedTask{
 			{Id: 1, Service: "db", Slot: 1, SpecHash: specHash[:], RequiredVolumeMask: 0b01, AdoptedVolumeMask: 0b10},

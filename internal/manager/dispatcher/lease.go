@@ -15,11 +15,13 @@ func (d *Dispatcher) confirmLease(worker *workerStream, heartbeat *workerpb.Hear
 	if !d.config.Freshness.IsCurrent(worker.epoch) {
 		return nil
 	}
+	committed := d.config.States.GetLatest().State
 	return &workerpb.HeartbeatReply{
 		Number:        heartbeat.Number,
 		Epoch:         worker.epoch,
-		ChangeCounter: d.config.States.GetLatest().State.Fleet().GetChangeCounter(worker.index),
+		ChangeCounter: committed.Fleet().GetChangeCounter(worker.index),
 		ClockMs:       d.config.Now().UnixMilli(),
+		FeatureLevel:  committed.ActiveFeatureLevel(),
 
 		RevokedAdministrators: d.listRevokedAdministrators(),
 	}

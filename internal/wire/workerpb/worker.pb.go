@@ -776,6 +776,8 @@ type HeartbeatReply struct {
 	// The change counter of the worker's committed assignment.
 	ChangeCounter uint64 `protobuf:"varint,3,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
 	ClockMs       int64  `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The committed feature level. Releases up to 0.3.0 omit it.
+	FeatureLevel uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The indexes of the administrators of the genesis whose keys have no administrator's rights now.
 	RevokedAdministrators []uint32 `protobuf:"varint,30,rep,packed,name=revoked_administrators,json=revokedAdministrators,proto3" json:"revoked_administrators,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -836,6 +838,13 @@ func (x *HeartbeatReply) GetChangeCounter() uint64 {
 func (x *HeartbeatReply) GetClockMs() int64 {
 	if x != nil {
 		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
 	}
 	return 0
 }
@@ -1208,12 +1217,13 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x15unresponsive_managers\x18\x05 \x01(\rR\x14unresponsiveManagers\x12!\n" +
 	"\flacks_engine\x18\n" +
 	" \x01(\bR\vlacksEngine\x123\n" +
-	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"\xb7\x01\n" +
+	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"\xdc\x01\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0echange_counter\x18\x03 \x01(\x04R\rchangeCounter\x12\x19\n" +
-	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x125\n" +
+	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12#\n" +
+	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\x125\n" +
 	"\x16revoked_administrators\x18\x1e \x03(\rR\x15revokedAdministrators\"\xef\x01\n" +
 	"\fWorkerStatus\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +

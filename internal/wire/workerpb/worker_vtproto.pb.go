@@ -276,6 +276,7 @@ func (m *HeartbeatReply) CloneVT() *HeartbeatReply {
 	r.Epoch = m.Epoch
 	r.ChangeCounter = m.ChangeCounter
 	r.ClockMs = m.ClockMs
+	r.FeatureLevel = m.FeatureLevel
 	if rhs := m.RevokedAdministrators; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -746,6 +747,9 @@ func (this *HeartbeatReply) EqualVT(that *HeartbeatReply) bool {
 		return false
 	}
 	if this.ClockMs != that.ClockMs {
+		return false
+	}
+	if this.FeatureLevel != that.FeatureLevel {
 		return false
 	}
 	if len(this.RevokedAdministrators) != len(that.RevokedAdministrators) {
@@ -1652,6 +1656,11 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.FeatureLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMs))
 		i--
@@ -2220,6 +2229,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	}
 	if m.ClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMs))
+	}
+	if m.FeatureLevel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
 	}
 	if len(m.RevokedAdministrators) > 0 {
 		l = 0
@@ -4315,6 +4327,25 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureLevel", wireType)
+			}
+			m.FeatureLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

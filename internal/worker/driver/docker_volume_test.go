@@ -50,6 +50,15 @@ func TestDockerPruneDeletesOnlyDisposableVolumes(t *testing.T) {
 	f.expectOutput(4, "written")
 }
 
+// An agent of 0.3.0 refuses a volume whose options differ from those of the spec.
+func TestDockerVolumeHasOnlyTheOptionsOfItsSpecBelowLevel4(t *testing.T) {
+	f := newDockerFixture(t)
+	f.featureLevel = 3
+	name := filepath.Base(f.secretsDirectory)
+	f.writeAndStop(1, &api.Mount{Source: name, Target: "/data"})
+	require.Empty(t, lo.Must(shared.engine.VolumeInspect(t.Context(), name, client.VolumeInspectOptions{})).Volume.Options)
+}
+
 func TestDockerPruneKeepsAVolumeOfAnEarlierRelease(t *testing.T) {
 	f := newDockerFixture(t)
 	name := filepath.Base(f.secretsDirectory)

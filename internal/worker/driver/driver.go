@@ -81,6 +81,9 @@ type Task struct {
 	Address uint32
 	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
 	RequiredVolumeMask, AdoptedVolumeMask uint64
+	// FeatureLevel is a lower bound of the cluster's feature level. What the driver creates for the task must stay usable
+	// by the release of that level, to which the worker may return.
+	FeatureLevel uint32
 }
 
 // Record is what a driver knows of a task.

@@ -56,13 +56,15 @@ type fixture struct {
 	// programPath and secretsPath are as a task sees them.
 	programPath, secretsPath    string
 	directory, secretsDirectory string
+	// featureLevel is that of the tasks of launchTask.
+	featureLevel uint32
 
 	mutex    sync.Mutex
 	statuses map[uint64]driver.Status
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, directory: t.TempDir(), secretsDirectory: lo.Must(os.MkdirTemp("/dev/shm", "driver-test"))}
+	f := &fixture{t: t, featureLevel: 4, directory: t.TempDir(), secretsDirectory: lo.Must(os.MkdirTemp("/dev/shm", "driver-test"))}
 	t.Cleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
@@ -172,6 +174,7 @@ func createTask(taskID uint64, spec *api.TaskSpec, secrets ...string) driver.Tas
 // launchTask prepares and starts a task as the agent does.
 func (f *fixture) launchTask(taskID uint64, spec *api.TaskSpec, secrets ...string) driver.Status {
 	task := createTask(taskID, spec, secrets...)
+	task.FeatureLevel = f.featureLevel
 	if err := f.Prepare(f.t.Context(), task); err != nil {
 		f.recordStatus(driver.NewFailedStatus(taskID, err))
 	} else {

@@ -22,6 +22,9 @@ var volumeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]*$`)
 // no other effect on the volume.
 const sizeOption, unlimitedSize = "size", "0"
 
+// sizeOptionFeatureLevel is the first level with that option. An agent of 0.3.0 or earlier refuses a volume that has it.
+const sizeOptionFeatureLevel = 4
+
 // ensureVolumes calls ensureVolume for each named volume of request, and returns their names.
 func (d *Driver) ensureVolumes(ctx context.Context, request driver.Task) (names []string, _ error) {
 	for index, mount := range request.Spec.GetContainer().GetMounts() {
@@ -55,7 +58,8 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 			request.Service, request.Slot)
 	}
 	if errdefs.IsNotFound(err) {
-		if volumeDriver == "local" && len(options) == 0 && mount.ResolveScope() != api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+		needsOption := volumeDriver == "local" && len(options) == 0 && mount.ResolveScope() != api.MountScope_MOUNT_SCOPE_DISPOSABLE
+		if needsOption && request.FeatureLevel >= sizeOptionFeatureLevel {
 			options[sizeOption] = unlimitedSize
 		}
 		var created client.VolumeCreateResult
@@ -78,7 +82,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 	case !hasLabel && !isAdopted:
 		return errors.New("it exists and was not created by a worker; mark it as external to use it")
 	case strings.TrimSuffix(volume.Driver, ":latest") != strings.TrimSuffix(volumeDriver, ":latest") || hasOtherOptions:
-		return errors.New("it exists with another driver or other options; remove it from the worker, or use another name")
+		return errors.New("it exists with another driver or other options; mark it as external to use its data, or use another name")
 	}
 	return nil
 }
