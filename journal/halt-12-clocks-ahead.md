@@ -17,7 +17,11 @@ unchanged, so the fix holds at every feature level.
 Not chosen: setting cluster time back would revive expired sessions, whose commands could then apply twice, and would break the order of events by time.
 A limit on each step would leave cluster time behind after every outage.
 
-**Test.** `TestClusterTimeContinuesAfterTwoClocksAreSetBack`.
+A second reader (a model) found that `--expires` added its duration to the CLI's own clock. During a lead of 8 h, `2d` gave 40 h and `3h` was in the past.
+`operator ls` used that clock for the state `expired` too. Both now use the managers' time, as join tokens do.
 
-**Cost.** The lead lasts ten times as long as the jump. Meanwhile event times are ahead, timers take 11% longer, and an operator's expiry, which the CLI
-computes from its own clock, comes early by the lead. Operators, join tokens and proposals that the jump has expired stay expired.
+**Tests.** `TestClusterTimeContinuesAfterTwoClocksAreSetBack` and `TestOperatorLifetimeStartsAtTheManagersTime`.
+
+**Cost.** The lead lasts ten times as long as the jump. Meanwhile event times are ahead, timers and lifetimes take 11% longer, and an expiry that was given
+as a date comes early by the lead. Time during which all managers are stopped shortens the lead, and counts toward no lifetime or deadline. Operators, join
+tokens and proposals that the jump has expired stay expired.

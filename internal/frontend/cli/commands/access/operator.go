@@ -25,20 +25,40 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 )
 
-var operatorListing = listing.Definition[*api.Operator]{
-	Headers: []any{"NAME", "ROLE", "PREFIX", "KEY", "STATE", "EXPIRES", "BOUNDS"},
-	GetRow: func(operator *api.Operator) []any {
-		state := "active"
-		if operator.Suspended {
-			state = "suspended"
-		} else if operator.ExpiresAtMs != 0 && operator.ExpiresAtMs <= time.Now().UnixMilli() {
-			state = "expired"
+// newOperatorListCommand returns a command that prints the operators that listOperators selects.
+func newOperatorListCommand(
+	a *app.App, use, summary string, listOperators func(context.Context, *app.Connection) ([]*api.Operator, error),
+) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.NoArgs}
+	var now time.Time
+	printer := listing.Definition[*api.Operator]{
+		Headers: []any{"NAME", "ROLE", "PREFIX", "KEY", "STATE", "EXPIRES", "BOUNDS"},
+		GetRow:  func(operator *api.Operator) []any { return buildOperatorRow(operator, now) },
+	}.AddFlags(a, command)
+	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
+		operators, err := listOperators(ctx, conn)
+		if err == nil {
+			now, err = conn.Client.GetTime(ctx)
 		}
-		return []any{
-			operator.Name, api.FormatRole(operator), operator.ServicePrefix, output.FormatKey(operator.Key),
-			state, formatExpiry(operator.ExpiresAtMs), formatBounds(operator.Bounds),
+		if err != nil {
+			return err
 		}
-	},
+		return printer.PrintItems(operators)
+	})
+	return command
+}
+
+func buildOperatorRow(operator *api.Operator, now time.Time) []any {
+	state := "active"
+	if operator.Suspended {
+		state = "suspended"
+	} else if operator.ExpiresAtMs != 0 && operator.ExpiresAtMs <= now.UnixMilli() {
+		state = "expired"
+	}
+	return []any{
+		operator.Name, api.FormatRole(operator), operator.ServicePrefix, output.FormatKey(operator.Key),
+		state, formatExpiry(operator.ExpiresAtMs), formatBounds(operator.Bounds),
+	}
 }
 
 func formatExpiry(expiresAtMs int64) string {
@@ -75,27 +95,43 @@ var (
 		"admin": api.Role_ROLE_ADMIN, "deployer": api.Role_ROLE_DEPLOYER, "scaler": api.Role_ROLE_SCALER, "viewer": api.Role_ROLE_VIEWER,
 		"backup": api.Role_ROLE_UNSPECIFIED,
 	})
-	expiryValue = flagvalue.Type[int64]{Name: "time", Parse: func(text string) (int64, error) { return parseExpiry(text, time.Now()) }}
+	expiryValue = flagvalue.Type[operatorExpiry]{Name: "time", Parse: parseExpiry}
 )
 
-// parseExpiry returns an api.Operator.ExpiresAtMs.
-func parseExpiry(text string, now time.Time) (int64, error) {
+// operatorExpiry is the value of --expires: a lifetime in milliseconds if isRelative, and otherwise an api.Operator.ExpiresAtMs.
+type operatorExpiry struct {
+	timeMs     int64
+	isRelative bool
+}
+
+func parseExpiry(text string) (operatorExpiry, error) {
 	text = strings.ToLower(strings.TrimSpace(text))
 	if text == "never" {
-		return 0, nil
+		return operatorExpiry{}, nil
 	}
-	var expiry time.Time
+	var expiry operatorExpiry
 	if duration, err := time.ParseDuration(text); err == nil {
-		expiry = now.Add(duration)
+		expiry = operatorExpiry{duration.Milliseconds(), true}
 	} else if dayCount, err := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); err == nil && strings.HasSuffix(text, "d") {
-		expiry = now.UTC().AddDate(0, 0, int(dayCount))
-	} else if expiry, err = time.Parse(time.DateOnly, text); err != nil {
-		expiry, _ = time.Parse(time.RFC3339, strings.ToUpper(text))
+		expiry = operatorExpiry{int64(dayCount) * (24 * time.Hour).Milliseconds(), true}
+	} else if date, err := time.Parse(time.DateOnly, text); err == nil {
+		expiry.timeMs = date.UnixMilli()
+	} else if instant, err := time.Parse(time.RFC3339, strings.ToUpper(text)); err == nil {
+		expiry.timeMs = instant.UnixMilli()
 	}
-	if !expiry.After(now) {
-		return 0, errors.New("expected never, or a future time such as 12h, 90d, 2030-01-31 or 2030-01-31T12:00:00Z")
+	if expiry.timeMs <= 0 || !expiry.isRelative && expiry.timeMs <= time.Now().UnixMilli() {
+		return expiry, errors.New("expected never, or a future time such as 12h, 90d, 2030-01-31 or 2030-01-31T12:00:00Z")
 	}
-	return expiry.UnixMilli(), nil
+	return expiry, nil
+}
+
+// resolveTimeMs returns an api.Operator.ExpiresAtMs. A lifetime starts at the managers' time, which may be ahead of this host's.
+func (e operatorExpiry) resolveTimeMs(ctx context.Context, conn *app.Connection) (int64, error) {
+	if !e.isRelative {
+		return e.timeMs, nil
+	}
+	now, err := conn.Client.GetTime(ctx)
+	return now.UnixMilli() + e.timeMs, err
 }
 
 // addBoundFlags defines the flags of api.OperatorBounds. The result returns a copy of its argument with their values, or
@@ -139,11 +175,13 @@ func NewOperatorCommand(a *app.App) *cobra.Command {
 		command.Aliases = nil
 		return command
 	}
+	listCommand := newOperatorListCommand(a, "ls", "List operators", listAllOperators)
+	listCommand.Aliases = []string{"list"}
 	return app.NewGroup("operator", "Manage the keys that may send commands and reads",
 		newOperatorKeygenCommand(a),
 		newOperatorAddCommand(a),
-		listing.NewListCommand(a, "List operators", api.QueryKind_QUERY_KIND_OPERATORS, (*api.QueryResult).GetOperators, operatorListing),
-		newOperatorSelfCommand(a),
+		listCommand,
+		newOperatorListCommand(a, "self", "Show the role, the expiry and the bounds of the key in use", listOwnOperator),
 		newOperatorUpdateCommand(a),
 		newNamesCommand("suspend NAME...", "Take all rights from keys at once; only an administrator's key needs approval", func(name string) *api.Operation {
 			return &api.Operation{Kind: &api.Operation_SuspendOperator{SuspendOperator: &api.SuspendOperator{Name: name}}}
@@ -198,11 +236,16 @@ func newOperatorAddCommand(a *app.App) *cobra.Command {
 		"viewer reads, scaler also scales, deployer also changes services and secrets, admin does everything, backup only takes backups",
 		func(role api.Role) { operator.Role, operator.BackupOnly = role, role == api.Role_ROLE_UNSPECIFIED })
 	flags.StringVar(&operator.ServicePrefix, "prefix", "", "limit the operator to names that start with these whole parts: team covers team-web, not team2")
-	expiryValue.Bind(flags, "expires", expiryUsage, func(expiresAtMs int64) { operator.ExpiresAtMs = expiresAtMs })
+	var expiry operatorExpiry
+	expiryValue.Bind(flags, "expires", expiryUsage, func(value operatorExpiry) { expiry = value })
 	editBounds := addBoundFlags(flags, "constraint")
 	app.RequireFlags(command, "key", "role")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
-		operator.Name, operator.Bounds = names[0], editBounds(nil)
+		expiresAtMs, err := expiry.resolveTimeMs(ctx, conn)
+		if err != nil {
+			return err
+		}
+		operator.Name, operator.Bounds, operator.ExpiresAtMs = names[0], editBounds(nil), expiresAtMs
 		return conn.ExecuteAndPrint(ctx, names, func(string) *api.Operation {
 			return &api.Operation{Kind: &api.Operation_AddOperator{AddOperator: operator}}
 		})
@@ -214,15 +257,19 @@ func newOperatorUpdateCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{Use: "update NAME", Short: "Change the expiry or the bounds of a key", Args: cobra.ExactArgs(1)}
 	update := &api.UpdateOperator{}
 	flags := command.Flags()
-	expiryValue.Bind(flags, "expires", expiryUsage, func(expiresAtMs int64) { update.ExpiresAtMs = &expiresAtMs })
+	var expiry operatorExpiry
+	expiryValue.Bind(flags, "expires", expiryUsage, func(value operatorExpiry) { expiry, update.ExpiresAtMs = value, new(int64) })
 	editBounds := addBoundFlags(flags, "constraint-add")
 	removedConstraints := flags.StringArray("constraint-rm", nil, "remove a constraint")
 	updateOperator := func(ctx context.Context, conn *app.Connection, names []string) error {
-		result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
+		operators, err := listAllOperators(ctx, conn)
+		if err == nil && update.ExpiresAtMs != nil {
+			*update.ExpiresAtMs, err = expiry.resolveTimeMs(ctx, conn)
+		}
 		if err != nil {
 			return err
 		}
-		operator, err := app.GetOnlyItem(slices.DeleteFunc(result.Operators, func(other *api.Operator) bool { return other.Name != names[0] }), "operator", names[0])
+		operator, err := app.GetOnlyItem(slices.DeleteFunc(operators, func(other *api.Operator) bool { return other.Name != names[0] }), "operator", names[0])
 		if err != nil {
 			return err
 		}
@@ -251,18 +298,18 @@ func newOperatorUpdateCommand(a *app.App) *cobra.Command {
 	return command
 }
 
-func newOperatorSelfCommand(a *app.App) *cobra.Command {
-	command := &cobra.Command{Use: "self", Short: "Show the role, the expiry and the bounds of the key in use", Args: cobra.NoArgs}
-	printer := operatorListing.AddFlags(a, command)
-	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
-		cluster, err := conn.GetCluster(ctx)
-		if err != nil {
-			return err
-		}
-		if cluster.Reader == nil {
-			return errors.New("the cluster is at feature level 1, and this needs level 2")
-		}
-		return printer.PrintItems([]*api.Operator{cluster.Reader})
-	})
-	return command
+func listAllOperators(ctx context.Context, conn *app.Connection) ([]*api.Operator, error) {
+	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
+	return result.GetOperators(), err
+}
+
+func listOwnOperator(ctx context.Context, conn *app.Connection) ([]*api.Operator, error) {
+	cluster, err := conn.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if cluster.Reader == nil {
+		return nil, errors.New("the cluster is at feature level 1, and this needs level 2")
+	}
+	return []*api.Operator{cluster.Reader}, nil
 }
