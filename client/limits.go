@@ -125,7 +125,18 @@ const (
 	logGrantRenewalInterval = 5 * time.Minute
 	// logRelayTimeout is the time after which another manager is tried as the relay.
 	logRelayTimeout = 3 * time.Second
-	// logPendingTimeout is how long a request is repeated while a worker is still collecting a task's output.
+	// minLogRelayLatency is the latency up to which no faster relay is sought.
+	minLogRelayLatency = 50 * time.Millisecond
+	// A relay's measured latency falls by its age divided by logLatencyDecayDivisor, which bounds the share of time that a slow one takes.
+	logLatencyDecayDivisor = 16
+	// logMergeTimeout is the total duration of a worker's requests for which the lines of other workers wait, and logFollowMergeTimeout
+	// that with Follow. Once it is used up, they wait for minLogMergeTimeout in each poll.
+	logMergeTimeout       = time.Minute
+	logFollowMergeTimeout = 10 * time.Second
+	minLogMergeTimeout    = time.Second
+	// logTimeoutCheckInterval is the resolution of those timeouts.
+	logTimeoutCheckInterval = 100 * time.Millisecond
+	// logPendingTimeout is how long one poll repeats requests while a worker is still collecting a task's output.
 	logPendingTimeout = time.Minute
 	// logRequestsPerSecond is below the rate that a worker accepts from one manager.
 	logRequestsPerSecond = 40
@@ -133,6 +144,6 @@ const (
 	maxQueuedLogBytes = 64 << 10
 	// queuedLineOverheadBytes is what a line counts beyond its text.
 	queuedLineOverheadBytes = 16
-	// maxConcurrentLogWorkers is the most workers that are read at once.
+	// maxConcurrentLogWorkers is the most workers that are read at once, apart from as many late ones.
 	maxConcurrentLogWorkers = 16
 )

@@ -5,12 +5,10 @@ import (
 	"crypto/hpke"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
@@ -47,9 +45,9 @@ type LogLine struct {
 var errLogGap = errors.New("the worker discarded some output before it was read")
 
 // ReadLogs calls handle, one call at a time, with the output of the tasks of service. The lines of one task are in
-// order, and those of several containers are merged by time. The managers that relay them can neither
-// read nor forge them. ReadLogs ends when handle returns an error, when ctx ends or, without options.Follow, at
-// the end of the output.
+// order, and those of several containers are merged by time, except for those of a worker that would delay the others for too long.
+// The managers that relay them can neither read nor forge them. ReadLogs ends when handle returns an error, when ctx ends or,
+// without options.Follow, at the end of the output.
 func (c *Client) ReadLogs(ctx context.Context, service string, options LogOptions, handle func(LogLine) error) error {
 	readerKey, err := secret.GenerateSealingKey()
 	if err != nil {
@@ -58,7 +56,11 @@ func (c *Client) ReadLogs(ctx context.Context, service string, options LogOption
 	reader := &logReader{
 		client: c, service: service, options: options, handle: handle, key: readerKey,
 		workers: map[string]*loggedWorker{}, tasks: map[uint64]*loggedTask{}, unlisted: map[uint64]*loggedTask{},
+		replies: make(chan logReply, 2*maxConcurrentLogWorkers),
 	}
+	defer reader.requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	poller := rate.NewLimiter(rate.Every(logPollInterval), 1)
 	for isFirst := true; ; isFirst = false {
 		if err := waitForLimiter(ctx, poller); err != nil {
@@ -108,17 +110,36 @@ type logReader struct {
 	unlisted map[uint64]*loggedTask
 	// lastEventNumber is the newest event that listEndedTasks has covered.
 	lastEventNumber uint64
-	// relayIndex is the manager that last relayed a valid reply.
-	relayIndex atomic.Int32
-	handle     func(LogLine) error
+	relays          logRelays
+	// requests counts the goroutines of the requests in flight, each of which sends one value to replies.
+	requests sync.WaitGroup
+	replies  chan logReply
+	handle   func(LogLine) error
 }
 
-// loggedWorker is used by one goroutine at a time.
+// loggedWorker has at most one request in flight, whose goroutine alone uses limiter and spec.
 type loggedWorker struct {
 	name    string
 	limiter *rate.Limiter
 	// spec is certified. It is nil until the first request, and after a failed one.
 	spec *api.WorkerSpec
+
+	// tasks are those of the worker's current poll.
+	tasks []*loggedTask
+	// requestedAt is zero unless a request is in flight.
+	requestedAt time.Time
+	// mergeTimeout is how much longer the worker's requests may take before it is late. Other workers do not wait for a late one.
+	mergeTimeout time.Duration
+	isLate       bool
+}
+
+// logReply is the outcome of one request. It has an error, or a chunk for each task.
+type logReply struct {
+	worker   *loggedWorker
+	tasks    []*loggedTask
+	chunks   []*api.LogChunk
+	err      error
+	duration time.Duration
 }
 
 type loggedTask struct {
@@ -138,8 +159,10 @@ type loggedTask struct {
 	newestTime time.Time
 	// budgetBytes is how much more the current poll may request. It is 0 once the poll has reached the end.
 	budgetBytes int
-	// pendingDeadline ends the current poll's wait for a worker that is still collecting the output.
-	pendingDeadline time.Time
+	// pendingTime is the total duration of the current poll's requests during which the worker was still collecting the output.
+	pendingTime time.Duration
+	// needsNextPoll is set if the task had not ended when the current poll began.
+	needsNextPoll bool
 }
 
 // renewGrant gets a grant if there is none of the current epoch that is far from its expiry.
@@ -164,64 +187,55 @@ var endedTaskStates = []api.TaskState{
 	api.TaskState_TASK_STATE_COMPLETE, api.TaskState_TASK_STATE_FAILED, api.TaskState_TASK_STATE_SHUTDOWN,
 }
 
-// readWorkers requests one chunk for each task whose queue is short.
-func (r *logReader) readWorkers(ctx context.Context, tasks []*loggedTask) error {
-	tasksByWorker := map[string][]*loggedTask{}
-	for _, task := range tasks {
-		if task.budgetBytes > 0 && task.queuedBytes < maxQueuedLogBytes {
-			tasksByWorker[task.info.Worker] = append(tasksByWorker[task.info.Worker], task)
+// startRequest requests one chunk for each task of worker whose queue is short. It returns false if there is none.
+func (r *logReader) startRequest(ctx context.Context, worker *loggedWorker) bool {
+	reply := logReply{worker: worker}
+	var cursors []*api.LogCursor
+	for _, task := range worker.tasks {
+		if task.budgetBytes > 0 && task.queuedBytes < maxQueuedLogBytes && len(cursors) < tasklog.MaxCursors {
+			reply.tasks = append(reply.tasks, task)
+			cursors = append(cursors, &api.LogCursor{TaskId: task.info.Id, Offset: task.lines.GetOffset()})
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLogWorkers)
-	for name, tasks := range tasksByWorker {
-		if r.workers[name] == nil {
-			r.workers[name] = &loggedWorker{name: name, limiter: rate.NewLimiter(logRequestsPerSecond, 1)}
-		}
-		worker := r.workers[name]
-		group.Go(func() error {
-			for batch := range slices.Chunk(tasks, tasklog.MaxCursors) {
-				if err := r.readTasks(ctx, worker, batch); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	if len(cursors) == 0 {
+		return false
 	}
-	return group.Wait()
+	request := tasklog.EncodeRequest(r.grant, cursors)
+	worker.requestedAt = time.Now()
+	r.requests.Go(func() {
+		reply.chunks, reply.err = r.requestChunks(ctx, worker, request)
+		reply.duration = time.Since(worker.requestedAt)
+		select {
+		case r.replies <- reply:
+		case <-ctx.Done():
+		}
+	})
+	return true
 }
 
-// readTasks sends one request, and queues the lines of its reply.
-func (r *logReader) readTasks(ctx context.Context, worker *loggedWorker, tasks []*loggedTask) error {
-	if err := waitForLimiter(ctx, worker.limiter); err != nil {
-		return err
-	}
-	chunks, requestError := r.requestChunks(ctx, worker, tasks)
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	for index, task := range tasks {
-		if task.pendingDeadline.IsZero() {
-			task.pendingDeadline = time.Now().Add(logPendingTimeout)
-		}
+// applyReply ends the request of reply, and queues its lines.
+func applyReply(reply logReply) {
+	worker := reply.worker
+	worker.requestedAt, worker.mergeTimeout = time.Time{}, worker.mergeTimeout-reply.duration
+	for index, task := range reply.tasks {
 		switch {
-		case requestError != nil:
-			task.reportFailure(requestError)
-		case chunks[index].IsPending && time.Now().Before(task.pendingDeadline):
-		case chunks[index].Error != "":
-			task.reportFailure(errors.New("the worker says " + link.QuoteRemoteText(chunks[index].Error)))
+		case reply.err != nil:
+			task.reportFailure(reply.err)
+		case reply.chunks[index].IsPending && task.pendingTime < logPendingTimeout:
+			task.pendingTime += reply.duration
+		case reply.chunks[index].Error != "":
+			task.reportFailure(errors.New("the worker says " + link.QuoteRemoteText(reply.chunks[index].Error)))
 		default:
-			task.budgetBytes = max(0, task.budgetBytes-tasklog.MaxReplyDataBytes/len(tasks))
+			task.budgetBytes = max(0, task.budgetBytes-tasklog.MaxReplyDataBytes/len(reply.tasks))
 			// The worker's driver determines the format. The record of a stopped task has no runtime.
-			task.addChunk(chunks[index], worker.spec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER)
+			task.addChunk(reply.chunks[index], worker.spec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER)
 		}
 	}
-	return nil
 }
 
 func (t *loggedTask) addChunk(chunk *api.LogChunk, hasTimestamps bool) {
 	lines, hasGap, atEnd := t.lines.AddChunk(chunk)
-	t.hasFailed, t.isDone, t.pendingDeadline = false, atEnd && t.hasEnded, time.Time{}
+	t.hasFailed, t.isDone = false, atEnd && t.hasEnded && !t.needsNextPoll
 	if t.isDone {
 		lines = append(lines, t.lines.Flush()...)
 	}
@@ -250,19 +264,18 @@ func (t *loggedTask) reportFailure(cause error) {
 }
 
 // requestChunks tries each manager as the relay until one returns the worker's reply.
-func (r *logReader) requestChunks(ctx context.Context, worker *loggedWorker, tasks []*loggedTask) ([]*api.LogChunk, error) {
+func (r *logReader) requestChunks(ctx context.Context, worker *loggedWorker, request []byte) ([]*api.LogChunk, error) {
+	if err := waitForLimiter(ctx, worker.limiter); err != nil {
+		return nil, err
+	}
 	workerKey, err := r.getWorkerKey(ctx, worker)
 	if err != nil {
 		return nil, err
 	}
-	var cursors []*api.LogCursor
-	for _, task := range tasks {
-		cursors = append(cursors, &api.LogCursor{TaskId: task.info.Id, Offset: task.lines.GetOffset()})
-	}
-	request, firstIndex := tasklog.EncodeRequest(r.grant, cursors), int(r.relayIndex.Load())
 	failure := fmt.Errorf("no manager relayed a reply of worker %q", worker.name)
-	for attempt := range certificate.ManagerCount {
-		index := (firstIndex + attempt) % certificate.ManagerCount
+	indexes := r.relays.listByLatency()
+	for attempt, index := range indexes {
+		startedAt := time.Now()
 		relayCtx, cancel := context.WithTimeout(ctx, logRelayTimeout)
 		reply, err := r.client.Relay(relayCtx, index, worker.name, request)
 		cancel()
@@ -271,7 +284,7 @@ func (r *logReader) requestChunks(ctx context.Context, worker *loggedWorker, tas
 			chunks, err = tasklog.OpenReply(reply, request, r.client.Trust().ClusterID(), workerKey, r.key)
 		}
 		if err == nil {
-			r.relayIndex.Store(int32(index))
+			r.relays.recordReply(index, time.Since(startedAt), indexes[:attempt])
 			return chunks, nil
 		}
 		failure = fmt.Errorf("%w; %w", failure, err)

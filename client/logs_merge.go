@@ -1,13 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quorate/quorate/internal/wire/tasklog"
 )
+
+// logPollBudgetBytes ends the poll of a task that writes faster than it is read.
+const logPollBudgetBytes = 2 * tasklog.MaxBacklogBytes
 
 // queuedLine is a line that has been read and not yet handled.
 type queuedLine struct {
@@ -29,26 +35,106 @@ func (t *loggedTask) enqueueLine(text string, cause error) {
 }
 
 // readOutput is one poll. It reads to the current end of each task's output, and holds about one chunk of each.
+// With Follow, the poll of a late worker continues in the next call.
 func (r *logReader) readOutput(ctx context.Context) error {
-	var tasks []*loggedTask
-	for _, id := range slices.Sorted(maps.Keys(r.tasks)) {
-		if task := r.tasks[id]; !task.isDone {
-			// The budget ends the poll of a task that writes faster than it is read.
-			task.budgetBytes, task.pendingDeadline = 2*tasklog.MaxBacklogBytes, time.Time{}
-			tasks = append(tasks, task)
+	workers, nextPollAt := r.startPoll(), time.Now().Add(logPollInterval)
+	ticker := time.NewTicker(logTimeoutCheckInterval)
+	defer ticker.Stop()
+	for {
+		for len(r.replies) > 0 {
+			applyReply(<-r.replies)
 		}
-	}
-	for slices.ContainsFunc(tasks, func(task *loggedTask) bool { return task.budgetBytes > 0 }) {
-		if err := r.readWorkers(ctx, tasks); err != nil {
-			return err
+		// A request that ctx has ended is no failure of its worker.
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
-		for _, line := range dequeueOldestLines(tasks) {
+		for _, line := range mergeWorkerLines(workers) {
 			if err := r.handle(line.LogLine); err != nil {
 				return err
 			}
 		}
+		skipsLateWorkers := r.options.Follow && !time.Now().Before(nextPollAt)
+		if !slices.ContainsFunc(workers, func(worker *loggedWorker) bool {
+			return worker.hasUnreadOutput() && (!worker.isLate || !skipsLateWorkers)
+		}) {
+			return nil
+		}
+		r.startRequests(ctx, workers)
+		select {
+		case reply := <-r.replies:
+			applyReply(reply)
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
 	}
-	return nil
+}
+
+// startPoll begins a poll of each worker that has finished its last one. It returns the workers with tasks, ordered by name.
+func (r *logReader) startPoll() (workers []*loggedWorker) {
+	mergeTimeout := logMergeTimeout
+	if r.options.Follow {
+		mergeTimeout = logFollowMergeTimeout
+	}
+	tasksByWorker := map[string][]*loggedTask{}
+	for _, id := range slices.Sorted(maps.Keys(r.tasks)) {
+		if task := r.tasks[id]; !task.isDone {
+			name := task.info.Worker
+			tasksByWorker[name] = append(tasksByWorker[name], task)
+			if r.workers[name] == nil {
+				r.workers[name] = &loggedWorker{name: name, limiter: rate.NewLimiter(logRequestsPerSecond, 1), mergeTimeout: mergeTimeout}
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.workers)) {
+		worker := r.workers[name]
+		if !worker.hasUnreadOutput() {
+			worker.tasks, worker.isLate, worker.mergeTimeout = tasksByWorker[name], false, max(worker.mergeTimeout, minLogMergeTimeout)
+			for _, task := range worker.tasks {
+				task.budgetBytes, task.pendingTime, task.needsNextPoll = logPollBudgetBytes, 0, !task.hasEnded
+			}
+		}
+		if len(worker.tasks) > 0 {
+			workers = append(workers, worker)
+		}
+	}
+	return workers
+}
+
+func (w *loggedWorker) hasUnreadOutput() bool {
+	return slices.ContainsFunc(w.tasks, func(task *loggedTask) bool { return task.budgetBytes > 0 })
+}
+
+// startRequests limits the requests to late workers and to the others separately.
+func (r *logReader) startRequests(ctx context.Context, workers []*loggedWorker) {
+	requestCounts := map[bool]int{}
+	for _, worker := range workers {
+		if !worker.requestedAt.IsZero() {
+			requestCounts[worker.isLate]++
+		}
+	}
+	for _, worker := range workers {
+		if worker.requestedAt.IsZero() && requestCounts[worker.isLate] < maxConcurrentLogWorkers && r.startRequest(ctx, worker) {
+			requestCounts[worker.isLate]++
+		}
+	}
+}
+
+// mergeWorkerLines updates isLate, and dequeues the lines that are ready. It merges the tasks of a late worker only with each other.
+func mergeWorkerLines(workers []*loggedWorker) (lines []queuedLine) {
+	var mergedTasks []*loggedTask
+	for _, worker := range workers {
+		worker.isLate = worker.mergeTimeout <= 0 || !worker.requestedAt.IsZero() && time.Since(worker.requestedAt) >= worker.mergeTimeout
+		if worker.isLate {
+			lines = append(lines, dequeueOldestLines(worker.tasks)...)
+		} else {
+			mergedTasks = append(mergedTasks, worker.tasks...)
+		}
+	}
+	// Lines without timestamps wait for the first reply about each task, so that short outputs are in the order of their tasks.
+	if slices.ContainsFunc(mergedTasks, func(task *loggedTask) bool { return task.budgetBytes == logPollBudgetBytes && task.pendingTime == 0 }) {
+		return lines
+	}
+	return append(lines, dequeueOldestLines(mergedTasks)...)
 }
 
 // dequeueOldestLines returns, in time order, the queued lines that no unread line can precede. That empties the queue
@@ -70,6 +156,8 @@ func dequeueOldestLines(tasks []*loggedTask) (lines []queuedLine) {
 			task.queue = nil
 		}
 	}
-	slices.SortStableFunc(lines, func(left, right queuedLine) int { return left.mergeTime.Compare(right.mergeTime) })
+	slices.SortStableFunc(lines, func(left, right queuedLine) int {
+		return cmp.Or(left.mergeTime.Compare(right.mergeTime), cmp.Compare(left.TaskID, right.TaskID))
+	})
 	return lines
 }
