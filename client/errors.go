@@ -24,13 +24,15 @@ var (
 	ErrOverloaded = errors.New("overloaded")
 	// ErrTooLarge matches the refusal of a command or a secret that exceeds a size limit.
 	ErrTooLarge = errors.New("too large")
+	// ErrUnreadableSecret matches the error of CheckSecretWrite, and the refusal of a PutSecret that fails that check.
+	ErrUnreadableSecret = errors.New("further secrets are unreadable since a restore")
 	// ErrClosed matches the error of an operation that Close interrupted or preceded.
 	ErrClosed = errors.New("the client is closed")
 )
 
 // IsTransient reports whether err is a refusal that a later attempt of the same client may not get.
 func IsTransient(err error) bool {
-	isPermanent := errors.Is(err, ErrUnknownKey) || errors.Is(err, ErrClosed) || errors.Is(err, ErrTooLarge)
+	isPermanent := errors.Is(err, ErrUnknownKey) || errors.Is(err, ErrClosed) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrUnreadableSecret)
 	return errors.Is(err, ErrRefused) && !isPermanent
 }
 

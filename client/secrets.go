@@ -15,6 +15,7 @@ import (
 
 // PutSecret encrypts value, and stores it as the newest version of the secret name. No manager sees the value.
 // If the manager set changes before the command executes, PutSecret seals the value again for the new set.
+// It refuses a write that fails CheckSecretWrite.
 func (c *Client) PutSecret(ctx context.Context, name string, value []byte, mode api.WriteMode, labels []*api.Label) Outcome {
 	return c.PutSecretIf(ctx, nil, name, value, mode, labels)
 }
@@ -30,6 +31,13 @@ func (c *Client) PutSecretIf(
 		operation, err := c.SealSecret(name, value, mode, labels)
 		if err != nil {
 			return newRefusedOutcome(err)
+		}
+		if mode != api.WriteMode_WRITE_MODE_CREATE {
+			// If the cluster rejects the check's query, its result for the command says why.
+			err := c.CheckSecretWrite(ctx, name)
+			if _, isRejected := errors.AsType[*RejectedError](err); err != nil && !isRejected {
+				return newRefusedOutcome(err)
+			}
 		}
 		outcome := c.ExecuteIf(ctx, preconditions, operation)
 		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_WRONG_EPOCH {

@@ -1,13 +1,8 @@
-# CLIENT-25: `environment: !override` keeps the variables of an earlier `env_file` (open)
+# CLIENT-25: `environment: !override` keeps the variables of an earlier `env_file`, as it should
 
-Found by an independent tester of the clients and rollouts (a model).
+Reported by an independent tester of the clients and rollouts (a model), as a change since the fix of [CLIENT-10](client-10-reset-tags.md).
 
-**Trigger.** `environment: !override` after an earlier file's `env_file`.
+**Not a bug.** The manual promises that the tags work as in Docker Compose, where a tag replaces only the key that carries it. Compose's own loader keeps
+those variables, and that Quorate deleted them was a part of CLIENT-10. No code changed. The manual now states the case.
 
-**Effect.** The variables of that file stay.
-
-**Cause.** Not traced. It came with the fix of [CLIENT-10](client-10-reset-tags.md).
-
-**Not fixed yet.** No fix was attempted.
-
-**Test.** No script shows it: seen once, and no script was kept.
+**Test.** `TestResetOfEnvironmentOrEnvFileAgreesWithDockerCompose` compares the result with that of Compose's loader.

@@ -5,7 +5,7 @@ meanwhile, and the command printed `0/0 complete`.
 
 **Cause.** The wait took the requested replica count from its first read.
 
-**Fix.** From feature level 4, the result of a deploy has that count, and the command line and the gateway use it. The wait of `service scale` still starts
-from its first read.
+**Fix.** From feature level 4, the result of a deploy has that count, and the command line and the gateway use it. The wait of `service scale` takes it
+from its arguments.
 
-**Test.** `TestJobFailsIfItIsScaledDownBeforeItsFirstStatus`.
+**Test.** `TestJobFailsIfItIsScaledDownBeforeItsFirstStatus`, `TestScaleOfAJobFailsIfItIsScaledDownBeforeItsFirstStatus`.

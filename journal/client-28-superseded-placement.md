@@ -8,3 +8,6 @@ although no task met its constraint.
 **Fix.** It compares those too.
 
 **Test.** `TestChangeOfPlacementSupersedesARollout`.
+
+**A false report.** A developer (a model) later found that the comparison included the version of the registry credentials, which replaces no task. Their
+rotation during a wait ended it with exit code 6. It now ignores that version: `TestNewRegistryCredentialsDoNotSupersedeARollout`.

@@ -7,8 +7,9 @@ read the second. Its rollback restored the unreadable version of the first.
 
 **Fix.** It takes several secrets, and writes them in one command. It is rejected, with the complete command line, if a running service would keep an
 unreadable one. Deferring the rollout in the state machine was the alternative. It would lose the update if the other secret became readable by
-resharing, and would not work in a cluster restored at an earlier level.
+resharing, and would not work in a cluster restored at an earlier level. `Client.PutSecret` makes the same check, and refuses the write.
+`Client.CheckSecretWrite` offers it to callers that build their own commands.
 
 **Test.** `TestSecretUpdateMustCoverEveryUnreadableSecretOfARunningService`, `TestSecretUpdateWritesSeveralSecretsInOneCommand`.
 
-**Cost.** One or two more reads before each update. `Client.PutSecret` has no such check.
+**Cost.** Up to four more reads before each update.

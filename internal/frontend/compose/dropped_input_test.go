@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/compose-spec/compose-go/v2/loader"
+	"github.com/compose-spec/compose-go/v2/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -43,6 +45,22 @@ func TestResetTagsApplyHoweverTheyAreWritten(t *testing.T) {
 		stack, err := loadBesideFiles(t, base, override)
 		require.NoError(t, err, override)
 		require.Equal(t, expected, fmt.Sprint(stack.Services[0].Task.Env, len(stack.Services[0].Task.Ports)), override)
+	}
+}
+
+func TestResetOfEnvironmentOrEnvFileAgreesWithDockerCompose(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "first.env"), []byte("FIRST=1"), 0o600))
+	const base = "services: {a: {image: a, env_file: [first.env], environment: {A: a}}}"
+	for _, change := range []string{"environment: !override {B: b}", "environment: !override [B=b]", "environment: !reset {}", "env_file: !reset []"} {
+		override := "services: {a: {" + change + "}}"
+		project, err := loader.LoadWithContext(t.Context(), types.ConfigDetails{
+			WorkingDir: directory, ConfigFiles: []types.ConfigFile{{Filename: "a.yml", Content: []byte(base)}, {Filename: "b.yml", Content: []byte(override)}},
+		}, func(options *loader.Options) { options.SetProjectName("shop", true) })
+		require.NoError(t, err)
+		stack, err := loadBesideFiles(t, base, override)
+		require.NoError(t, err)
+		require.ElementsMatch(t, project.Services["a"].Environment.ToMapping().Values(), stack.Services[0].Task.Env, change)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // FindAppliedRevision returns the ID, the revision, the replica count and the spec that the command with result has given the service
@@ -28,10 +29,12 @@ func FindAppliedRevision(result *api.Result, observed *api.ServiceInfo) (applied
 }
 
 // HasSameTasks reports whether current is the service applied, and still has its task spec and its restrictions of placement.
+// A new version of the registry credentials replaces no task.
 func HasSameTasks(current, applied *api.ServiceInfo) bool {
 	placement, appliedPlacement := current.Spec.GetPlacement(), applied.Spec.GetPlacement()
 	// A service shows its ID only from feature level 3, to which the cluster may rise during a wait.
-	return (applied.Id == 0 || current.Id == applied.Id) && current.Spec.GetTask().EqualVT(applied.Spec.GetTask()) &&
+	return (applied.Id == 0 || current.Id == applied.Id) &&
+		spec.ClearCredentialsVersion(current.Spec.GetTask()).EqualVT(spec.ClearCredentialsVersion(applied.Spec.GetTask())) &&
 		slices.Equal(placement.GetConstraints(), appliedPlacement.GetConstraints()) &&
 		placement.GetMaxReplicasPerWorker() == appliedPlacement.GetMaxReplicasPerWorker()
 }

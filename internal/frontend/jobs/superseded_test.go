@@ -25,3 +25,12 @@ func TestChangeOfPlacementSupersedesARollout(t *testing.T) {
 		require.False(t, HasSameTasks(&api.ServiceInfo{Spec: &api.ServiceSpec{Placement: placement}}, applied))
 	}
 }
+
+func TestNewRegistryCredentialsDoNotSupersedeARollout(t *testing.T) {
+	buildService := func(version uint64, isCredentials bool) *api.ServiceInfo {
+		reference := &api.SecretReference{Name: "login", Version: version, RegistryCredentials: isCredentials}
+		return &api.ServiceInfo{Spec: &api.ServiceSpec{Task: &api.TaskSpec{Secrets: []*api.SecretReference{reference}}}}
+	}
+	require.True(t, HasSameTasks(buildService(2, true), buildService(1, true)))
+	require.False(t, HasSameTasks(buildService(2, false), buildService(1, false)))
+}

@@ -1,7 +1,9 @@
 package app
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -13,6 +15,9 @@ const (
 	// contentionTimeout bounds how long a command is derived anew after concurrent changes. Each failure means that a competitor has
 	// applied, so no number of attempts suits every number of competitors.
 	contentionTimeout = 5 * time.Minute
+	// maxEqualAttempts is the most consecutive attempts that read the same state, which no concurrent change then explains. It exceeds 2
+	// because an object can change and change back.
+	maxEqualAttempts = 5
 	// The limit of the random delay between two attempts doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 10 * time.Millisecond
 	maxRetryDelay = time.Second
@@ -38,14 +43,38 @@ func (conn *Connection) SubmitIf(
 		}
 		preconditions = preconditions.RestrictToCluster(cluster)
 	}
-	return conn.Submit(ctx, func(ctx context.Context) client.Outcome { return send(ctx, preconditions) })
+	outcome, err := conn.Submit(ctx, func(ctx context.Context) client.Outcome { return send(ctx, preconditions) })
+	if client.IsPreconditionFailure(err) {
+		err = &ConflictError{ExpectedState: api.Encode(preconditions), Err: err}
+	}
+	return outcome, err
 }
 
-// RetryAfterChange calls attempt, which reads and then sends a command, again if a precondition of that command fails.
+// ConflictError is a rejection that a concurrent change may have caused.
+type ConflictError struct {
+	// ExpectedState identifies the state from which the command was derived.
+	ExpectedState []byte
+	Err           error
+}
+
+func (e *ConflictError) Error() string { return e.Err.Error() }
+
+func (e *ConflictError) Unwrap() error { return e.Err }
+
+// RetryAfterChange calls attempt, which reads and then sends a command, again after a ConflictError.
 func RetryAfterChange(attempt func() error) error {
-	deadline := time.Now().Add(contentionTimeout)
+	deadline, equalAttemptCount := time.Now().Add(contentionTimeout), 0
+	var expectedState []byte
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		if err := attempt(); !client.IsPreconditionFailure(err) || time.Now().After(deadline) {
+		err := attempt()
+		conflict, isConflict := errors.AsType[*ConflictError](err)
+		if !isConflict {
+			return err
+		}
+		if !bytes.Equal(conflict.ExpectedState, expectedState) {
+			expectedState, equalAttemptCount = conflict.ExpectedState, 0
+		}
+		if equalAttemptCount++; equalAttemptCount == maxEqualAttempts || time.Now().After(deadline) {
 			return err
 		}
 		// The next attempt returns the error of an interruption.

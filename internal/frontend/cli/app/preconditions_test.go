@@ -22,7 +22,7 @@ func TestEverySimultaneousCommandApplies(t *testing.T) {
 					expected := revision.Load()
 					time.Sleep(50 * time.Millisecond)
 					if !revision.CompareAndSwap(expected, expected+1) {
-						return &client.RejectedError{PreconditionFailed: true}
+						return &ConflictError{ExpectedState: []byte{byte(expected)}, Err: &client.RejectedError{PreconditionFailed: true}}
 					}
 					return nil
 				}))

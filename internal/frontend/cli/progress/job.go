@@ -12,7 +12,7 @@ import (
 
 // ObserveJob is ObserveDeploy for a service that is known to be a job, which feature level 2 does not store.
 func ObserveJob(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalDeploy, true)
+	return observeService(conn, name, goalDeploy, true, 0)
 }
 
 // describeJob returns the progress of a job toward the completion of all its replicas, or its failure.

@@ -63,3 +63,19 @@ func TestDeployThatChangesNoTaskIsNotFailedByAnEarlierRollback(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestScaleOfAJobFailsIfItIsScaledDownBeforeItsFirstStatus(t *testing.T) {
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{})
+		spec := &api.ServiceSpec{Name: "job", Job: true, Task: &api.TaskSpec{Image: "job", Command: []string{"true"}}}
+		spec.Restart = &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE}
+		require.NoError(t, cluster.Client.DeployService(t.Context(), spec).Err)
+		own := cluster.Client.ScaleService(t.Context(), "job", 3)
+		require.NoError(t, own.Err)
+		require.NoError(t, cluster.Client.ScaleService(t.Context(), "job", 0).Err)
+		own.ResolvedAt = time.Time{}
+		conn := &app.Connection{App: &app.App{Timeout: testcluster.Timeout, Applied: &own}, Client: cluster.Client}
+		_, err := ObserveScale(map[string]uint32{"job": 3})(conn, "job")(t.Context())
+		require.ErrorContains(t, err, "from 3 to 0")
+	})
+}

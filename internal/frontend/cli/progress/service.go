@@ -47,30 +47,33 @@ func (g serviceGoal) isSupersededBy(current, first *api.ServiceInfo) bool {
 
 // ObserveDeploy follows the rollout of the service name.
 func ObserveDeploy(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalDeploy, false)
+	return observeService(conn, name, goalDeploy, false, 0)
 }
 
 // ObserveRollback follows the rollback of the service name.
 func ObserveRollback(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalRollback, false)
+	return observeService(conn, name, goalRollback, false, 0)
 }
 
-// ObserveScale follows the replica count of the service name.
-func ObserveScale(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalScale, false)
+// ObserveScale follows the replica count of a service. replicasByName holds the counts that the command has set, if any.
+func ObserveScale(replicasByName map[string]uint32) ObserverConstructor {
+	return func(conn *app.Connection, name string) Observer {
+		return observeService(conn, name, goalScale, false, replicasByName[name])
+	}
 }
 
 // ObserveRebalance follows the rebalancing of the service name.
 func ObserveRebalance(conn *app.Connection, name string) Observer {
-	return observeService(conn, name, goalRebalance, false)
+	return observeService(conn, name, goalRebalance, false, 0)
 }
 
-func observeService(conn *app.Connection, name string, goal serviceGoal, isJob bool) Observer {
+func observeService(conn *app.Connection, name string, goal serviceGoal, isJob bool, requestedCount uint32) Observer {
 	// A new revision has no earlier failure. For other goals, one that precedes the first observation proves nothing.
 	var earlierFailure string
 	var first *api.ServiceInfo
 	var isOwnRevision bool
 	var job jobs.Tracker
+	job.SetRequestedCount(requestedCount)
 	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
 	return func(ctx context.Context) (observation, error) {
 		var service *api.ServiceInfo

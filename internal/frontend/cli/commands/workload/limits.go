@@ -3,8 +3,6 @@ package workload
 import "time"
 
 const (
-	// maxUpdateAttempts bounds the retries of `service update` after concurrent changes of the spec.
-	maxUpdateAttempts = 10
 	// defaultPastTaskCount is the number of past tasks that `ps` shows for each name.
 	defaultPastTaskCount = 20
 	// pastTaskTimeout is how long `ps` waits for the past tasks once it has the current ones.

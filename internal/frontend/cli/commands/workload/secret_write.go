@@ -2,9 +2,9 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -100,7 +100,7 @@ func (w *secretWrite) execute(ctx context.Context, conn *app.Connection) (client
 		}
 	}
 	if w.mode == api.WriteMode_WRITE_MODE_UPDATE {
-		if err := checkOtherSecretsReadable(ctx, conn, w.names); err != nil {
+		if err := checkSecretWrite(ctx, conn, w.names); err != nil {
 			return client.Outcome{}, err
 		}
 	}
@@ -137,45 +137,13 @@ func listConsumers(ctx context.Context, conn *app.Connection, secretNames []stri
 	return consumers, nil
 }
 
-// checkOtherSecretsReadable fails if the write of secretNames would replace running tasks by ones that cannot start,
-// because another of their secrets has no shares, as after a restore with a new recovery key.
-func checkOtherSecretsReadable(ctx context.Context, conn *app.Connection, secretNames []string) error {
-	consumers, err := listConsumers(ctx, conn, secretNames)
-	consumers = slices.DeleteFunc(consumers, func(service *api.ServiceInfo) bool {
-		return service.RunningTasks+service.LostTasks == 0 || len(service.Spec.GetTask().GetSecrets()) < 2
-	})
-	if err != nil || len(consumers) == 0 {
-		return err
+// checkSecretWrite reports client.ErrUnreadableSecret as a conflict, because the exit code of a refusal suggests an outage.
+func checkSecretWrite(ctx context.Context, conn *app.Connection, secretNames []string) error {
+	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
+	defer cancel()
+	err := conn.Client.CheckSecretWrite(ctx, secretNames...)
+	if errors.Is(err, client.ErrUnreadableSecret) {
+		return &client.RejectedError{Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: err.Error()}
 	}
-	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
-	if err != nil {
-		return err
-	}
-	return checkSecretReferences(consumers, result.Secrets, secretNames)
-}
-
-// checkSecretReferences fails if one of consumers uses a version without shares, of a secret that is not in secretNames.
-func checkSecretReferences(consumers []*api.ServiceInfo, secrets []*api.SecretInfo, secretNames []string) error {
-	versionsByName := map[string][]*api.SecretVersionInfo{}
-	for _, info := range secrets {
-		versionsByName[info.Name] = info.Versions
-	}
-	var serviceNames, unreadableNames []string
-	for _, service := range consumers {
-		for _, reference := range service.Spec.Task.Secrets {
-			isUnreadable := slices.ContainsFunc(versionsByName[reference.Name], func(version *api.SecretVersionInfo) bool {
-				return version.Version == reference.Version && !version.IsReadable()
-			})
-			if isUnreadable && !slices.Contains(secretNames, reference.Name) {
-				serviceNames, unreadableNames = append(serviceNames, getServiceName(service)), append(unreadableNames, reference.Name)
-			}
-		}
-	}
-	if len(unreadableNames) == 0 {
-		return nil
-	}
-	return &client.RejectedError{Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: fmt.Sprintf(
-		"the new tasks of %s could not start, because they use further secrets that are unreadable since a restore: "+
-			"write all in one command, with `quorate secret update %s FILE`",
-		strings.Join(slices.Compact(serviceNames), ", "), strings.Join(slices.Concat(secretNames, lists.RemoveDuplicates(unreadableNames)), " FILE "))}
+	return err
 }

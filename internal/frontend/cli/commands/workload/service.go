@@ -43,6 +43,7 @@ func newServiceScaleCommand(a *app.App) *cobra.Command {
 	wait := progress.AddFlags(command)
 	var names []string
 	var operations []*api.Operation
+	replicasByName := map[string]uint32{}
 	command.Args = cobra.MatchAll(cobra.MinimumNArgs(1), func(_ *cobra.Command, arguments []string) error {
 		for _, argument := range arguments {
 			name, count, _ := strings.Cut(argument, "=")
@@ -53,7 +54,7 @@ func newServiceScaleCommand(a *app.App) *cobra.Command {
 			if slices.Contains(names, name) {
 				return fmt.Errorf("service %q is named twice", name)
 			}
-			names = append(names, name)
+			names, replicasByName[name] = append(names, name), replicas
 			operations = append(operations, &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: name, Replicas: replicas}}})
 		}
 		return nil
@@ -63,7 +64,7 @@ func newServiceScaleCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return progress.WaitAndPrint(ctx, conn, wait, outcome, names, progress.ObserveScale)
+		return progress.WaitAndPrint(ctx, conn, wait, outcome, names, progress.ObserveScale(replicasByName))
 	})
 	return command
 }

@@ -182,24 +182,24 @@ func newUpdateOperation(spec *api.ServiceSpec, before *api.ServiceInfo, expected
 // change.
 func updateService(
 	ctx context.Context, conn *app.Connection, name string, editor *specflags.Editor, image *imageOptions, expectedVersion uint64,
-) (client.Outcome, error) {
-	for attempt := 1; ; attempt++ {
+) (outcome client.Outcome, err error) {
+	err = app.RetryAfterChange(func() error {
 		before, err := conn.GetService(ctx, name)
 		if err != nil {
-			return client.Outcome{}, err
+			return err
 		}
 		spec := before.Spec.CloneVT()
 		spec.Replicas = nil
 		if err := editor.Apply(spec); err != nil {
-			return client.Outcome{}, err
+			return err
 		}
 		credentials, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec)
 		if err != nil {
-			return client.Outcome{}, err
+			return err
 		}
 		secretWrites, preconditions, err := sealRegistrySecret(ctx, conn, spec, credentials)
 		if err != nil {
-			return client.Outcome{}, err
+			return err
 		}
 		deploy := newUpdateOperation(spec, before, expectedVersion)
 		operations := append(slices.Clip(secretWrites), deploy)
@@ -207,9 +207,11 @@ func updateService(
 		if slices.ContainsFunc(before.Spec.Task.GetSecrets(), func(used *api.SecretReference) bool { return used.Name == operations[0].GetPutSecret().GetName() }) {
 			slices.Reverse(operations)
 		}
-		outcome, err := conn.ExecuteIf(ctx, preconditions, operations...)
-		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || attempt == maxUpdateAttempts {
-			return outcome, err
+		outcome, err = conn.ExecuteIf(ctx, preconditions, operations...)
+		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || client.IsPreconditionFailure(err) {
+			return err
 		}
-	}
+		return &app.ConflictError{ExpectedState: api.Encode(newUpdateOperation(nil, before, 0)), Err: err}
+	})
+	return outcome, err
 }

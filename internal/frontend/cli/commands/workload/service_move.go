@@ -45,7 +45,7 @@ func newServiceMoveCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return progress.WaitAndPrint(ctx, conn, wait, outcome, []string{move.Service}, progress.ObserveScale)
+		return progress.WaitAndPrint(ctx, conn, wait, outcome, []string{move.Service}, progress.ObserveScale(nil))
 	})
 	return command
 }
