@@ -296,11 +296,12 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-15-followed-logs](client-15-followed-logs.md): `service logs --follow` skipped and repeated tasks.
 - [client-16-slow-link](client-16-slow-link.md): a large listing was refused on a slow link.
 - [client-17-small-faults](client-17-small-faults.md): eight small faults of the interfaces.
+- [client-18-slow-log-relay-or-worker](client-18-slow-log-relay-or-worker.md): one manager made a log follower lose lines, and one worker withheld the others' logs.
 - [client-19-moved-events](client-19-moved-events.md): `events verify` accepted moved events (partly fixed).
 - [client-20-dry-run](client-20-dry-run.md): `DryRun` and `Execute` disagreed.
 - [client-21-applied-without-receipt](client-21-applied-without-receipt.md): an outcome can be `applied` without a receipt (open).
 - [client-22-removal-waits-by-name](client-22-removal-waits-by-name.md): `service rm` waited for whichever service had the name.
-- [client-25-override-keeps-env-file](client-25-override-keeps-env-file.md): `environment: !override` keeps the variables of an earlier `env_file` (open).
+- [client-25-override-keeps-env-file](client-25-override-keeps-env-file.md): `environment: !override` keeps the variables of an earlier `env_file`, as it should.
 - [client-26-preconditions-under-contention](client-26-preconditions-under-contention.md): simultaneous commands exhausted their attempts.
 - [client-27-stopped-job-exits-zero](client-27-stopped-job-exits-zero.md): a job that was stopped before it completed exited with 0.
 - [client-28-superseded-placement](client-28-superseded-placement.md): a superseded update of the placement exited with 0.
