@@ -25,6 +25,9 @@ const (
 // the same code. It is safe for concurrent use.
 type Pinner struct {
 	Policy Policy
+	// EditsCurrentSpec is set if each spec is an edited copy of the current one, so that a mount that it lacks was removed
+	// on purpose. Otherwise ProtectVolumes restores the mounts that it has generated, which a stack file does not list.
+	EditsCurrentSpec bool
 	// resolvers maps an image to a func() (string, error).
 	resolvers sync.Map
 	// volumeReaders maps an image with a digest to a func() ([]string, error).

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -24,27 +25,37 @@ const optionalReadTimeout = 3 * time.Second
 // temporaryDirectories hold nothing that a program may expect to find again. Many images of stateless servers declare one.
 var temporaryDirectories = []string{"/tmp/", "/var/tmp/", "/run/", "/var/run/", "/var/cache/"}
 
+// ErrAmbiguousVolume matches the refusal of a deploy that does not say whether a generated volume's data is still needed.
+var ErrAmbiguousVolume = errors.New("ambiguous volume")
+
 // ProtectVolumes mounts a named volume for each slot at each VOLUME path of the image of service that has no other
 // mount. The engine would give each task an empty one, and managers cannot see those paths. It needs feature level 3,
 // and follows PinImage. current is the service's spec until now, or nil.
 //
 // It asks the registry only if the image has changed or a mount was removed, so it never restarts an unchanged task.
-// It returns a notice for each volume that current lacks.
+// It returns a notice for each volume that current lacks. An error is ErrAmbiguousVolume, or that of the registry.
 func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.ServiceSpec) (notices []string, _ error) {
 	if service.Job {
 		return nil, nil
 	}
 	for _, target := range listGeneratedTargets(current) {
-		addVolume(service, target)
+		if !p.EditsCurrentSpec || findMount(service, target) != nil {
+			addVolume(service, target)
+		}
 	}
 	if p.Policy == ResolveNever || !service.Task.HasImageDigest() || !mayHaveNewVolumes(service, current) {
 		return nil, nil
 	}
-	tag, _, _ := strings.Cut(service.Task.Image, "@")
-	_, needsRegistry := p.resolvers.Load(tag)
+	_, needsRegistry := p.resolvers.Load(trimDigest(service.Task.Image))
 	targets, err := p.readVolumesOnce(ctx, service.Task.Image, needsRegistry)
 	if err != nil && !needsRegistry {
 		return []string{fmt.Sprintf("%v; data at a VOLUME path without a mount is lost with its task", err)}, nil
+	}
+	if err == nil {
+		err = checkGeneratedMounts(service, current, targets)
+	}
+	if err != nil {
+		return nil, err
 	}
 	for _, target := range targets {
 		isTemporary := slices.ContainsFunc(temporaryDirectories, func(directory string) bool { return strings.HasPrefix(target+"/", directory) })
@@ -53,7 +64,46 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 				"if that data may be lost, mount the path with the scope disposable", target, formatVolumeName(service.Name, target)))
 		}
 	}
-	return notices, err
+	return notices, nil
+}
+
+// checkGeneratedMounts compares the generated mounts of current with imageTargets, the VOLUME paths of the image of
+// service. At a path that a new image lacks, keeping the mount could hide that image's files, and dropping it the data.
+func checkGeneratedMounts(service, current *api.ServiceSpec, imageTargets []string) error {
+	for _, target := range listGeneratedTargets(current) {
+		mount, isDeclared := findMount(service, target), slices.Contains(imageTargets, target)
+		if mount == nil && isDeclared {
+			return fmt.Errorf("%w: the image declares VOLUME %q, so the path needs a mount; if its data may be lost, "+
+				"mount it with the scope disposable", ErrAmbiguousVolume, target)
+		}
+		isImplicit := mount.GetSource() == formatVolumeName(service.Name, target) && mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO
+		if isImplicit && !isDeclared && service.Task.Image != current.Task.Image {
+			return fmt.Errorf("%w: the new image does not declare VOLUME %q, whose data is in %s; to keep the data, mount the path "+
+				"with the scope local; to run without it, use `service update --mount-rm PATH --image IMAGE`", ErrAmbiguousVolume, target, mount.Source)
+		}
+	}
+	return nil
+}
+
+// CheckRename returns ErrAmbiguousVolume if created may be removed under a new name, and would start without the data in
+// a generated volume of removed. It follows ProtectVolumes for created.
+func CheckRename(removed, created *api.ServiceSpec) error {
+	for _, target := range listGeneratedTargets(removed) {
+		source := findMount(created, target).GetSource()
+		// A deploy without the registry generates no mount.
+		isUnprotected := source == "" && !created.Job && trimDigest(created.GetTask().GetImage()) == trimDigest(removed.Task.Image)
+		if isUnprotected || source == formatVolumeName(created.Name, target) {
+			return fmt.Errorf("%w: the new service %q would start without the data that %q has at %q; to keep the data, mount the volume "+
+				"with the name %s there; to start empty, remove %[3]q first", ErrAmbiguousVolume, created.Name, removed.Name, target,
+				formatVolumeName(removed.Name, target))
+		}
+	}
+	return nil
+}
+
+func trimDigest(image string) string {
+	tag, _, _ := strings.Cut(image, "@")
+	return tag
 }
 
 func listMounts(service *api.ServiceSpec) []*api.Mount {

@@ -72,6 +72,59 @@ func TestVolumesOfAnImageAreProtected(t *testing.T) {
 	}
 }
 
+func TestGeneratedMountIsNeitherKeptNorDroppedAgainstItsImage(t *testing.T) {
+	registry := startRegistry(t)
+	image, plainImage := lo.Must(registry.PushImage("db:1", buildDatabaseImage("1"))), lo.Must(registry.PushImage("db:2", empty.Image))
+	const (
+		generated = `task {container {mounts {source: "GENERATED" target: "/data"}}}`
+		local     = `task {container {mounts {target: "/data" scope: MOUNT_SCOPE_LOCAL}}}`
+		kept      = `task {container {mounts {source: "GENERATED" target: "/data" scope: MOUNT_SCOPE_LOCAL}}}`
+	)
+	for name, test := range map[string]struct {
+		isEdit                                    bool
+		image, requested, expected, expectedError string
+	}{
+		"stack with a plain image":  {image: plainImage, expectedError: "does not declare"},
+		"update to a plain image":   {isEdit: true, image: plainImage, requested: generated, expectedError: "does not declare"},
+		"stack that keeps the data": {image: plainImage, requested: local, expected: kept},
+		"update that keeps it":      {isEdit: true, image: plainImage, requested: local, expected: kept},
+		"removal":                   {isEdit: true, image: plainImage},
+		"removal of a VOLUME path":  {isEdit: true, image: image, expectedError: "needs a mount"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service, pinner := parseService(test.image, test.requested), Pinner{EditsCurrentSpec: test.isEdit}
+			_, err := pinner.ProtectVolumes(t.Context(), service, parseService(image, generated))
+			if test.expectedError != "" {
+				require.ErrorIs(t, err, ErrAmbiguousVolume)
+				require.ErrorContains(t, err, test.expectedError)
+				return
+			}
+			require.NoError(t, err)
+			require.True(t, service.EqualVT(parseService(test.image, test.expected)), service)
+		})
+	}
+}
+
+func TestRenameDoesNotAbandonAGeneratedVolume(t *testing.T) {
+	removed := parseService("db:1@sha256:0", `task {container {mounts {source: "GENERATED" target: "/data"}}}`)
+	for _, test := range []struct {
+		image, source string
+		expected      error
+	}{
+		{"db:2", formatVolumeName("database", "/data"), ErrAmbiguousVolume},
+		{"db:1", "", ErrAmbiguousVolume},
+		{"db:1", formatVolumeName("db", "/data"), nil},
+		{"db:1", "rows", nil},
+		{"web:1", "", nil},
+	} {
+		created := &api.ServiceSpec{Name: "database", Task: &api.TaskSpec{Image: test.image}}
+		if test.source != "" {
+			created.Task.Container = &api.ContainerSpec{Mounts: []*api.Mount{{Source: test.source, Target: "/data"}}}
+		}
+		require.ErrorIs(t, CheckRename(removed, created), test.expected, test)
+	}
+}
+
 func TestOnlyADeployByDigestProceedsWithoutTheVolumesOfItsImage(t *testing.T) {
 	registry := startRegistry(t)
 	image := lo.Must(registry.PushImage("db:1", buildDatabaseImage("1")))

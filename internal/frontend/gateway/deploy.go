@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"strings"
@@ -75,6 +76,9 @@ func (g *gateway) resolveImage(ctx context.Context, service *api.ServiceSpec, cl
 	}
 	if err == nil && cluster.GetFeatureLevel() >= 3 {
 		notices, err = pinner.ProtectVolumes(ctx, service, current.GetSpec())
+	}
+	if errors.Is(err, images.ErrAmbiguousVolume) {
+		return nil, newBadRequest("%v", err)
 	}
 	if err != nil {
 		return nil, newBadRequest("%v; to deploy without the registry, give NAME@sha256:DIGEST or set unresolved_image", err)

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,6 +32,7 @@ type imageOptions struct {
 
 func addImageFlags(command *cobra.Command) *imageOptions {
 	options, flags := &imageOptions{}, command.Flags()
+	options.pinner.EditsCurrentSpec = command.Name() == "update"
 	flagvalue.Switch.Bind(flags, "no-resolve-image", "do not ask the registry for the image's digest; each worker then runs what the tag names", func(isSet bool) {
 		if isSet {
 			options.pinner.Policy = images.ResolveNever
@@ -95,6 +97,9 @@ func protectImageVolumes(
 	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
 	defer cancel()
 	notices, err := options.pinner.ProtectVolumes(ctx, spec, current)
+	if errors.Is(err, images.ErrAmbiguousVolume) {
+		return nil, fmt.Errorf("service %q: %w", spec.Name, err)
+	}
 	if err != nil {
 		return nil, newRegistryError(spec, err)
 	}
@@ -102,6 +107,27 @@ func protectImageVolumes(
 		notices[index] = "service " + spec.Name + ": " + notice
 	}
 	return notices, nil
+}
+
+// checkRenames applies images.CheckRename to each service that a prune of stack removes and each that it creates.
+func checkRenames(stack *compose.Stack, current []*api.ServiceInfo) error {
+	created := slices.Clone(stack.Services)
+	var removed []*api.ServiceSpec
+	for _, existing := range current {
+		if index := slices.IndexFunc(created, func(spec *api.ServiceSpec) bool { return spec.Name == existing.GetSpec().GetName() }); index >= 0 {
+			created = slices.Delete(created, index, index+1)
+		} else if existing.GetSpec().GetStack() == stack.Name {
+			removed = append(removed, existing.Spec)
+		}
+	}
+	for _, removedSpec := range removed {
+		for _, createdSpec := range created {
+			if err := images.CheckRename(removedSpec, createdSpec); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // newRegistryError does not wrap cause, because a registry's timeout must not be reported as one of the managers.

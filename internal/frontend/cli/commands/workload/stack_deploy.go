@@ -147,6 +147,11 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err := applyImageOptionsToStack(ctx, conn, options.image, stack, current); err != nil {
 		return err
 	}
+	if options.prune {
+		if err := checkRenames(stack, current.Services); err != nil {
+			return err
+		}
+	}
 	// The reads have followed any reconfiguration, so the client's trust names the current managers.
 	sealer := compose.Sealer{Trust: conn.Client.Trust(), OperatorKey: conn.Config.Key}
 	if current.Cluster.GetFeatureLevel() >= 3 {
