@@ -1,4 +1,4 @@
-# LOSS-25: a rename without `--prune` can start on an empty volume (open)
+# LOSS-25: a rename without `--prune` can start on an empty volume (partly fixed)
 
 Found by a developer (a model), by reading the code.
 
@@ -9,6 +9,8 @@ Found by a developer (a model), by reading the code.
 **Cause.** Two running services that both write a named local volume are not drawn to one worker. Joining them would put two databases on one
 directory.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** A slot without a copy waits while another service with its image and command writes the volume. `TestRenameWithoutRemovalWaitsForTheOldService` shows it.
 
-**Test.** No script shows it: the remainder of a fixed bug, and not reproduced.
+**Cost.** A deliberate second service needs a constraint or a move.
+
+**Still open.** With another image or command, or a shared volume, the commands equal those that add a second user: `TestRenameWithAnotherProgramAndWithoutRemoval`.

@@ -1,4 +1,4 @@
-# LOSS-28: a rollback during a volume's transfer gives an empty volume or two writers (open)
+# LOSS-28: a rollback during a volume's transfer gives an empty volume or two writers (partly fixed)
 
 Found by an independent tester of the volumes (a model).
 
@@ -9,6 +9,9 @@ Found by an independent tester of the volumes (a model).
 **Cause.** The rollback gives the volume back to the old service, so both count as running writers, which are not drawn to one worker and do not wait
 for each other.
 
-**Partly fixed.** [LOSS-30](loss-30-rollback-during-volume-transfer.md) fixes the automatic rollback. By reading, a manual rollback and a scale-up of the old service remain.
+**Fix.** [LOSS-30](loss-30-rollback-during-volume-transfer.md) fixes the automatic rollback, and a manual one is now refused. A scale-up waits under the rule
+of [LOSS-25](loss-25-rename-without-prune.md), whose remainder applies.
 
-**Test.** The remainder has no reproduction yet.
+**Tests.** `TestManualRollbackDoesNotUndoAVolumeTransfer` and `TestScaleUpDoesNotUndoAVolumeTransfer`.
+
+**Still open.** A scale-up before the takeover of a shared volume: `TestScaleUpBeforeTheTakeoverOfASharedVolume` is expected to fail.

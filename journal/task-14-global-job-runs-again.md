@@ -13,3 +13,6 @@ a global task assigned, so its exit counts. Its slot counts as no replica meanwh
 updates.
 
 **Cost.** None. Such a task now also keeps running through an eviction.
+
+**Correction.** A second tester (a model) found that `node ls` reported such a task as left to move for as long as its worker was down. A worker with no
+other tasks no longer has that message. Test: `TestGlobalTaskOfAnEvictedWorkerIsNotLeftToMove`.

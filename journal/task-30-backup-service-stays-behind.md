@@ -1,4 +1,4 @@
-# TASK-30: a backup service stays with its copy when its database is moved (open)
+# TASK-30: a backup service stays with its copy when its database is moved
 
 Found by a developer (a model), by reading the code.
 
@@ -8,6 +8,6 @@ Found by a developer (a model), by reading the code.
 
 **Cause.** A move releases only the slot that it names.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The next task of a reader follows the moved writer. A service that has written the copy still needs a move.
 
-**Test.** No script shows it: found by reading the code, and not reproduced.
+**Test.** `TestNextTaskOfABackupFollowsItsMovedDatabase`.

@@ -11,4 +11,5 @@ worker is down still is.
 
 **Test.** `TestLostTaskOfAGlobalServiceDoesNotBlockItsSharedVolume`.
 
-**Still open.** By reading, a scale-down or the next run of a job still waits for a writer on a down worker. That has no reproduction yet.
+**Second fix.** A replicated service that still writes the volume is no reason to wait either: `TestLostTaskOfARemovedReplicaDoesNotBlockItsSharedVolume`.
+After a scale to 0, and for the next run of a job, the wait is required: the earlier task may still write.

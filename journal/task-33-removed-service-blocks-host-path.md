@@ -1,4 +1,4 @@
-# TASK-33: a removed service's host path blocks unrelated services (open)
+# TASK-33: a removed service's host path blocks unrelated services
 
 Found by an independent tester of the volumes (a model).
 
@@ -8,6 +8,6 @@ Found by an independent tester of the volumes (a model).
 
 **Cause.** `locateVolumes` returns an optional affinity even if it is ambiguous. Release 0.3.0 does not have this bug.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** Host paths of other programs count only if they name one existing worker.
 
-**Test.** `TestKnownIssues` expects `volumes/removed-service-blocks-host-path.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestHostPathOfARemovedServiceBlocksNoOtherProgram`.

@@ -1,4 +1,4 @@
-# TASK-34: an evicted worker shows tasks left to move for ever (open)
+# TASK-34: an evicted worker shows tasks left to move for ever
 
 Found by an independent tester of the clients and rollouts (a model).
 
@@ -8,6 +8,6 @@ Found by an independent tester of the clients and rollouts (a model).
 
 **Cause.** The description counts the tasks that `keepsEvictedSlot` leaves assigned. Release 0.3.0 does not have this bug.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** A worker with only such tasks has no such message.
 
-**Test.** `TestKnownIssues` expects `clients/evicted-worker-has-tasks-left-to-move.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestGlobalTaskOfAnEvictedWorkerIsNotLeftToMove`.

@@ -257,9 +257,9 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 	c.countBatchSlot(r)
 }
 
-// stopFailingPredecessor stops t, which has failed its health check, if the batch has kept it only to serve until its
-// successor has a worker. The rollout may stop a ready task next, and takes unready ones first.
-func (c *rolloutController) stopFailingPredecessor(t *store.Task) {
+// stopUnreplacedPredecessor stops t if the batch has kept it only to serve until its successor has a worker. A task that has
+// failed its health check needs that: the rollout may stop a ready task next, and takes unready ones first.
+func (c *rolloutController) stopUnreplacedPredecessor(t *store.Task) {
 	s := c.store.EditServiceOf(t)
 	sl := s.GetSlot(t.Slot)
 	if c.store.IsBelowLevel4() || sl == nil || sl.PredecessorID != t.ID || !sl.Phase.IsUnassigned() || !s.Rollout.WaitsFor(sl) {

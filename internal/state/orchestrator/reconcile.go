@@ -48,7 +48,7 @@ func (o *Orchestrator) updateBusyPeriod() bool {
 // commands finish first whatever their position in the block. A service that is behind gets only the short turns:
 // otherwise each drain of one of its workers would spend the whole foreground budget on its earlier work.
 func (o *Orchestrator) reconcileForeground(limit int) {
-	remaining := o.work.foregroundServices
+	remaining := o.orderWritersFirst(o.work.foregroundServices)
 	for quantum := o.work.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
 		for _, changed := range remaining {
@@ -96,6 +96,7 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 		o.replicas.fillSlots(s)
 		o.replicas.advanceRebalance(s)
 	}
+	o.rollouts.breakRolloutDeadlock(s)
 	if finished = o.work.hasBudget(); finished {
 		o.store.Queues.SetTimer(s, o.computeWakeTime(s))
 	}

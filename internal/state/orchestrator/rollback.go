@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/rejection"
 )
 
 // RollbackService makes an earlier spec the current one, as a new revision, and returns the spec version.
@@ -27,6 +28,10 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 	next := target.GetSpec().CloneVT()
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
+	}
+	if err := o.store.CheckVolumeTransfers(s, next); err != nil {
+		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+			"service %q cannot return to revision %d: %s; remove that service or its mount first", s.GetName(), target.GetRevision(), err.Error())
 	}
 	s = o.store.EditService(s.GetIndex())
 	o.revisions.rollBack(s, next, o.acceptCommand(commandID))

@@ -125,6 +125,9 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: o.store.TimeMs}
 	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
 	o.store.IndexName(s, true)
+	if s.HasVolumes() && !o.store.IsBelowLevel4() {
+		s.CreationCommandID = cause.GetCommandId()
+	}
 	o.revisions.setReplicas(s, replicas, cause)
 	if s.IsGlobal() {
 		s.Scan = store.Scan{Cause: cause}

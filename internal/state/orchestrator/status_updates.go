@@ -37,7 +37,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 			next.RunningClockMs = o.store.ClockMs
 		}
 		o.store.WriteTask(t, &next)
-		o.rollouts.stopFailingPredecessor(&next)
+		o.rollouts.stopUnreplacedPredecessor(&next)
 		o.store.Queues.Enqueue(o.store.EditServiceOf(t))
 	case statusUpdate.GetStarted() && !t.Started || statusUpdate.GetHealthy() && !t.Healthy:
 		next := *t

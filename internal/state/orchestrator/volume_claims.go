@@ -54,6 +54,10 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 		if previous != nil && previous.ProvisionalTaskId != t.ID {
 			next.ProvisionalTaskId = 0
 		}
+		if previous != nil && previous.IsWriter && !mount.IsWritable && previous.ServiceId == s.ID && previous.IsOn(w) {
+			// A former writer does not take its volume back by reading it.
+			next.TakeoverSequence = previous.TakeoverSequence
+		}
 		next.IsJob = s.Config.Spec.GetJob()
 		next.IsAdopted = next.IsAdopted || t.AdoptedVolumeMask>>mount.Index&1 != 0
 		if c.store.WriteClaim(next); previous == nil {
@@ -87,7 +91,8 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 			next.TakeoverSequence, hasData = store.TakeoverOfExistingService, true
 		case claim.TakeoverSequence == 0 || claim.TakeoverSequence == store.TakeoverOfExistingService:
 			next.TakeoverSequence, hasTakeover, hasData = c.store.ServiceSequence, true, true
-		case claim.IsReleased && claim.FenceClockMs == 0 && (claim.IsJob || len(next.ProgramHash) == 0):
+		case claim.IsReleased && claim.FenceClockMs == 0 && (claim.IsJob || len(next.ProgramHash) == 0) && !c.store.HasHigherClaimedSlot(claim):
+			// Without its lower claims, a service that returns under this name would start in a higher slot.
 			obsolete, hasData = append(obsolete, next), true
 		default:
 			hasData = true
@@ -136,7 +141,10 @@ func (c *taskController) withdrawClaims(t *store.Task) {
 // worker has had the time to stop t. No status update can confirm the stop, because the worker's key is revoked.
 func (c *taskController) fenceVolumes(t *store.Task) {
 	for index := range t.Template.Data.Mounts {
-		if mount := &t.Template.Data.Mounts[index]; mount.IsShared && !t.Held {
+		mount := &t.Template.Data.Mounts[index]
+		// An update may yet give a local mount the scope shared.
+		mayBecomeShared := mount.IsWritable && c.store.FindClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot) != nil
+		if (mount.IsShared || mayBecomeShared) && !t.Held {
 			c.store.FenceVolume(t.Template, t.Slot, mount, c.store.GetWorkerOf(t.ID),
 				c.store.ClockMs+spec.GetMaxStopMs(t.Template.Spec)+removalMarginMs)
 		}

@@ -28,6 +28,9 @@ type volumeHistory struct {
 	raisesLevel             bool
 	workerCount, imageCount int
 	trace                   *strings.Builder
+	// hasTransfers enables submitTransferCommand. previousDatabase is the service that is passing the volume to db, or nil.
+	hasTransfers     bool
+	previousDatabase *api.ServiceSpec
 }
 
 func newVolumeHistory(t reporter, seed uint64) *volumeHistory {
@@ -101,6 +104,7 @@ func (h *volumeHistory) awaitsRaise(o *Orchestrator) bool {
 func (h *volumeHistory) checkConvergence() {
 	h.runVolumeBlock(func(o *Orchestrator) {
 		h.repairWorkers(o)
+		h.finishTransfer(o)
 		if h.db.Global {
 			h.renameDatabase(o, h.db.Name, false)
 		}
@@ -362,6 +366,9 @@ func (h *volumeHistory) restoreBackup(o *Orchestrator) {
 }
 
 func (h *volumeHistory) submitCommand(o *Orchestrator) {
+	if h.submitTransferCommand(o) {
+		return
+	}
 	command := pickOne(h.random, "update", "update", "scale", "scale", "helper", "helper", "rename", "rename", "mode", "mounts",
 		"move", "resolve", "resolve", "rebalance", "restore")
 	if h.awaitsRaise(o) && command != "helper" && command != "move" {
@@ -396,7 +403,11 @@ func (h *volumeHistory) submitCommand(o *Orchestrator) {
 	h.logf("%s global:%t replicas:%d mounts:%d", h.db.Name, h.db.Global, h.db.GetReplicas(), len(h.db.Task.Container.Mounts))
 }
 
-func TestRandomHistoriesOfSeveralServicesKeepEachVolume(t *testing.T) {
+func TestRandomHistoriesOfSeveralServicesKeepEachVolume(t *testing.T) { checkVolumeHistories(t, false) }
+
+func TestRandomHistoriesWithTransfersKeepEachVolume(t *testing.T) { checkVolumeHistories(t, true) }
+
+func checkVolumeHistories(t *testing.T, hasTransfers bool) {
 	shardCount := uint64(runtime.GOMAXPROCS(0))
 	for shard := range shardCount {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
@@ -405,9 +416,10 @@ func TestRandomHistoriesOfSeveralServicesKeepEachVolume(t *testing.T) {
 			defer func() { t.Logf("last seed: %d", currentSeed) }()
 			for currentSeed = *firstSeed + shard; currentSeed < *firstSeed+*historyCount; currentSeed += shardCount {
 				h := newVolumeHistory(t, currentSeed)
+				h.hasTransfers = hasTransfers
 				if h.run(); len(h.oracle.violations) > 0 {
 					recorded := newVolumeHistory(t, currentSeed)
-					recorded.trace = new(strings.Builder)
+					recorded.trace, recorded.hasTransfers = new(strings.Builder), hasTransfers
 					recorded.run()
 					t.Fatalf("%s\nseed %d with {%v} violates %v", recorded.trace, currentSeed, h.mount, h.oracle.violations)
 				}

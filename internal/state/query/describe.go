@@ -103,7 +103,7 @@ func formatTaskAddress(t *store.Task) string {
 // explainWorker says what keeps tasks on a worker that is draining or down. It names only the services in scope.
 func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
 	switch pinned := q.explainPinnedTasks(w, scope); {
-	case w.AssignedCount == 0 || w.KeepsTasks():
+	case w.AssignedCount == 0 || w.KeepsTasks() || w.AssignedCount == q.countEvictedGlobalTasks(w):
 		return explainCondition(w)
 	case pinned != "":
 		return pinned
@@ -133,6 +133,17 @@ func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
 	}
 	return fmt.Sprintf("tasks left to move: %d; replacement of %s.%d: %s", w.AssignedCount, example.Template.ServiceName,
 		example.GetPublicSlot(), q.scheduler.ExplainSlot(q.store.FindService(example.Template.ServiceID), example.Slot))
+}
+
+// countEvictedGlobalTasks returns the number of global tasks that stay assigned to w although it is evicted.
+func (q *Reader) countEvictedGlobalTasks(w *store.Worker) uint32 {
+	if !w.Evicted || w.IsDraining() || q.store.IsBelowLevel4() {
+		return 0
+	}
+	return w.CountTasks(func(t *store.Task) bool {
+		sl := q.store.FindService(t.Template.ServiceID).GetSlot(t.Slot)
+		return t.Template.Global && !t.IsStopping() && sl != nil && sl.TaskID == t.ID && sl.IsEvicted()
+	})
 }
 
 // explainCondition returns what an operator must repair on the worker, or "".

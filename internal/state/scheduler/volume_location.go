@@ -43,7 +43,7 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 		own = nil
 	}
 	if own != nil && !own.IsSuperseded() {
-		return []*store.Claim{own}, true
+		return append(sc.listRenamedCopies(r, mount, own), own), true
 	}
 	var readers []*store.Claim
 	for _, claim := range sc.store.ListCounterparts(template, number, mount) {
@@ -56,7 +56,9 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 		}
 	}
 	copies = store.PreferSameProgram(copies, template)
-	if own != nil && (len(copies) == 0 || own.ServiceId == template.ServiceID || sc.store.AdmitsClaim(r, own)) {
+	// A reader has no data of its own, so it follows a writer that has moved.
+	followsWriter := own != nil && own.IsContested && !own.IsWriter && !mount.IsWritable && len(copies) > 0
+	if own != nil && !followsWriter && (len(copies) == 0 || own.ServiceId == template.ServiceID || sc.store.AdmitsClaim(r, own)) {
 		copies = append(copies, own)
 	}
 	// A copy that may be outdated is no alternative once its worker is gone.
@@ -64,16 +66,33 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	if remaining := slices.DeleteFunc(slices.Clone(copies), isGivenUp); len(remaining) > 0 {
 		copies = remaining
 	}
-	if len(copies) > 0 {
-		return copies, own != nil || !mount.IsBind
+	hasSameProgram := func(claim *store.Claim) bool { return claim.HasProgramOf(template) }
+	if len(copies) == 0 {
+		copies = readers
+	} else if own != nil || !mount.IsBind || slices.ContainsFunc(copies, hasSameProgram) {
+		return copies, true
 	}
 	isElsewhere := func(claim *store.Claim) bool {
-		return string(claim.WorkerKey) != string(readers[0].WorkerKey) || sc.store.FindClaimedWorker(claim) == nil
+		return string(claim.WorkerKey) != string(copies[0].WorkerKey) || sc.store.FindClaimedWorker(claim) == nil
 	}
-	if slices.ContainsFunc(readers, isElsewhere) {
+	if slices.ContainsFunc(copies, isElsewhere) {
 		return nil, false
 	}
-	return readers, false
+	return copies, false
+}
+
+// listRenamedCopies returns the alternatives to own, if an earlier service of the same name has left that claim. The service of r
+// may be that one again, or another one with its program under a new name, unless that other one has been created again too.
+func (sc *Scheduler) listRenamedCopies(r *store.ParsedRevision, mount *store.VolumeMount, own *store.Claim) []*store.Claim {
+	if own.ServiceId == r.Template.ServiceID {
+		return nil
+	}
+	return slices.DeleteFunc(sc.store.ListCounterparts(r.Template, own.Slot, mount), func(claim *store.Claim) bool {
+		current := sc.store.LookUpService(claim.Owner.ServiceName)
+		isRecreated := current != nil && current.ID != claim.ServiceId && current.ID != r.Template.ServiceID
+		return isRecreated || !claim.IsWriter || claim.IsJob || claim.IsSuperseded() || !claim.HasProgramOf(r.Template) ||
+			!sc.store.IsIdle(claim) || !sc.followsClaim(r, mount, claim) || !sc.store.AdmitsClaim(r, claim)
+	})
 }
 
 // followsClaim reports whether a slot of r without a copy of its own starts where another service has made claim.

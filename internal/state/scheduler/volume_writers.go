@@ -63,12 +63,15 @@ func (u *volumeUse) explainDelay() string {
 	}
 	for _, claim := range u.store.ListFencedClaims(u.volume) {
 		isOwn := claim.Owner == u.revision.Template.GetOwner() && claim.Slot == u.number
+		if !u.mount.IsShared && !claim.IsShared() {
+			continue
+		}
 		if isOwn || (u.store.HasLeftVolume(claim.ServiceId, claim.Slot, u.volume, true) && !u.sharesVolume()) {
 			return fmt.Sprintf("a task on the removed worker %s may still write volume %s; the wait ends in %s",
 				claim.WorkerName, name, u.formatRemainingTime(claim.FenceClockMs))
 		}
 	}
-	return ""
+	return u.explainTransfer()
 }
 
 func (u *volumeUse) formatRemainingTime(endClockMs int64) string {
@@ -79,7 +82,8 @@ func (u *volumeUse) formatRemainingTime(endClockMs int64) string {
 // sharesVolume reports whether the slot, or another one of its service, has been writing the volume beside its other users.
 func (u *volumeUse) sharesVolume() bool {
 	hasHadTask := u.store.LocateNewestTask(u.service.GetSlot(u.number)).ID != 0
-	if hasHadTask && u.own != nil && u.own.ServiceId == u.service.ID && u.own.IsWriter && u.own.IsConfirmed && !u.own.IsSuperseded() {
+	hasWritten := hasHadTask && u.own != nil && u.own.ServiceId == u.service.ID && u.own.IsWriter && u.own.IsConfirmed
+	if hasWritten && !u.own.IsSuperseded() && !u.own.IsReleased && !u.isTakenOver() {
 		return true
 	}
 	return u.store.HasAssignedWriter(u.volume, u.service.ID, u.worker)
@@ -88,15 +92,18 @@ func (u *volumeUse) sharesVolume() bool {
 // findLeavingWriter returns a task of another slot whose exit the next task waits for, or nil.
 func (u *volumeUse) findLeavingWriter() *store.Task {
 	isShared, isAnyWorker := u.sharesVolume(), !u.mount.IsShared && u.worker == nil
+	if t := u.findExcludedGlobalWriter(); t != nil {
+		return t
+	}
 	// A slot of an earlier revision does not return to a volume that its service has passed on.
-	isPassedOn := u.own != nil && u.own.TakeoverSequence != 0 && u.service.Config.Template.Data.FindMount(u.volume, u.number) == nil
+	isPassedOn := u.isPassedOn()
 	if isShared && !isAnyWorker && !isPassedOn {
 		return nil
 	}
 	for t := range u.store.ListWriters(u.volume, u.worker, !isPassedOn) {
 		switch {
 		case u.isSibling(t):
-		case u.mount.IsShared && !isPassedOn && u.isOfRunningGlobalWriter(t):
+		case u.mount.IsShared && !isPassedOn && u.isOfRunningWriter(t):
 		case isAnyWorker && !u.mayStartOn(u.store.GetWorkerOf(t.ID)):
 		case isAnyWorker && isShared && !u.store.FindService(t.Template.ServiceID).Removed:
 		default:
@@ -106,15 +113,29 @@ func (u *volumeUse) findLeavingWriter() *store.Task {
 	return nil
 }
 
-// isOfRunningGlobalWriter reports whether t belongs to a global service that still has slots and writes the volume. Such a
-// service passes nothing on when it loses the slot of one worker.
-func (u *volumeUse) isOfRunningGlobalWriter(t *store.Task) bool {
+// findExcludedGlobalWriter returns the only task with which the slot's global service writes a shared volume, if the constraints
+// exclude its worker. The slot then replaces that task.
+func (u *volumeUse) findExcludedGlobalWriter() *store.Task {
+	if !u.mount.IsShared || !u.service.IsGlobal() {
+		return nil
+	}
+	t := u.store.FindOnlyWriter(u.volume, u.service.ID)
+	if t == nil || t.Slot == u.number || u.service.Config.Placement.Admits(u.store.GetWorkerOf(t.ID).Terms) ||
+		u.store.LocateNewestTask(u.service.GetSlot(u.number)).ID != 0 {
+		return nil
+	}
+	return t
+}
+
+// isOfRunningWriter reports whether t belongs to a service that still writes the volume in other slots. Such a service passes
+// nothing on when it loses one slot.
+func (u *volumeUse) isOfRunningWriter(t *store.Task) bool {
 	s := u.store.FindService(t.Template.ServiceID)
-	if s.Removed || !s.IsGlobal() || s.Slots.Len() == 0 {
+	mount := s.Config.Template.Data.FindMount(u.volume, t.Slot)
+	if s.Removed || s.Slots.Len() == 0 || mount == nil || !mount.IsWritable {
 		return false
 	}
-	mount := s.Config.Template.Data.FindMount(u.volume, t.Slot)
-	return mount != nil && mount.IsWritable
+	return s.IsGlobal() || (s.ID != u.service.ID && s.Replicas > 0 && !mount.IsPerSlot && u.store.HasAssignedWriter(u.volume, s.ID, nil))
 }
 
 // isSibling reports whether t has the slot's service name, and is no reason to wait here. FindAffinity and the worker order

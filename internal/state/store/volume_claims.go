@@ -188,6 +188,30 @@ func (st *Store) FindClaim(volume VolumeID, owner Owner, number uint32) *Claim {
 	return c
 }
 
+// FindFirstClaim returns the claim of owner on volume with the lowest slot number, or nil.
+func (st *Store) FindFirstClaim(volume VolumeID, owner Owner) *Claim {
+	prefix := string(volume) + owner.makeKey()
+	return seekClaim(&st.Volumes.claims.byVolume, prefix, prefix)
+}
+
+// HasHigherClaimedSlot reports whether the owner of c has a claim with a higher slot number, on any volume.
+func (st *Store) HasHigherClaimedSlot(c *Claim) bool {
+	return seekClaim(&st.Volumes.claims.bySlot, c.Owner.makeKey(), c.Owner.makeSlotKey(c.Slot+1)) != nil
+}
+
+// ListActiveWriterClaims returns the claims whose slots are meant to write volume and are not taken over. Of each service it reads
+// the claim of the slot with number, and the first.
+func (st *Store) ListActiveWriterClaims(volume VolumeID, number uint32) (active []*Claim) {
+	for first := range listFirstClaims(&st.Volumes.claims.byVolume, volume) {
+		for _, c := range [...]*Claim{st.FindClaim(volume, first.Owner, number), first} {
+			if c != nil && c.IsWriter && c.TakeoverSequence == 0 && !st.IsIdle(c) {
+				active = append(active, c)
+			}
+		}
+	}
+	return active
+}
+
 // ListSlotClaims returns the claims of a slot on all volumes.
 func (st *Store) ListSlotClaims(owner Owner, number uint32) []*Claim {
 	return listClaims(&st.Volumes.claims.bySlot, owner.makeSlotKey(number))
@@ -335,7 +359,7 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 		for other := range listFirstClaims(index, mount.patternID) {
 			c := seekClaim(index, prefix+other.Owner.makeKey(), prefix+other.Owner.makeSlotKey(first))
 			isInherited := c != nil && !c.Owner.IsGlobal && !c.IsJob && (c.IsWriter || !mount.IsWritable) &&
-				c.Attracts(template) && st.IsIdle(c)
+				c.Attracts(template) && (st.IsIdle(c) || (mount.IsPerSlot && !mount.IsShared && c.HasProgramOf(template)))
 			if isInherited && (own == nil || mount.IsPerSlot || own.IsSuperseded() || st.hasPassedOn(c.Owner, own)) {
 				candidates = append(candidates, c)
 			}

@@ -11,30 +11,32 @@ import (
 // service has taken over or is waiting for. After a rollback both would count as running writers, so the other service would
 // start on an empty volume, or s would start beside it.
 func (st *Store) CheckVolumeTransfers(s *Service, fallback *api.ServiceSpec) error {
-	vacated := st.listVacatedClaims(s, fallback)
+	if st.IsBelowLevel4() {
+		return nil
+	}
+	vacated, vacatedNumbers := st.listVacatedVolumes(s, fallback)
 	if len(vacated) == 0 {
 		return nil
 	}
 	for _, other := range st.Services.Ascend(0) {
-		if other.ID == s.ID || other.Removed {
+		if other.ID == s.ID || other.Removed || (other.Replicas == 0 && other.Slots.Len() == 0 && other.Scan.Cause == nil) {
 			continue
 		}
-		template := other.Config.Template
-		for _, mount := range template.Data.Mounts {
-			for index, sl := other.Slots.Seek(0); mount.IsWritable; index, sl = other.Slots.Seek(index + 1) {
-				// A service whose replicas are all waiting may have no slot yet.
-				if sl == nil && other.Slots.Len() > 0 {
-					break
+		for _, mount := range other.Config.Template.Data.Mounts {
+			if !mount.IsWritable {
+				continue
+			}
+			numbers := []uint32{1}
+			if mount.IsPerSlot {
+				// A replica that has no slot yet takes the number under which it finds data.
+				if numbers = other.listSlotNumbers(); other.GetMissingCount() > 0 {
+					numbers = append(numbers, vacatedNumbers...)
 				}
-				number := uint32(1)
-				if sl != nil {
-					number = index + 1
-				}
-				if c := vacated[mount.GetID(number)]; c != nil && st.isReceivingVolume(other, c) {
+			}
+			for _, number := range numbers {
+				volume := mount.GetID(number)
+				if own, found := vacated[volume]; found && (own == nil || own.TakeoverSequence != 0 || !st.isCurrentWriter(other, volume)) {
 					return fmt.Errorf("volume %s is being transferred to service %s", mount.GetName(number), other.GetName())
-				}
-				if sl == nil || !mount.IsPerSlot {
-					break
 				}
 			}
 		}
@@ -42,30 +44,60 @@ func (st *Store) CheckVolumeTransfers(s *Service, fallback *api.ServiceSpec) err
 	return nil
 }
 
-// listVacatedClaims returns a claim of s on each volume that fallback writes and the current spec does not. It prefers one
-// that is taken over.
-func (st *Store) listVacatedClaims(s *Service, fallback *api.ServiceSpec) map[VolumeID]*Claim {
-	owner, vacated := s.Config.Template.GetOwner(), map[VolumeID]*Claim{}
-	previous := DataUse{Mounts: listVolumeMounts(owner.ServiceName, owner.IsGlobal, fallback.GetTask())}
-	isWritten := func(data *DataUse, c *Claim) bool {
-		mount := data.FindMount(c.Volume, c.Slot)
-		return mount != nil && mount.IsWritable
+func (s *Service) listSlotNumbers() (numbers []uint32) {
+	for index, sl := s.Slots.Seek(0); sl != nil; index, sl = s.Slots.Seek(index + 1) {
+		numbers = append(numbers, index+1)
 	}
-	for _, c := range listClaims(&st.Volumes.claims.bySlot, owner.makeKey()) {
-		isVacated := c.ServiceId == s.ID && isWritten(&previous, c) && !isWritten(&s.Config.Template.Data, c)
-		if isVacated && (vacated[c.Volume] == nil || c.TakeoverSequence != 0) {
+	return numbers
+}
+
+// listVacatedVolumes returns the volumes that fallback writes and the current spec of s does not, in the slots with numbers. Each
+// has a claim that s has made as a writer, by preference one that is taken over, or nil if s has never written it.
+func (st *Store) listVacatedVolumes(s *Service, fallback *api.ServiceSpec) (vacated map[VolumeID]*Claim, numbers []uint32) {
+	owner, current := s.Config.Template.GetOwner(), &s.Config.Template.Data
+	mounts := slices.DeleteFunc(listVolumeMounts(owner.ServiceName, owner.IsGlobal, fallback.GetTask()), func(mount VolumeMount) bool {
+		return !mount.IsWritable ||
+			slices.ContainsFunc(current.Mounts, func(kept VolumeMount) bool { return kept.IsWritable && kept.patternID == mount.patternID })
+	})
+	if len(mounts) == 0 {
+		return nil, nil
+	}
+	claims := listClaims(&st.Volumes.claims.bySlot, owner.makeKey())
+	vacated, numbers = map[VolumeID]*Claim{}, s.listSlotNumbers()
+	for _, c := range claims {
+		numbers = append(numbers, c.Slot)
+	}
+	if s.Slots.Len() == 0 {
+		// The first slot of s takes the number under which another service has data, or else 1.
+		numbers = append(numbers, 1)
+		for _, mount := range mounts {
+			for c := range listFirstClaims(&st.Volumes.claims.byPattern, mount.patternID) {
+				numbers = append(numbers, c.Slot)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	numbers = slices.Compact(numbers)
+	for _, mount := range mounts {
+		for _, number := range numbers {
+			if kept := current.FindMount(mount.GetID(number), number); kept == nil || !kept.IsWritable {
+				vacated[mount.GetID(number)] = nil
+			}
+			if !mount.IsPerSlot {
+				break
+			}
+		}
+	}
+	for _, c := range claims {
+		if known, found := vacated[c.Volume]; found && c.ServiceId == s.ID && c.IsWriter && (known == nil || c.TakeoverSequence != 0) {
 			vacated[c.Volume] = c
 		}
 	}
-	return vacated
+	return vacated, numbers
 }
 
-// isReceivingVolume reports whether s, whose spec writes the volume of vacated, has taken it over or has yet to start with it.
-func (st *Store) isReceivingVolume(s *Service, vacated *Claim) bool {
-	if s.Replicas == 0 && s.Slots.Len() == 0 {
-		return false
-	}
-	isCurrentWriter := func(c *Claim) bool { return c.ServiceId == s.ID && c.IsWriter && !c.IsSuperseded() && !c.IsReleased }
-	claims := listClaims(&st.Volumes.claims.byVolume, string(vacated.Volume)+s.Config.Template.GetOwner().makeKey())
-	return vacated.TakeoverSequence != 0 || !slices.ContainsFunc(claims, isCurrentWriter)
+// isCurrentWriter reports whether a slot of s has started with volume as a writer, and no other service has used it since.
+func (st *Store) isCurrentWriter(s *Service, volume VolumeID) bool {
+	return slices.ContainsFunc(listClaims(&st.Volumes.claims.byVolume, string(volume)+s.Config.Template.GetOwner().makeKey()),
+		func(c *Claim) bool { return c.ServiceId == s.ID && c.IsWriter && !c.IsSuperseded() && !c.IsReleased })
 }

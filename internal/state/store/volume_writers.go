@@ -43,6 +43,21 @@ func (st *Store) HasAssignedWriter(volume VolumeID, serviceID uint64, w *Worker)
 	return strings.HasPrefix(key, prefix)
 }
 
+// FindOnlyWriter returns the task of the service with serviceID that may write volume, or nil unless there is exactly one.
+func (st *Store) FindOnlyWriter(volume VolumeID, serviceID uint64) (writer *Task) {
+	end := makeWriterPrefix(volume, serviceID+1, false, nil)
+	for key, t := range st.Volumes.writers.Ascend(makeWriterPrefix(volume, serviceID, false, nil)) {
+		if key >= end {
+			break
+		}
+		if writer != nil {
+			return nil
+		}
+		writer = t
+	}
+	return writer
+}
+
 // ListWriters iterates over the tasks that may write volume on w or, if w is nil, anywhere. With onlyLeaving it omits those
 // for which HasLeftVolume is false.
 func (st *Store) ListWriters(volume VolumeID, w *Worker, onlyLeaving bool) iter.Seq[*Task] {

@@ -1288,8 +1288,10 @@ type ServiceRecord struct {
 	// The severity of the newest event about a task failure, and the time until which it suppresses events that are no more severe.
 	FailureEventSeverity      uint32 `protobuf:"varint,16,opt,name=failure_event_severity,json=failureEventSeverity,proto3" json:"failure_event_severity,omitempty"`
 	FailureEventExpiryClockMs int64  `protobuf:"varint,17,opt,name=failure_event_expiry_clock_ms,json=failureEventExpiryClockMs,proto3" json:"failure_event_expiry_clock_ms,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The command that has created the service, if it had a volume then. From feature level 4.
+	CreationCommandId []byte `protobuf:"bytes,18,opt,name=creation_command_id,json=creationCommandId,proto3" json:"creation_command_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -1439,6 +1441,13 @@ func (x *ServiceRecord) GetFailureEventExpiryClockMs() int64 {
 		return x.FailureEventExpiryClockMs
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetCreationCommandId() []byte {
+	if x != nil {
+		return x.CreationCommandId
+	}
+	return nil
 }
 
 // ResizeRecord attributes the slots added or removed until their number reaches target.
@@ -1959,7 +1968,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xac\x05\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xdc\x05\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1978,7 +1987,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x06proven\x18\x0e \x01(\bR\x06proven\x120\n" +
 	"\x11fallback_replicas\x18\x0f \x01(\rH\x00R\x10fallbackReplicas\x88\x01\x01\x124\n" +
 	"\x16failure_event_severity\x18\x10 \x01(\rR\x14failureEventSeverity\x12@\n" +
-	"\x1dfailure_event_expiry_clock_ms\x18\x11 \x01(\x03R\x19failureEventExpiryClockMsB\x14\n" +
+	"\x1dfailure_event_expiry_clock_ms\x18\x11 \x01(\x03R\x19failureEventExpiryClockMs\x12.\n" +
+	"\x13creation_command_id\x18\x12 \x01(\fR\x11creationCommandIdB\x14\n" +
 	"\x12_fallback_replicas\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +

@@ -347,6 +347,11 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 		tmpVal := *rhs
 		r.FallbackReplicas = &tmpVal
 	}
+	if rhs := m.CreationCommandId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CreationCommandId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1021,6 +1026,9 @@ func (this *ServiceRecord) EqualVT(that *ServiceRecord) bool {
 		return false
 	}
 	if this.FailureEventExpiryClockMs != that.FailureEventExpiryClockMs {
+		return false
+	}
+	if string(this.CreationCommandId) != string(that.CreationCommandId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2368,6 +2376,15 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CreationCommandId) > 0 {
+		i -= len(m.CreationCommandId)
+		copy(dAtA[i:], m.CreationCommandId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreationCommandId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.FailureEventExpiryClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureEventExpiryClockMs))
 		i--
@@ -3362,6 +3379,10 @@ func (m *ServiceRecord) SizeVT() (n int) {
 	}
 	if m.FailureEventExpiryClockMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureEventExpiryClockMs))
+	}
+	l = len(m.CreationCommandId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6878,6 +6899,40 @@ func (m *ServiceRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationCommandId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationCommandId = append(m.CreationCommandId[:0], dAtA[iNdEx:postIndex]...)
+			if m.CreationCommandId == nil {
+				m.CreationCommandId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
