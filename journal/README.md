@@ -189,11 +189,12 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-22-clone-holds-lease](loss-22-clone-holds-lease.md): a clone with the same boot ID held a lease beside the original.
 - [loss-23-claim-limit](loss-23-claim-limit.md): Volume locations grow past their limit.
 - [loss-24-lost-worker-directory](loss-24-lost-worker-directory.md): the steps for a lost worker directory start a second writer (open).
-- [loss-25-rename-without-prune](loss-25-rename-without-prune.md): a rename without `--prune` can start on an empty volume (open).
+- [loss-25-rename-without-prune](loss-25-rename-without-prune.md): a rename without `--prune` can start on an empty volume (partly fixed).
 - [loss-26-damaged-event-segment](loss-26-damaged-event-segment.md): a damaged event segment passes the check before a wipe.
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (partly fixed).
-- [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (open).
+- [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (partly fixed).
 - [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
+- [loss-31-gaps-in-volume-claims](loss-31-gaps-in-volume-claims.md): eight gaps in the volume claims gave an empty volume or two writers (partly fixed).
 - [loss-32-raise-forgets-drained-global-volume](loss-32-raise-forgets-drained-global-volume.md): the raise forgets a global service's volume on a drained worker (open).
 - [loss-33-raise-leaves-stopped-volume-unconfirmed](loss-33-raise-leaves-stopped-volume-unconfirmed.md): a service with 0 replicas at the raise starts without its volume (open).
 - [loss-34-rename-abandons-image-volume](loss-34-rename-abandons-image-volume.md): a rename abandoned the volume that was generated for an image.
@@ -251,13 +252,15 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-27-hung-disk-hides-exit](task-27-hung-disk-hides-exit.md): a hung disk of a process worker hid a task's exit.
 - [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks drops the fallback (open).
 - [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials do not reach retained revisions (open).
-- [task-30-backup-service-stays-behind](task-30-backup-service-stays-behind.md): a backup service stays with its copy when its database is moved (open).
+- [task-30-backup-service-stays-behind](task-30-backup-service-stays-behind.md): a backup service stays with its copy when its database is moved.
 - [task-31-down-worker-blocks-shared-volume](task-31-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
 - [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
-- [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services (open).
-- [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever (open).
+- [task-33-removed-service-blocks-host-path](task-33-removed-service-blocks-host-path.md): a removed service's host path blocks unrelated services.
+- [task-34-tasks-left-to-move](task-34-tasks-left-to-move.md): an evicted worker shows tasks left to move for ever.
 - [task-35-global-task-after-reboot](task-35-global-task-after-reboot.md): a global task without restarts stays down after a long reboot (open).
 - [task-36-hung-containerd-hides-exit](task-36-hung-containerd-hides-exit.md): a hung containerd hid a container's exit.
+- [task-37-exchange-with-replicas](task-37-exchange-with-replicas.md): an exchange of volumes stalls with several replicas each.
+- [task-38-global-slot-reservation](task-38-global-slot-reservation.md): a global or renamed database loses its memory to a pending replica (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
