@@ -902,7 +902,7 @@ type BackupRequest struct {
 	Offset     uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	DigestOnly bool   `protobuf:"varint,3,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
 	// If set, replaces height: the snapshot is the state after the first block, which need not have committed, with the
-	// commands of the other blocks and their ancestors that it lacks.
+	// commands of the other blocks and their ancestors that it lacks. The request fails if those conflict.
 	SalvagedBlocks []*VotedBlock `protobuf:"bytes,4,rep,name=salvaged_blocks,json=salvagedBlocks,proto3" json:"salvaged_blocks,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1043,7 +1043,9 @@ type ManagerVotes struct {
 	// The headers of its block votes in the last view in which it has any, oldest first.
 	Headers [][]byte `protobuf:"bytes,2,rep,name=headers,proto3" json:"headers,omitempty"`
 	// False if the manager may have cast votes that its journal lacks.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The block of the last header and its ancestors above highest_commit have no commands.
+	HasNoCommands bool `protobuf:"varint,4,opt,name=has_no_commands,json=hasNoCommands,proto3" json:"has_no_commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1095,6 +1097,13 @@ func (x *ManagerVotes) GetHeaders() [][]byte {
 func (x *ManagerVotes) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *ManagerVotes) GetHasNoCommands() bool {
+	if x != nil {
+		return x.HasNoCommands
 	}
 	return false
 }
@@ -1344,12 +1353,13 @@ const file_api_client_proto_rawDesc = "" +
 	"\x05voter\x18\x01 \x01(\rR\x05voter\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\fR\x04hash\"\x8f\x01\n" +
+	"\x04hash\x18\x04 \x01(\fR\x04hash\"\xb7\x01\n" +
 	"\fManagerVotes\x12D\n" +
 	"\x0ehighest_commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\rhighestCommit\x12\x18\n" +
 	"\aheaders\x18\x02 \x03(\fR\aheaders\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"\xc0\x01\n" +
+	"isComplete\x12&\n" +
+	"\x0fhas_no_commands\x18\x04 \x01(\bR\rhasNoCommands\"\xc0\x01\n" +
 	"\vBackupReply\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x14\n" +

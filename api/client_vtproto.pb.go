@@ -353,6 +353,7 @@ func (m *ManagerVotes) CloneVT() *ManagerVotes {
 	r := new(ManagerVotes)
 	r.HighestCommit = m.HighestCommit.CloneVT()
 	r.IsComplete = m.IsComplete
+	r.HasNoCommands = m.HasNoCommands
 	if rhs := m.Headers; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -912,6 +913,9 @@ func (this *ManagerVotes) EqualVT(that *ManagerVotes) bool {
 		}
 	}
 	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	if this.HasNoCommands != that.HasNoCommands {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1934,6 +1938,16 @@ func (m *ManagerVotes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasNoCommands {
+		i--
+		if m.HasNoCommands {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -2484,6 +2498,9 @@ func (m *ManagerVotes) SizeVT() (n int) {
 		}
 	}
 	if m.IsComplete {
+		n += 2
+	}
+	if m.HasNoCommands {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5112,6 +5129,26 @@ func (m *ManagerVotes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoCommands", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoCommands = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,20 +13,39 @@ import (
 // SalvageBackup is CreateBackup for a cluster that can no longer commit. The backup has every acknowledged command that
 // a reachable honest manager holds, also if no manager has stored its certificate, and may have commands whose outcome
 // was unknown. Two managers vouch for it. It fails if they cannot obtain a block that may hold an acknowledged command.
+// It also fails if a faulty leader has signed a fork whose branches have conflicting commands: see SalvageBranch.
 func (c *Client) SalvageBackup(ctx context.Context, path string) (info *BackupInfo, err error) {
+	return c.SalvageBranch(ctx, path, "")
+}
+
+// SalvageBranch is SalvageBackup with only that branch of a fork for which the manager managerName has voted. At most one
+// branch has acknowledged commands. An empty managerName selects all branches.
+func (c *Client) SalvageBranch(ctx context.Context, path, managerName string) (info *BackupInfo, err error) {
 	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) error {
 		base, votes, err := c.collectVotes(ctx, current)
 		if err != nil {
 			return err
 		}
-		for _, source := range listSalvageSources(base, votes) {
+		managers, sources := current.trust.Current(), listSalvageSources(base, votes)
+		if managerName != "" {
+			sources = sources[:1]
+			if sources[0], err = sources[0].selectBranch(managers.Set(), managerName); err != nil {
+				return err
+			}
+		}
+		for _, source := range sources {
 			info, err = c.downloadBackup(ctx, current, source, path)
 			if err == nil || ctx.Err() != nil || len(source.blocks) == 0 {
 				return err
 			}
+			if len(source.blocks) > 1 {
+				err = fmt.Errorf("the leader has signed a fork, and managers %q hold branches that may have acknowledged commands; "+
+					"if those conflict, name one of these managers in --branch: %w", source.listVoterNames(managers.Set()), err)
+				continue
+			}
 			err = fmt.Errorf("%s holds a block at height %d that may have acknowledged commands; let the managers connect and "+
-				"catch up, or stop that manager if it is faulty: %w",
-				describeManager(current.trust.Current(), int(source.blocks[0].Voter)), source.blocks[0].Height, err)
+				"catch up, copy its data directory to one that cannot catch up, or stop that manager if it is faulty: %w",
+				describeManager(managers, int(source.blocks[0].Voter)), source.blocks[0].Height, err)
 		}
 		return err
 	})

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -31,6 +32,17 @@ func (c votedChain) getTip() certificate.Hash { return c.hashes[len(c.hashes)-1]
 func listSalvageSources(base salvageBase, votes managerVotes) []backupSource {
 	first := selectSalvageSource(base, votes)
 	sources := []backupSource{first}
+	hasCommands := func(block *api.VotedBlock) bool { return !votes[block.Voter].GetHasNoCommands() }
+	if first.height == 0 && !slices.ContainsFunc(first.blocks, hasCommands) {
+		// Release 0.3.0 vouches only for a certified state. A voter that denies its commands could as well hide its votes.
+		others := votes
+		for voter, claim := range votes {
+			if claim.GetHasNoCommands() {
+				others[voter] = nil
+			}
+		}
+		sources = append(sources, selectSalvageSource(base, others))
+	}
 	if first.height != 0 || slices.ContainsFunc(votes[:], func(claim *api.ManagerVotes) bool { return !claim.GetIsComplete() }) {
 		return sources
 	}
@@ -41,6 +53,24 @@ func listSalvageSources(base salvageBase, votes managerVotes) []backupSource {
 		sources = append(sources, selectSalvageSource(base, others))
 	}
 	return sources
+}
+
+func (s backupSource) listVoterNames(set *api.ManagerSet) (names []string) {
+	for _, block := range s.blocks {
+		names = append(names, set.Managers[block.Voter].Name)
+	}
+	return names
+}
+
+// selectBranch returns s with only the block of the manager managerName.
+func (s backupSource) selectBranch(set *api.ManagerSet, managerName string) (backupSource, error) {
+	names := s.listVoterNames(set)
+	index := slices.Index(names, managerName)
+	if index < 0 {
+		return s, fmt.Errorf("no branch is named after manager %q, expected one of %q", managerName, names)
+	}
+	s.blocks = s.blocks[index : index+1]
+	return s, nil
 }
 
 // selectSalvageSource selects the highest voted block. A justified block extends every commit of an earlier view, so only

@@ -12,7 +12,7 @@ import (
 
 func TestSalvageSelectsEveryBlockThatMayHaveCommitted(t *testing.T) {
 	// The base is block "b" at height 10 of view 1, which manager 1 leads. Each further letter of a name is one child.
-	// Block "x" conflicts with the base, and a block whose name ends with "N" is in view 2.
+	// Block "x" conflicts with the base, and a block whose name ends with "N" is in view 2. Only block "b0" has no commands.
 	names := map[certificate.Hash]string{}
 	var encodeBlock func(name string) []byte
 	encodeBlock = func(name string) []byte {
@@ -41,10 +41,12 @@ func TestSalvageSelectsEveryBlockThatMayHaveCommitted(t *testing.T) {
 		"a tie":                        {[...]string{"b11", "b111", "b12", ""}, []string{"b11 b12"}},
 		"two followers against one":    {[...]string{"b222", "", "b1", "b11"}, []string{"b11 b222"}},
 		"all journals spare one voter": {[...]string{"b1", "b111", "b11", "b"}, []string{"b111", "b11"}},
+		"a block without commands":     {[...]string{"b0", "", "b0", ""}, []string{"b0", "b"}},
+		"one voter denies commands":    {[...]string{"b0", "", "b1", ""}, []string{"b0 b1"}},
 	} {
 		var votes managerVotes
 		for voter, tip := range test.tips {
-			votes[voter] = &api.ManagerVotes{IsComplete: tip != ""}
+			votes[voter] = &api.ManagerVotes{IsComplete: tip != "", HasNoCommands: tip == "b0"}
 			for length := range len(tip) {
 				if block := tip[:length+1]; strings.HasSuffix(block, "N") == strings.HasSuffix(tip, "N") {
 					votes[voter].Headers = append(votes[voter].Headers, encodeBlock(block))

@@ -14,16 +14,19 @@ execute it without voting ([the rules](../docs/internals/recovery.md#salvage)). 
 Not chosen: storing each certificate before its receipt costs a sync for each command, and a faulty manager would not do it. Relaying the blocks through the
 client would work between managers that cannot connect, but needs paging and a second verifier of justifications.
 
-**What remains.** If a faulty leader has signed a fork and the third follower's journal is lost, the survivors cannot tell which branch committed. The salvage
-then has the commands of both. If two of them conflict, the second is rejected, although it may be the acknowledged one.
+**Forks.** If a faulty leader has signed a fork and the third follower's journal is lost, the survivors cannot tell which branch committed. The lost journal
+held a vote for either, the leader may have completed that certificate for a client alone, and the survivors' disks are the same in both cases. The first fix
+executed the branches in turn, so of two conflicting commands it silently rejected the second, which could be the acknowledged one. I first concluded that
+this had no fix. The argument only shows that the managers cannot choose: the operators know which of their commands were acknowledged.
+
+The managers now compare the merged state with each branch. If a command's outcome differs, or other commands precede it on one of its targets, the salvage
+fails and names that command. `--branch MANAGER` then takes one branch alone. Executing the other branch after the chosen one was not chosen, because its
+update of a service would overwrite the acknowledged one.
 
 **Tests.** `TestSalvageHasTheAcknowledgedBlockThatOneJournalHolds`, `TestSalvageFailsUntilASecondManagerCanFetchTheVotedBlock` and
 `TestRivalCommandsApplyOnceAfterTheFirstBranch` in `internal/manager`, `TestSalvageSelectsEveryBlockThatMayHaveCommitted` in `client`, and `salvage_test.go` in
-`internal/consensus`.
+`internal/consensus`. Conflicts: `TestMergeOfAForkFailsIfItContradictsABranch` and `TestSalvageOfAForkWithConflictingCommandsNeedsAChoice`.
 
 **Cost.** `BackupRequest` and `BackupReply` have new fields. The file format is the same, but a salvage's state may be past its checkpoint. The managers of a
 salvage must be able to reach each other, and while a journal is missing, a faulty manager can make the salvage fail until it is stopped.
-
-**Why the rest has no fix.** Each surviving follower has voted for one branch. The lost journal held a vote for either, and the faulty leader may have
-completed that certificate for a client alone. The survivors' disks are the same in both cases, and no state has the results of both conflicting commands.
-Only that client's receipt could decide, and a salvage takes none. `TestSalvageOfAForkKeepsTheAcknowledgedOfTwoConflictingCommands` is expected to fail.
+After a fork with a conflict, the salvage needs an operator's decision.

@@ -1,4 +1,4 @@
-# TOOL-20: a salvage fails if one survivor runs 0.3.0 (partly fixed)
+# TOOL-20: a salvage fails if one survivor runs 0.3.0
 
 Found by an independent tester of consensus (a model).
 
@@ -8,9 +8,11 @@ Found by an independent tester of consensus (a model).
 
 **Cause.** The old manager ignores `SalvagedBlocks`, and responds without a digest.
 
-**Fix.** The error advised waiting. It now names the manager to upgrade (`TestSalvageOfAVotedBlockNamesTheManagerToUpgrade`).
+**Fix.** Most such blocks hold only reports. A manager now says whether its voted blocks have commands, and if none has, the salvage falls back to the
+certified state, for which 0.3.0 vouches. The claim needs no proof, because a manager that denies its commands could as well hide its votes.
 
-**What remains.** The salvage fails until that upgrade. Release 0.3.0 cannot vouch for an uncommitted block, and leaving the block out could lose an
-acknowledged command.
+**Cost.** If such a block has commands, the salvage is still refused, and names the manager to upgrade. Release 0.3.0 cannot vouch for an uncommitted block,
+and leaving the block out could lose an acknowledged command.
 
-**Test.** `TestKnownIssues` expects `operations/salvage-in-mixed-cluster.py` in `internal/e2e/knownissues/testdata` to fail.
+**Tests.** `TestSalvageSelectsEveryBlockThatMayHaveCommitted` and `TestSalvageOfAVotedBlockNamesTheManagerToUpgrade`.
+`TestSalvageFailsUntilASecondManagerCanFetchTheVotedBlock` shows that a block with commands is never left out.

@@ -33,8 +33,8 @@ type salvageTarget struct {
 type Salvage struct {
 	// State is that after the first block. It is nil if that block has committed.
 	State OpaqueState
-	// RivalPayloads are those of the other blocks and their ancestors that the first block does not extend, oldest first.
-	RivalPayloads [][]byte
+	// Branches has, for each block, the executions of its uncommitted ancestors and its own, oldest first.
+	Branches [][]OpaqueExecution
 }
 
 // ListVotedHeaders returns the headers of the manager's block votes in the last view in which it has any, oldest first.
@@ -63,7 +63,6 @@ func (c *Core) SalvageBlocks(now time.Time, blocks []*api.VotedBlock) (Salvage, 
 	}
 	c.salvage = salvageRequest{targets, now.Add(salvageRequestLifetime)}
 	var salvage Salvage
-	isIncluded := map[*block]bool{}
 	for index, target := range targets {
 		held := c.blocks[target.hash]
 		switch {
@@ -74,12 +73,11 @@ func (c *Core) SalvageBlocks(now time.Time, blocks []*api.VotedBlock) (Salvage, 
 		case index == 0:
 			salvage.State = held.execution.State
 		}
+		var branch []OpaqueExecution
 		for _, ancestor := range c.listChain(held) {
-			if index > 0 && !isIncluded[ancestor] {
-				salvage.RivalPayloads = append(salvage.RivalPayloads, ancestor.payload)
-			}
-			isIncluded[ancestor] = true
+			branch = append(branch, ancestor.execution)
 		}
+		salvage.Branches = append(salvage.Branches, branch)
 	}
 	return salvage, nil
 }

@@ -44,7 +44,9 @@ func TestManagerThatDoesNotVoteSalvagesBothBranchesOfATie(t *testing.T) {
 	salvage, err := c.salvageAt(0, nameVotedBlock(t, 2, first.Header.Header), nameVotedBlock(t, 3, rival.Header.Header))
 	require.NoError(t, err)
 	require.Equal(t, first.checkpoint.StateHash, salvage.State.(*ledger.State).Hash)
-	require.Equal(t, [][]byte{rival.Payload}, salvage.RivalPayloads)
+	require.Len(t, salvage.Branches, 2)
+	require.Len(t, salvage.Branches[1], 1)
+	require.Equal(t, rival.checkpoint.StateHash, salvage.Branches[1][0].StateHash)
 	require.Empty(t, c.members[0].journal, "the salvage has signed something")
 }
 

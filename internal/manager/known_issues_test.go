@@ -13,33 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/knownissue"
-	"github.com/quorate/quorate/internal/wire/statepb"
 )
-
-// The acknowledged branch removes "web" and deploys "api" in one command. The first branch only removes "web".
-func TestSalvageOfAForkKeepsTheAcknowledgedOfTwoConflictingCommands(t *testing.T) {
-	buildDeploy := func(name string) *api.Operation {
-		spec := &api.ServiceSpec{Name: name, Task: &api.TaskSpec{Image: "nginx"}}
-		return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}}
-	}
-	removal := &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: "web"}}}
-	chain := managertest.NewChain(t)
-	chain.Apply(buildDeploy("web"))
-	unacknowledged := chain.SignCommand(0, &api.Command{Sequence: 2, Operations: []*api.Operation{removal}})
-	acknowledged := chain.SignCommand(1, &api.Command{Sequence: 1, Operations: []*api.Operation{removal, buildDeploy("api")}})
-	first, _ := chain.State.Execute(state.Block{Height: chain.State.Height() + 1, Commands: []*state.Command{unacknowledged}})
-	chain.Execute(state.Block{Commands: []*state.Command{acknowledged}})
-	require.True(t, chain.State.Fleet().HasService("api"))
-
-	payload := api.Encode(&statepb.Payload{Commands: []*api.SignedCommand{acknowledged.Signed}})
-	merged, err := salvager{newDetachedManager(chain)}.applyRivalCommands(first, payload)
-	require.NoError(t, err)
-	var violation error
-	if !merged.Fleet().HasService("api") {
-		violation = errors.New(`the salvage lacks the acknowledged service "api"`)
-	}
-	knownissue.ExpectFailure(t, "LOSS-17", violation)
-}
 
 // ChargeAsLevel3 stands for release 0.3.0.
 func TestLiveBlockAtLevel2HasTheStateHashOfTheThirdRelease(t *testing.T) {

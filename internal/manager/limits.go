@@ -66,3 +66,6 @@ var (
 	peerReportLimits  = fairshare.RateLimits{KeyPerSecond: 100, KeyBurst: 100}
 	peerCommandLimits = fairshare.RateLimits{KeyPerSecond: 6144 * float64(commandTime), KeyBurst: 6144 * float64(commandTime)}
 )
+
+// votedBlockTimeout is how long a report of the manager's votes waits for the execution of its last voted block.
+const votedBlockTimeout = 200 * time.Millisecond

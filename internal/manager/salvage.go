@@ -1,19 +1,45 @@
 package manager
 
 import (
+	"bytes"
 	"context"
-	"fmt"
+	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // salvager implements query.Salvager.
 type salvager struct{ *Manager }
 
 func (s salvager) GetVotes(ctx context.Context) (*api.ManagerVotes, error) {
-	return s.replica.GetVotes(ctx)
+	votes, err := s.replica.GetVotes(ctx)
+	if err != nil || len(votes.Headers) == 0 || !s.hasNoCommands(ctx, votes.Headers[len(votes.Headers)-1]) {
+		return votes, err
+	}
+	// The certificate must cover the blocks that have committed meanwhile.
+	later, err := s.replica.GetVotes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	later = later.CloneVT()
+	later.HasNoCommands = slices.EqualFunc(votes.Headers, later.Headers, bytes.Equal)
+	return later, nil
+}
+
+// hasNoCommands reports whether the block of encodedHeader and its uncommitted ancestors are known to have no commands.
+func (s salvager) hasNoCommands(ctx context.Context, encodedHeader []byte) bool {
+	header, err := certificate.DecodeHeader(encodedHeader)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, votedBlockTimeout)
+	defer cancel()
+	hash := certificate.HashHeader(encodedHeader)
+	block := &api.VotedBlock{Voter: uint32(s.replica.GetStatus().Index), View: header.View, Height: header.Height, Hash: hash[:]}
+	salvage, err := s.replica.SalvageBlocks(ctx, []*api.VotedBlock{block})
+	return err == nil && len(listCommandBlocks(slices.Concat(salvage.Branches...))) == 0
 }
 
 func (s salvager) SalvageState(ctx context.Context, blocks []*api.VotedBlock) (*state.State, error) {
@@ -24,34 +50,10 @@ func (s salvager) SalvageState(ctx context.Context, blocks []*api.VotedBlock) (*
 	if salvage.State == nil {
 		return s.states.WaitForHeight(ctx, blocks[0].Height)
 	}
-	salvaged := salvage.State.(*blockState).state
-	for _, payload := range salvage.RivalPayloads {
-		salvaged, err = s.applyRivalCommands(salvaged, payload)
-		if err != nil {
-			return nil, fmt.Errorf("apply the commands of a conflicting block: %w", err)
-		}
+	first := salvage.State.(*blockState).state
+	branches := make([]forkBranch, len(blocks))
+	for index, block := range blocks {
+		branches[index] = forkBranch{first.Managers().Managers[block.Voter].Name, listCommandBlocks(salvage.Branches[index])}
 	}
-	return salvaged, nil
-}
-
-// applyRivalCommands returns parent with those commands of encoded that it lacks. encoded is the payload of a valid block
-// on another branch, so its signatures have been verified.
-func (s salvager) applyRivalCommands(parent *state.State, encoded []byte) (*state.State, error) {
-	payload := &statepb.Payload{}
-	if err := api.DecodeBounded(encoded, payload); err != nil {
-		return nil, err
-	}
-	if next := parent.NextManagers(); next != nil {
-		parent = parent.EnterEpoch(next)
-	}
-	block := state.Block{Height: parent.Height() + 1}
-	for _, signed := range payload.Commands {
-		command, err := state.DecodeCommand(s.clusterID, signed)
-		if err != nil {
-			return nil, err
-		}
-		block.Commands = append(block.Commands, command)
-	}
-	after, _ := parent.Execute(block)
-	return after, nil
+	return mergeBranches(first, branches)
 }

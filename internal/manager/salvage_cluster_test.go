@@ -94,14 +94,18 @@ func (c *salvageCluster) requireSalvagedDeploy() {
 	info, err := c.Client.SalvageBackup(c.t.Context(), path)
 	require.NoError(c.t, err)
 	require.Less(c.t, info.Checkpoint.Height, c.deployHeight.Load(), "the highest certificate")
+	require.True(c.t, readBackupState(c.t, path).Fleet().HasService("web"), "the salvage has the acknowledged service")
+}
+
+func readBackupState(t *testing.T, path string) *state.State {
 	content, err := os.ReadFile(path)
-	require.NoError(c.t, err)
+	require.NoError(t, err)
 	var snapshot bytes.Buffer
 	_, err = client.VerifyBackup(bytes.NewReader(content), &snapshot)
-	require.NoError(c.t, err)
+	require.NoError(t, err)
 	salvaged, err := state.ReadSnapshot(&snapshot)
-	require.NoError(c.t, err)
-	require.True(c.t, salvaged.Fleet().HasService("web"), "the salvage has the acknowledged service")
+	require.NoError(t, err)
+	return salvaged
 }
 
 func TestSalvageHasTheAcknowledgedBlockThatOneJournalHolds(t *testing.T) {

@@ -120,3 +120,12 @@ func DecodeCommand(clusterID certificate.Hash, signed *api.SignedCommand) (*Comm
 	command.Session = SessionKey{Signer: command.Signer, ID: [SessionIDSize]byte(body.SessionId), ExpiresAtMs: body.SessionExpiresAtMs}
 	return command, nil
 }
+
+// ListTargets returns the target of each operation, as its event names it.
+func (c *Command) ListTargets() []string {
+	targets := make([]string, len(c.Body.Operations))
+	for index, operation := range c.Body.Operations {
+		targets[index] = getTarget(operation)
+	}
+	return targets
+}

@@ -34,12 +34,21 @@ func newBackupCreateCommand(a *app.App) *cobra.Command {
 	waitTimeout := addWaitTimeoutFlag(command, "the download")
 	withoutQuorum := command.Flags().Bool("without-quorum", false,
 		"for a cluster that can no longer commit: take the newest state that the running managers hold, committed or not")
+	branchName := command.Flags().String("branch", "", "with --without-quorum: of the conflicting branches of a fork, take only that of this `manager`")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *branchName != "" && !*withoutQuorum {
+			return app.NewUsageError("--branch needs --without-quorum")
+		}
+		return nil
+	}
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, paths []string) error {
 		ctx, cancel := context.WithTimeout(ctx, *waitTimeout)
 		defer cancel()
 		writeBackup := conn.Client.CreateBackup
 		if *withoutQuorum {
-			writeBackup = conn.Client.SalvageBackup
+			writeBackup = func(ctx context.Context, path string) (*client.BackupInfo, error) {
+				return conn.Client.SalvageBranch(ctx, path, *branchName)
+			}
 		}
 		info, err := writeBackup(ctx, paths[0])
 		if err != nil {
