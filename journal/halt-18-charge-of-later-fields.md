@@ -10,21 +10,20 @@ field as one, so the hashed table `byteUsages` differed. The class of a command 
 level 4 would have repeated this at level 3.
 
 **Fix.** `DecodeCommand` keeps the count of every level, and `GetChargedBytes` is a method of the state that uses the count of the cluster's level.
-At level 3 that is the charge of 0.3.0. At level 2 the two released charges disagree, and this release uses that of 0.2.0, which defined the level.
+At level 3 that is the charge of 0.3.0. At level 2 the two released charges disagree.
 
 A log that 0.3.0 wrote at level 2 must open too, and it does not name its writer. If the replay diverges after a block for which the two charges
-differ, the manager replays again with the charge of 0.3.0 up to that block. The certificates decide, so no wrong state can be accepted.
+differ, the manager replays again with each charge up to that block. The certificates decide, so no wrong state can be accepted.
 
-**What cannot be had.** A vote has one state hash, so at level 2 this release cannot agree with both 0.2.0 and 0.3.0 about a live block. Beside 0.3.0 at
-level 2, such a command still stops a cluster that is split two and two, until a third manager is upgraded. A single manager that disagrees, or that
-catches up on such a block, needs a snapshot from after it. Raising the cluster to level 3 before the upgrade avoids all of this.
+**Live blocks.** A vote has one state hash, so this release cannot agree with both. The first fix always followed 0.2.0, and a cluster with two managers of
+0.3.0 still stopped. But an upgrade starts from only one of them, and each manager's report in the state has the newest level of its release. The charge is now
+that of 0.3.0 while more managers report level 3 than level 2. It depends on the state alone, so a manager that starts from a snapshot agrees. A faulty manager's
+false level cannot outvote two managers of the earlier release. It can tie with the last one, which then diverges at such a command until it is upgraded.
 
 **Rejected.** Keeping the charge of 0.3.0 after such a replay: managers that start from a later snapshot would disagree with the others. Leaving
 such commands out of blocks: a leader of an earlier release still proposes them, and the client would get no rejection.
 
 **Tests.** `TestEachLevelChargesALaterFieldAsOneUnknownField` covers every later field at every level. `TestFieldCountOfEachLevelEqualsThatOfItsDecoding` and
-`TestReplayAtLevel2FindsTheChargeOfEachBlock` cover the counts and the replay.
+`TestReplayAtLevel2FindsTheChargeOfEachBlock` cover the counts and the replay, and `TestLiveBlockAtLevel2HasTheStateHashOfTheOtherManagers` the live blocks.
 
 **Cost.** The log is replayed once more for each such block of 0.3.0 in it. A malformed command is decoded once more for each earlier level.
-
-**Expected failure.** `TestLiveBlockAtLevel2HasTheStateHashOfTheThirdRelease` shows the two state hashes of a live block.

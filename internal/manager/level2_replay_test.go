@@ -12,23 +12,50 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
+
+// newMixedChain returns a chain at level 2 whose managers have reported the newest levels of their releases.
+func newMixedChain(t *testing.T, reportedLevels ...uint32) *managertest.Chain {
+	chain := managertest.NewChainAtLevel(t, 2)
+	for signer, level := range reportedLevels {
+		chain.Execute(state.Block{Reports: []state.Report{{Signer: signer, Body: &statepb.Report{Sequence: 2, FeatureLevel: level}}}})
+	}
+	return chain
+}
+
+func signLevel3Command(chain *managertest.Chain, sequence uint64) *state.Command {
+	move := &api.Operation{Kind: &api.Operation_MoveTask{MoveTask: &api.MoveTask{Service: "web", Slot: 1}}}
+	return chain.SignCommand(0, &api.Command{Sequence: sequence, Operations: slices.Repeat([]*api.Operation{move}, 40)})
+}
+
+// OverrideCharge stands for the earlier release.
+func TestLiveBlockAtLevel2HasTheStateHashOfTheOtherManagers(t *testing.T) {
+	for _, levels := range [][]uint32{{3, 3, 4, 4}, {3, 4, 4, 4}, {3, 3, 2, 4}, {2, 2, 4, 4}, {2, 3, 4, 4}} {
+		chain := newMixedChain(t, levels...)
+		command := signLevel3Command(chain, 1)
+		expected, _ := chain.State.Execute(state.Block{Height: chain.State.Height() + 1, Commands: []*state.Command{chain.State.OverrideCharge(command, levels[0])}})
+		chain.Execute(state.Block{Commands: []*state.Command{command}})
+		require.Equal(t, expected.Hash(), chain.State.Hash(), "managers with the levels %v", levels)
+	}
+}
 
 func TestReplayAtLevel2FindsTheChargeOfEachBlock(t *testing.T) {
 	const blockCount = 3
-	move := &api.Operation{Kind: &api.Operation_MoveTask{MoveTask: &api.MoveTask{Service: "web", Slot: 1}}}
-	// The first level3ChargeCount blocks are those of release 0.3.0.
-	for level3ChargeCount := range blockCount + 1 {
-		chain := managertest.NewChainAtLevel(t, 2)
+	// The first overrideCount blocks are those of the release with chargeLevel, whereas the reports name the other one.
+	for testIndex := range 2 * (blockCount + 1) {
+		overrideCount, chargeLevel := testIndex/2, uint32(2+testIndex%2)
+		chain := newMixedChain(t, 5-chargeLevel)
 		snapshot := chain.State
 		var commands []*state.Command
 		var certifiedHashes []certificate.Hash
 		for index := range blockCount {
-			command := chain.SignCommand(0, &api.Command{Sequence: uint64(index + 1), Operations: slices.Repeat([]*api.Operation{move}, 40)})
+			command := signLevel3Command(chain, uint64(index+1))
 			commands = append(commands, command)
-			if index < level3ChargeCount {
-				command = chain.State.ChargeAsLevel3(command)
-				require.Equal(t, len(command.Signed.Command)+16*command.FieldCount-state.FreeCommandBytes, chain.State.GetChargedBytes(command))
+			level3Charge := chain.State.GetChargedBytes(chain.State.OverrideCharge(command, 3))
+			require.Equal(t, len(command.Signed.Command)+16*command.FieldCount-state.FreeCommandBytes, level3Charge)
+			if index < overrideCount {
+				command = chain.State.OverrideCharge(command, chargeLevel)
 			}
 			chain.Execute(state.Block{Commands: []*state.Command{command}})
 			certifiedHashes = append(certifiedHashes, chain.State.Hash())
@@ -46,7 +73,7 @@ func TestReplayAtLevel2FindsTheChargeOfEachBlock(t *testing.T) {
 			}
 			return nil
 		}
-		require.NoError(t, replay.runReplica(t.Context(), replayLog), "log with %d blocks of 0.3.0", level3ChargeCount)
+		require.NoError(t, replay.runReplica(t.Context(), replayLog), "log with %d blocks of level %d", overrideCount, chargeLevel)
 
 		replay, certifiedHashes[blockCount-1] = level2Replay{}, certificate.Hash{}
 		require.ErrorIs(t, replay.runReplica(t.Context(), replayLog), consensus.ErrDiverged, "log that no charge explains")

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/quorate/quorate/certificate"
@@ -12,9 +13,16 @@ import (
 
 // GetChargedBytes returns what command takes from its signer's byte budget at the cluster's feature level. It is 0 for
 // an ordinary command.
-func (c *clusterContext) GetChargedBytes(command *Command) int {
-	fieldCount := command.countFields(max(c.getSchemaLevel(), command.minChargeLevel))
-	return max(len(command.Signed.Command)+chargedBytesPerField*fieldCount-FreeCommandBytes, 0)
+func (s *State) GetChargedBytes(command *Command) int {
+	return s.getSessions().getChargedBytes(command)
+}
+
+func (c sessionController) getChargedBytes(command *Command) int {
+	return command.computeCharge(cmp.Or(command.chargeLevel, c.getChargeLevel()))
+}
+
+func (c *Command) computeCharge(level uint32) int {
+	return max(len(c.Signed.Command)+chargedBytesPerField*c.countFields(level)-FreeCommandBytes, 0)
 }
 
 // getByteRate returns how many bytes a key's budget gains in a second.
@@ -50,7 +58,7 @@ func (s *State) IsByteBudgetLow(signer certificate.PublicKey) bool {
 // chargeBytes charges all commands of a block, also those that produced no result.
 func (c sessionController) chargeBytes(commands []*Command) {
 	for _, command := range commands {
-		if charged := c.GetChargedBytes(command); charged > 0 {
+		if charged := c.getChargedBytes(command); charged > 0 {
 			key := string(command.Signer[:])
 			usage, _ := c.byteUsages.Get(key)
 			c.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: c.getUsedBytes(usage) + int64(charged), AtMs: c.header.TimeMs})

@@ -33,8 +33,8 @@ type Command struct {
 	FieldCount int
 	// earlierFieldCounts holds the FieldCount of each level below schemaLevel.
 	earlierFieldCounts [FeatureLevel]int32
-	// minChargeLevel is the lowest level by whose fields the command is charged. See ChargeAsLevel3.
-	minChargeLevel uint32
+	// chargeLevel is 0, or the level by whose fields the command is charged. See OverrideCharge.
+	chargeLevel uint32
 	// fieldError is set if a field is unknown or malformed at FeatureLevel. Execution rejects such a command.
 	fieldError error
 	// schemaLevel is the feature level from which every level up to FeatureLevel decodes the command alike.

@@ -34,12 +34,13 @@ type sessionController struct {
 	sessions      *sessionStore
 	cancellations *table.Table[string, *statepb.Cancellation]
 	byteUsages    *table.Table[string, *statepb.ByteUsage]
+	witnesses     *witnessStore
 }
 
 func (s *State) getSessions() sessionController {
 	return sessionController{
 		clusterContext: &s.clusterContext, access: s.getAccess(),
-		sessions: &s.sessions, cancellations: &s.cancellations, byteUsages: &s.byteUsages,
+		sessions: &s.sessions, cancellations: &s.cancellations, byteUsages: &s.byteUsages, witnesses: &s.witnesses,
 	}
 }
 
