@@ -329,7 +329,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage is refused if one survivor had been offline (open).
 - [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.
 - [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage failed before a new epoch had a certificate.
-- [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0 (partly fixed).
+- [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0.
 - [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` does not resume (open).
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
