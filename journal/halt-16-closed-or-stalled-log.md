@@ -9,8 +9,8 @@ down.
 it.
 
 **Fix:** Both daemons handle the signal. A write waits for 100 ms at most. Later lines are queued, up to 1 MiB, and the number of dropped ones is
-logged when the reader returns.
+logged when the reader returns. A reviewer (a model) found that the error at the exit and the log of a recovered panic still wrote directly. Both now use the queue.
 
-**Test:** `TestClosedLogDoesNotEndADaemon` and `TestStalledLogDelaysADaemonOnlyOnce`.
+**Test:** `TestClosedLogDoesNotEndADaemon`, `TestStalledLogDelaysADaemonOnlyOnce` and `TestStalledLogBlocksNeitherARecoveredPanicNorTheExit`.
 
-**Cost and limits:** Lines that are queued at the exit are lost.
+**Cost and limits:** Lines that are queued at the exit are lost. A daemon that fails waits up to 5 s for each line of its error.

@@ -5,6 +5,7 @@
 package panics
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/bits"
@@ -18,7 +19,13 @@ type Error struct{ Value any }
 // Error implements error.
 func (e *Error) Error() string { return fmt.Sprint("internal error: ", e.Value) }
 
-var recoveredCount atomic.Uint64
+var (
+	recoveredCount atomic.Uint64
+	panicLogger    atomic.Pointer[slog.Logger]
+)
+
+// SetLogger sets the logger of the panics that this process recovers. The default is slog.Default.
+func SetLogger(logger *slog.Logger) { panicLogger.Store(logger) }
 
 // GetCount returns the number of panics that this process has recovered.
 func GetCount() uint64 { return recoveredCount.Load() }
@@ -43,7 +50,7 @@ func Recover(err *error) {
 // logPanic logs only if count is a power of two, because a peer can repeat the input.
 func logPanic(value any, count uint64) {
 	if bits.OnesCount64(count) == 1 {
-		slog.Error("a panic has ended a stream", "panic", value, "count", count, "stack", string(debug.Stack()))
+		cmp.Or(panicLogger.Load(), slog.Default()).Error("a panic has ended a stream", "panic", value, "count", count, "stack", string(debug.Stack()))
 	}
 }
 

@@ -9,12 +9,17 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/quorate/quorate/internal/async/panics"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
 )
 
 const (
 	// logWriteTimeout is how long a daemon waits for its log's reader. It then queues its lines until that has caught up.
 	logWriteTimeout = 100 * time.Millisecond
-	// maxQueuedLogBytes bounds those lines. Further ones are dropped.
+	// exitWriteTimeout is how long a daemon that exits waits for the reader to take a line of its error.
+	exitWriteTimeout = 5 * time.Second
+	// maxQueuedLogBytes bounds the queued lines. Further ones are dropped.
 	maxQueuedLogBytes = 1 << 20
 )
 
@@ -27,31 +32,50 @@ type logWriter struct {
 
 	mutex  sync.Mutex
 	queued bytes.Buffer
-	// isFlushing is set while the goroutine of flushQueue exists.
-	isFlushing   bool
+	// flushed is not nil while the goroutine of flushQueue exists.
+	flushed      chan struct{}
 	droppedCount int
 }
 
 // Write takes one line, and never fails.
 func (w *logWriter) Write(line []byte) (int, error) {
+	if flushed, wasFlushing := w.queueLine(line); !wasFlushing {
+		waitForFlush(flushed, logWriteTimeout)
+	}
+	return len(line), nil
+}
+
+// exitWriter is for the last lines of a daemon, which nothing would write after its exit.
+type exitWriter struct{ log *logWriter }
+
+// Write also waits for the lines that are already queued.
+func (w exitWriter) Write(line []byte) (int, error) {
+	flushed, _ := w.log.queueLine(line)
+	waitForFlush(flushed, exitWriteTimeout)
+	return len(line), nil
+}
+
+func waitForFlush(flushed <-chan struct{}, timeout time.Duration) {
+	select {
+	case <-flushed:
+	case <-time.After(timeout):
+	}
+}
+
+// queueLine returns a channel that is closed when the queue is empty.
+func (w *logWriter) queueLine(line []byte) (flushed <-chan struct{}, wasFlushing bool) {
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.queued.Len() >= maxQueuedLogBytes {
 		w.droppedCount++
 	} else {
 		w.queued.Write(line)
 	}
-	wasFlushing := w.isFlushing
-	w.isFlushing = true
-	w.mutex.Unlock()
-	if !wasFlushing {
-		flushed := make(chan struct{})
-		go w.flushQueue(flushed)
-		select {
-		case <-flushed:
-		case <-time.After(logWriteTimeout):
-		}
+	if wasFlushing = w.flushed != nil; !wasFlushing {
+		w.flushed = make(chan struct{})
+		go w.flushQueue(w.flushed)
 	}
-	return len(line), nil
+	return w.flushed, wasFlushing
 }
 
 // flushQueue closes flushed when the queue is empty.
@@ -66,20 +90,23 @@ func (w *logWriter) flushQueue(flushed chan<- struct{}) {
 		w.mutex.Lock()
 	}
 	droppedCount := w.droppedCount
-	w.isFlushing, w.droppedCount = false, 0
+	w.flushed, w.droppedCount = nil, 0
 	w.mutex.Unlock()
 	if close(flushed); droppedCount > 0 {
 		w.logger.Error("dropped log lines while the log's reader was stalled", "line_count", droppedCount)
 	}
 }
 
-// newDaemonLogger returns a logger that neither a stalled nor a closed output stops.
-func newDaemonLogger(output io.Writer, level slog.Level, useJSON bool) *slog.Logger {
+// newDaemonLogger returns a logger that neither a stalled nor a closed output stops. It gives the same protection
+// to the log of recovered panics, and to the streams of a, which get the daemon's error.
+func newDaemonLogger(a *app.App, level slog.Level) *slog.Logger {
 	// Without a handler, a write to a closed standard error ends the process.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	writer, options := &logWriter{output: output}, &slog.HandlerOptions{Level: level}
-	if writer.logger = slog.New(slog.NewTextHandler(writer, options)); useJSON {
+	writer, options := &logWriter{output: a.Stderr}, &slog.HandlerOptions{Level: level}
+	if writer.logger = slog.New(slog.NewTextHandler(writer, options)); a.UseJSON {
 		writer.logger = slog.New(slog.NewJSONHandler(writer, options))
 	}
+	a.Stderr, a.Stdout = exitWriter{writer}, exitWriter{&logWriter{output: a.Stdout, logger: writer.logger}}
+	panics.SetLogger(writer.logger)
 	return writer.logger
 }

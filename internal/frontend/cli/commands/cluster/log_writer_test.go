@@ -12,7 +12,11 @@ import (
 	"time"
 
 	"github.com/samber/lo"
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/async/panics"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
 )
 
 // stalledOutput blocks each write until resumed is closed.
@@ -42,10 +46,27 @@ func TestStalledLogDelaysADaemonOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestStalledLogBlocksNeitherARecoveredPanicNorTheExit(t *testing.T) {
+	stdout, stderr := &stalledOutput{}, &stalledOutput{}
+	a := &app.App{Stdout: stdout, Stderr: stderr, UseJSON: true}
+	// A bubble cannot register for signals.
+	newDaemonLogger(a, slog.LevelInfo)
+	defer panics.SetLogger(nil)
+	synctest.Test(t, func(t *testing.T) {
+		resumed := make(chan struct{})
+		stdout.resumed, stderr.resumed = resumed, resumed
+		a.ReportError(&cobra.Command{}, panics.Call(func() error { panic("cause") }))
+		close(resumed)
+		synctest.Wait()
+		require.Regexp(t, `a panic has ended a stream.*\nError: internal error: cause\n`, stderr.written.String())
+		require.Contains(t, stdout.written.String(), "internal error: cause")
+	})
+}
+
 func TestClosedLogDoesNotEndADaemon(t *testing.T) {
 	const childVariable = "QUORATE_TEST_CLOSED_LOG"
 	if os.Getenv(childVariable) != "" {
-		newDaemonLogger(os.Stderr, slog.LevelInfo, false)
+		newDaemonLogger(&app.App{Stderr: os.Stderr}, slog.LevelInfo)
 		_, err := os.Stderr.WriteString("line\n")
 		require.Error(t, err)
 		return
