@@ -9,8 +9,8 @@ service.
 rule.
 
 **Fix:** A used token moves no worker. A succession leaves a file for the old cluster, whose unused tokens and trust files are then ignored with a
-warning.
+warning. A reviewer (a model) found that a move to a restored cluster with `--trust` or a new token left no such file, and it now does.
 
-**Test:** `TestUsedTokenDoesNotMoveAWorkerBack` and `TestSuccessionIsFinal`.
+**Test:** `TestUsedTokenDoesNotMoveAWorkerBack`, `TestSuccessionIsFinal` and `TestManualMoveIsFinalOnlyToARestoredCluster`.
 
-**Cost and limits:** To return to a succeeded cluster, a worker has to join it as a new one.
+**Cost and limits:** To return to a succeeded cluster, as after a rehearsal, delete the file that the warning names.

@@ -64,8 +64,8 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 }
 
-// ErrClusterSucceeded is the refusal to return to a cluster that a succession has replaced.
-var ErrClusterSucceeded = errors.New("this worker has left that cluster through a succession, which is final")
+// ErrClusterSucceeded is the refusal to return to a cluster that a restored one has replaced.
+var ErrClusterSucceeded = errors.New("this worker has left that cluster for a restored one")
 
 func getSucceededPath(directory string, clusterID certificate.Hash) string {
 	return filepath.Join(directory, "succeeded-"+clusterID.String())
@@ -81,11 +81,12 @@ func SaveSuccessor(directory string, predecessor, successor *certificate.Trust) 
 
 // CheckNotSucceeded returns ErrClusterSucceeded if the worker in directory has followed a succession of clusterID.
 func CheckNotSucceeded(directory string, clusterID certificate.Hash) error {
-	_, err := os.Stat(getSucceededPath(directory, clusterID))
+	path := getSucceededPath(directory, clusterID)
+	_, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return cmp.Or(err, fmt.Errorf("cluster %s: %w", clusterID, ErrClusterSucceeded))
+	return cmp.Or(err, fmt.Errorf("cluster %s: %w; to allow its return, delete %s", clusterID, ErrClusterSucceeded, path))
 }
 
 func (a *Agent) runUntilSuccession(ctx context.Context) (successor *certificate.Trust, err error) {

@@ -71,6 +71,9 @@ func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSp
 		}
 	}
 	identity.AddToken(tokenKey)
+	if err := recordMove(directory, identity.Trust); err != nil {
+		return err
+	}
 	if err := worker.SaveIdentity(directory, identity); err != nil {
 		return err
 	}
@@ -200,11 +203,23 @@ func PinWorkerTrust(directory string, trust *certificate.Trust) error {
 	if trust, err = selectTrust(directory, identity.Trust, trust); err != nil {
 		return err
 	}
+	if err := recordMove(directory, trust); err != nil {
+		return err
+	}
 	return worker.SaveTrust(directory, trust)
 }
 
+// recordMove treats a move of the worker in directory to a restored cluster, that of next, as a succession.
+func recordMove(directory string, next *certificate.Trust) error {
+	previous, err := worker.LoadIdentity(directory)
+	if err != nil || previous.Trust.ClusterID() == next.ClusterID() || len(next.Genesis().RestoredSnapshotDigest) == 0 {
+		return err
+	}
+	return worker.SaveSuccessor(directory, previous.Trust, next)
+}
+
 // selectTrust returns given if it is of another cluster, and otherwise the longer chain. It refuses a cluster that the
-// worker in directory has left through a succession.
+// worker in directory has left for a restored one.
 func selectTrust(directory string, pinned, given *certificate.Trust) (*certificate.Trust, error) {
 	if given.ClusterID() != pinned.ClusterID() {
 		return given, worker.CheckNotSucceeded(directory, given.ClusterID())

@@ -54,6 +54,21 @@ func TestSuccessionIsFinal(t *testing.T) {
 	require.Equal(t, restored.ClusterID(), lo.Must(LoadWorker(directory)).Trust.ClusterID())
 }
 
+func TestManualMoveIsFinalOnlyToARestoredCluster(t *testing.T) {
+	old, unrelated := linktest.NewEpoch(t).Trust, linktest.NewEpoch(t).Trust
+	genesis := unrelated.Genesis().CloneVT()
+	genesis.RestoredSnapshotDigest = make([]byte, len(certificate.Hash{}))
+	restored := lo.Must(certificate.NewTrust(api.Encode(genesis)))
+	directory := enrolWithTokens(t, createJoiner(old))
+	for _, trust := range []*certificate.Trust{unrelated, old, restored, restored} {
+		require.NoError(t, PinWorkerTrust(directory, trust))
+	}
+	_, _, err := checkWithStatus(t, directory, createJoiner(old), statusEnrolled)
+	require.ErrorIs(t, err, worker.ErrClusterSucceeded)
+	require.ErrorIs(t, PinWorkerTrust(directory, old), worker.ErrClusterSucceeded)
+	require.Equal(t, restored.ClusterID(), lo.Must(LoadWorker(directory)).Trust.ClusterID())
+}
+
 func TestRemovedWorkerJoinsAgainOnlyWithAnUnusedToken(t *testing.T) {
 	trust := linktest.NewEpoch(t).Trust
 	first, second := createJoiner(trust), createJoiner(trust)
