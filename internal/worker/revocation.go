@@ -68,6 +68,7 @@ func (r *revocations) saveMarkers(directory string, trust *certificate.Trust) (e
 func (r *revocations) verifySuccession(directory string, trust *certificate.Trust, succession *api.Succession) (*certificate.Trust, error) {
 	scope := certificate.Scope{Domain: certificate.DomainSuccession, ClusterID: trust.ClusterID()}
 	successorID := certificate.HashGenesis(succession.SuccessorGenesis)
+	var revocationErr error
 	for index, administrator := range trust.Genesis().Administrators {
 		_, statError := os.Stat(getRevocationPath(directory, trust, index))
 		if isRevoked, _ := r.judgeClaims(index); !isRevoked && errors.Is(statError, fs.ErrNotExist) {
@@ -75,9 +76,14 @@ func (r *revocations) verifySuccession(directory string, trust *certificate.Trus
 		}
 		if key, err := certificate.ParsePublicKey(administrator.Key); err == nil && key.Verify(scope, successorID[:], succession.AdministratorSignature) {
 			succession.AdministratorSignature = nil
+			revocationErr = fmt.Errorf("its signer %q is no longer an administrator; have a third manager endorse it, or use --trust", administrator.Name)
 		}
 	}
-	return trust.VerifySuccession(succession)
+	successor, err := trust.VerifySuccession(succession)
+	if err != nil {
+		return nil, errors.Join(err, revocationErr)
+	}
+	return successor, nil
 }
 
 func (a *Agent) saveRevocations() {

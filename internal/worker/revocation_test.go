@@ -42,7 +42,7 @@ func TestRevokedAdministratorSignsNoSuccession(t *testing.T) {
 		return err
 	}
 	require.NoError(t, verifyAfterRestart(revoked))
-	require.Error(t, verifyAfterRestart(revoked, revoked))
+	require.ErrorContains(t, verifyAfterRestart(revoked, revoked), `"admin" is no longer an administrator`)
 	require.Error(t, verifyAfterRestart(nil, nil))
 	require.NoError(t, verifyAfterRestart(nil, nil, nil))
 }

@@ -121,8 +121,13 @@ func (a *Agent) findSuccessor(ctx context.Context) *certificate.Trust {
 	a.mutex.Unlock()
 	for _, manager := range trust.Current().Set().Managers {
 		if succession, err := a.fetchSuccession(ctx, manager.Address); err == nil {
-			if successor, err := a.revocations.verifySuccession(a.config.DataDirectory, trust, succession); err == nil {
+			successor, err := a.revocations.verifySuccession(a.config.DataDirectory, trust, succession)
+			if err == nil {
 				return successor
+			}
+			// A new manager may still serve the succession that has brought this worker to its cluster.
+			if certificate.HashGenesis(succession.SuccessorGenesis) != trust.ClusterID() {
+				a.config.Logger.Warn("refused a succession", "address", manager.Address, "error", err)
 			}
 		}
 	}
