@@ -331,6 +331,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage failed before a new epoch had a certificate.
 - [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0.
 - [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` does not resume (open).
+- [tool-22-silent-refusal-of-succession](tool-22-silent-refusal-of-succession.md): workers refused a succession without a message.
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
