@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,7 +75,7 @@ func startScenario(t *testing.T) *scenario {
 		trust, err := store.LoadTrust()
 		require.NoError(t, err)
 		s.stolenKeys = store.GetOldestKeys()
-		forger := &messageForger{signer: consensus.NewSigner(trust.Current(), stolenIndex, s.stolenKeys.Signing), forgedHeights: map[uint64]uint64{}}
+		forger := newMessageForger(consensus.NewSigner(trust.Current(), stolenIndex, s.stolenKeys.Signing))
 		tapped := &tappedNetwork{Network: config.Network, traffic: traffic, rewrite: func(message *peerpb.PeerMessage) *peerpb.PeerMessage {
 			return forger.forgeMessage(s.forgedPayload.Load(), message)
 		}}
@@ -85,43 +84,6 @@ func startScenario(t *testing.T) *scenario {
 		config.Network, config.Now = s.faulty.Network(), s.faulty.Now
 	}})
 	return s
-}
-
-// messageForger forges one block in a view, and hides the true chain from there on. A peer that saw both would hold
-// evidence, which no restart clears, and would never execute another block of the stolen manager.
-type messageForger struct {
-	signer *consensus.Signer
-	mutex  sync.Mutex
-	// forgedHeights holds the height of the forged block of each view.
-	forgedHeights map[uint64]uint64
-}
-
-// forgeMessage puts payload, unless it is nil, into the stolen manager's proposals and gossip.
-func (f *messageForger) forgeMessage(payload *statepb.Payload, message *peerpb.PeerMessage) *peerpb.PeerMessage {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	message = message.CloneVT()
-	if header, err := certificate.DecodeHeader(message.Block.GetHeader().GetHeader()); err == nil && peerpb.GetLeader(header.View) == stolenIndex {
-		if payload != nil && f.forgedHeights[header.View] == 0 {
-			f.forgedHeights[header.View] = header.Height
-		}
-		if height := f.forgedHeights[header.View]; payload != nil && header.Height == height {
-			message.Block = f.signer.SignProposal(header, api.Encode(payload), message.Block.Justification)
-		} else if height != 0 {
-			message.Block = nil
-		}
-	}
-	isOfForgedView := func(vote *peerpb.Vote) bool { return f.forgedHeights[vote.GetView()] != 0 }
-	if isOfForgedView(message.Vote) {
-		message.Vote = nil
-	}
-	if slices.ContainsFunc(message.Justification.GetClosingVotes(), isOfForgedView) {
-		message.Justification = nil
-	}
-	if payload != nil && len(message.Gossip) > 0 {
-		message.Gossip = api.AppendEncoded(message.Gossip, &statepb.Gossip{Commands: payload.Commands})
-	}
-	return message
 }
 
 // waitForStolenManager waits until the stolen manager votes and is connected to the client and every worker.
