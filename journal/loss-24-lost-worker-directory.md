@@ -1,4 +1,4 @@
-# LOSS-24: the steps for a lost worker directory start a second writer (open)
+# LOSS-24: the steps for a lost worker directory start a second writer
 
 Found by an independent tester of the operator's tools (a model).
 
@@ -8,6 +8,12 @@ Found by an independent tester of the operator's tools (a model).
 
 **Cause.** A forced removal releases the worker's slots, and no agent is left to stop its containers.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** From feature level 4, the forced removal of a down worker fences its shared volumes until a worker joins under its name and the stop time has
+passed, or until `node rm NAME` without `--force` states that the machine is off. Rejecting the removal was no option: it revokes the key.
 
-**Test.** `TestKnownIssues` expects `operations/lost-worker-directory-two-writers.py` in `internal/e2e/knownissues/testdata` to fail.
+**Cost.** After `node rm --force` of a machine that is off, the shared volumes need a second command, which the pending task names. The test helpers
+that remove a down worker because it is off now do so without `Force`.
+
+**Limits.** A removal without `--force` remains the operator's statement, and a worker counts as up for 10 s after its agent has ended.
+
+**Test.** `TestForcedRemovalOfADownWorkerStartsNoSecondWriter`.

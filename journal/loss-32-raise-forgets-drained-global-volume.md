@@ -1,4 +1,4 @@
-# LOSS-32: the raise forgets a global service's volume on a drained worker (open)
+# LOSS-32: the raise forgets a global service's volume on a drained worker
 
 Found by an independent tester of the upgrade (a model).
 
@@ -6,6 +6,10 @@ Found by an independent tester of the upgrade (a model).
 
 **Effect.** It starts on an empty volume on another worker, in 3 of 3 runs. The data stays on the drained worker. 0.3.0 does the same.
 
-**Cause.** By reading: the raise creates claims only for existing tasks and slots.
+**Cause.** The raise creates claims only for existing tasks and slots.
 
-**Test.** `TestRaiseKeepsTheGlobalVolumeOfADrainedWorker` is expected to fail. There is no fix yet.
+**Fix.** The raise also claims the volumes of a global service on each admitted worker without a slot, which covers evictions too.
+
+**Cost.** Such a worker counts as having a copy even if it has never run the service, so a replicated successor can wait for a selection.
+
+**Test.** `TestRaiseKeepsTheGlobalVolumeOfAWorkerWithoutASlot`.

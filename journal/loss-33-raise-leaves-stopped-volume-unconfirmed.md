@@ -1,4 +1,4 @@
-# LOSS-33: a service with 0 replicas at the raise starts without its volume (open)
+# LOSS-33: a service with 0 replicas at the raise starts without its volume
 
 Found by an independent tester of the upgrade (a model).
 
@@ -6,6 +6,11 @@ Found by an independent tester of the upgrade (a model).
 
 **Effect.** The task starts on an empty volume instead of failing, in 2 of 2 runs. 0.3.0 does the same.
 
-**Cause.** By reading: the claim that the raise creates for a slot without a task lacks `IsConfirmed`, which `IsVolumeRequired` needs.
+**Cause.** The claim that the raise creates for a slot without a task lacks `IsConfirmed`, which `IsVolumeRequired` needs.
 
-**Test.** `TestRaiseRequiresTheVolumeOfAStoppedService` is expected to fail. There is no fix yet.
+**Fix.** The raise confirms the location of each existing service, including that of a slot in its restart delay. A move also sets a location, so
+a slot that has had a task needs a start or an exit on that worker.
+
+**Cost.** A slot that was moved and then scaled down before its first start fails after the raise, until it is moved to its own worker.
+
+**Test.** `TestRaiseRequiresTheVolumeOfAStoppedService`.

@@ -198,6 +198,9 @@ func (c accessController) addWorker(commandID certificate.Hash, spec *api.Worker
 }
 
 func (s *State) removeWorker(commandID certificate.Hash, operation *api.RemoveWorker) error {
+	if s.orchestrator.ReleaseRemovedWorker(operation) {
+		return nil
+	}
 	index, err := s.orchestrator.RemoveWorker(commandID, operation)
 	if err == nil {
 		// The next worker with this index can be evicted only by claims that are signed after this block.

@@ -70,6 +70,9 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 	case c.keepsEvictedSlot(s, sl, w) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
 		next := *sl
 		next.Exempt, next.Rollout = w.Evicted, 0
+		if sl.IsEvicted() && !w.Evicted {
+			next.Restart = beginReturnPeriod(sl.Restart, c.store.ClockMs)
+		}
 		c.store.WriteSlot(s, w.Index+1, next.Settle())
 	default:
 		c.tasks.removeSlot(s, w.Index+1, cause, reasonOfWorker)

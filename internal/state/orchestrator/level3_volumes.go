@@ -38,8 +38,21 @@ func (o *Orchestrator) migrateLevel3Volumes() {
 				o.migrateLevel3EmptySlot(s, index+1, sl)
 			}
 		}
+		if s.IsGlobal() && !s.Removed && s.Config.Template.Data.IsPinned() {
+			o.migrateLevel3AbsentSlots(s)
+		}
 	}
 	o.store.Block.HasAffinityChange = true
+}
+
+// migrateLevel3AbsentSlots claims the volumes of a global service on the admitted workers that have no slot of it. A drain or an
+// eviction may have deleted one, and level 3 has no record of that.
+func (o *Orchestrator) migrateLevel3AbsentSlots(s *store.Service) {
+	for index, w := range o.store.Workers.Ascend(0) {
+		if w.Spec != nil && s.GetSlot(index+1) == nil && s.Config.Placement.Admits(w.Terms) {
+			o.addMissingClaims(s.Config.Template, index+1, w)
+		}
+	}
 }
 
 // addMissingClaims claims on w each volume of template on which the slot with number has no claim.

@@ -22,6 +22,7 @@ func (o *Orchestrator) reconcileServices() {
 		limit, roundCount = min(available.idleBacklog, available.busyBacklog+allowance), busyRoundCount
 	}
 	o.reconcileBacklog(max(limit, o.store.Block.Cost+available.busyBacklog), roundCount)
+	o.reconcileCheapBacklog()
 }
 
 // getBacklogFactor lets the blocks of a large fleet without commands grow, so that each assignment update carries more
@@ -68,10 +69,14 @@ func (o *Orchestrator) reconcileBacklog(limit, roundCount int) {
 		roundCount--
 		for count := o.store.Queues.Backlog.Len(); count > 0 && o.store.Block.Cost < limit; count-- {
 			_, index, _ := o.store.Queues.Backlog.Min()
-			if s := o.store.EditService(index); !o.reconcileService(s, o.store.Block.Cost+o.work.budget.backlogQuantum) {
-				o.store.Queues.Enqueue(s)
-			}
+			o.reconcileQueuedService(index)
 		}
+	}
+}
+
+func (o *Orchestrator) reconcileQueuedService(index uint32) {
+	if s := o.store.EditService(index); !o.reconcileService(s, o.store.Block.Cost+o.work.budget.backlogQuantum) {
+		o.store.Queues.Enqueue(s)
 	}
 }
 

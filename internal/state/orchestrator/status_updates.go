@@ -87,6 +87,9 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	next := previous.Vacate(cause)
 	next.Rollout, next.Exempt = 0, false
 	next.Restart, next.Phase = o.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())
+	if statusUpdate.GetExitCode() != 0 && next.Phase == store.PhaseFinished && o.hasEndedInEviction(s, &previous) {
+		next.Restart, next.Phase = &store.RestartState{WindowClockMs: o.store.ClockMs, DueClockMs: o.store.ClockMs}, store.PhaseDelayed
+	}
 	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
 	if !o.store.IsLevel1() {
 		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || o.store.GetWorkerOf(next.PredecessorID).Evicted) {

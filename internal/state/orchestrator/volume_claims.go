@@ -14,7 +14,9 @@ import (
 // run the same checks.
 func (c *taskController) chargeVolumeCheck(template *store.Template, number uint32) {
 	if !c.store.IsBelowLevel4() {
-		c.store.Block.Cost += store.SlotWriteCost * c.store.MeasureVolumeCheck(template, number)
+		readCount := c.store.MeasureVolumeCheck(template, number)
+		c.store.Block.Cost += store.SlotWriteCost * readCount
+		c.work.hasExpensiveVolumeCheck = c.work.hasExpensiveVolumeCheck || readCount > maxCheapVolumeReads
 	}
 }
 

@@ -270,7 +270,7 @@ func (h *volumeHistory) replaceWorker(o *Orchestrator, w *store.Worker) {
 			p.killAtMs, p.isOmitted, p.hasExited = h.timeMs+stopMs, true, p.hasExited || w.Down
 		}
 	}
-	_, err := o.RemoveWorker(h.nextCommandID(), &api.RemoveWorker{Name: name, Force: true})
+	_, err := o.RemoveWorker(h.nextCommandID(), &api.RemoveWorker{Name: name, Force: !w.Down})
 	h.requireNoError(err)
 	h.addWorker(o)
 }

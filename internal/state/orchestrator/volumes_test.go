@@ -60,7 +60,9 @@ func (s *simulation) moveTask(worker string) (err error) {
 
 func (s *simulation) removeWorker(name string) {
 	s.runBlock(func(o *Orchestrator) {
-		_, err := o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: name, Force: true})
+		w, err := o.store.FindWorkerByName(name)
+		s.requireNoError(err)
+		_, err = o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: name, Force: !w.Down})
 		s.requireNoError(err)
 	})
 }

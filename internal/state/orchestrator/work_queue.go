@@ -23,6 +23,8 @@ type workQueue struct {
 
 	foregroundServices []foregroundService
 	foregroundWorkers  []uint32
+	// hasExpensiveVolumeCheck is set once the block has checked a slot with more than maxCheapVolumeReads.
+	hasExpensiveVolumeCheck bool
 }
 
 func (q *workQueue) hasBudget() bool { return q.store.Block.Cost < q.limit }

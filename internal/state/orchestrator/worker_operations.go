@@ -36,6 +36,7 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 	index = o.store.Workers.FindFreeIndex()
 	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
+	o.scheduleFenceExpiry(workerSpec.GetName())
 	// The key of a removed worker can return once the cluster has forgotten its removal.
 	o.store.Block.HasAffinityChange = true
 	return index, nil
@@ -110,11 +111,14 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	w = o.store.EditWorker(w.Index)
 	var writers []*store.Task
 	for _, t := range slices.Clone(w.Tasks) {
-		if o.store.IsBelowLevel4() {
+		switch {
+		case o.store.IsBelowLevel4():
 			// The task may have run without a confirmed start.
 			o.tasks.recordVolumes(t)
-		} else if !w.Down {
+		case !w.Down:
 			o.tasks.fenceVolumes(t)
+		case operation.GetForce():
+			o.tasks.fenceVolumesIndefinitely(t)
 		}
 		if !t.IsStopping() {
 			o.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)

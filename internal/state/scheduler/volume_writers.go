@@ -67,11 +67,17 @@ func (u *volumeUse) explainDelay() string {
 			continue
 		}
 		if isOwn || (u.store.HasLeftVolume(claim.ServiceId, claim.Slot, u.volume, true) && !u.sharesVolume()) {
-			return fmt.Sprintf("a task on the removed worker %s may still write volume %s; the wait ends in %s",
-				claim.WorkerName, name, u.formatRemainingTime(claim.FenceClockMs))
+			return fmt.Sprintf("a task on the removed worker %s may still write volume %s; %s", claim.WorkerName, name, u.explainFenceEnd(claim))
 		}
 	}
 	return u.explainTransfer()
+}
+
+func (u *volumeUse) explainFenceEnd(claim *store.Claim) string {
+	if claim.FenceClockMs == store.IndefiniteFenceClockMs {
+		return fmt.Sprintf("join it again or, if that machine is off, 'node rm %s' without --force releases the volume", claim.WorkerName)
+	}
+	return "the wait ends in " + u.formatRemainingTime(claim.FenceClockMs)
 }
 
 func (u *volumeUse) formatRemainingTime(endClockMs int64) string {

@@ -35,7 +35,7 @@ func (st *Store) migrateLevel3Location(location *statepb.VolumeLocationRecord, n
 	c.IsReleased = true
 	if s := st.FindService(c.ServiceId); s != nil {
 		c.IsJob, c.IsReleased = s.Config.Spec.GetJob(), s.GetSlot(number) == nil
-		c.ProgramHash = []byte(s.Config.Template.Data.programHash)
+		c.ProgramHash, c.IsConfirmed = []byte(s.Config.Template.Data.programHash), st.hasRunAtLevel3Location(s, c)
 		mounts := s.Config.Template.Data.Mounts
 		if index := slices.IndexFunc(mounts, func(mount VolumeMount) bool { return mount.level3ID == volume }); index >= 0 {
 			c.IsWriter = mounts[index].IsWritable
@@ -50,6 +50,21 @@ func (st *Store) migrateLevel3Location(location *statepb.VolumeLocationRecord, n
 		}
 	}
 	st.WriteClaim(c)
+}
+
+// hasRunAtLevel3Location reports whether the volume of c, a claim of s, must exist. A move also sets a location, before the volume is
+// created, so a slot that has had a task needs an exit on that worker since. The raise confirms the claims of started tasks itself.
+func (st *Store) hasRunAtLevel3Location(s *Service, c *Claim) bool {
+	sl := s.GetSlot(c.Slot)
+	if st.LocateNewestTask(sl).ID == 0 {
+		return true
+	}
+	for _, exit := range slices.Backward(s.Exits) {
+		if exit.GetSlot() == c.Slot && (exit.GetWorker() != c.WorkerName || exit.GetExitCode() >= 0) {
+			return sl.Restart != nil && exit.GetWorker() == c.WorkerName
+		}
+	}
+	return false
 }
 
 // noteVolumeConfig follows a change of the config of s. It stores the migrated claims on volumes with placeholders that s

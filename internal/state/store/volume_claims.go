@@ -80,6 +80,10 @@ func (c *Claim) SetWorker(w *Worker) {
 	if !c.IsOn(w) && !c.IsShared() {
 		c.IsConfirmed, c.IsAdopted = false, false
 	}
+	if !c.IsOn(w) && c.FenceClockMs == IndefiniteFenceClockMs {
+		// Only an operator's move changes the worker of such a claim, and no command could name the removed one afterwards.
+		c.FenceClockMs = 0
+	}
 	c.WorkerKey, c.WorkerName = w.Spec.GetKey(), w.Spec.GetName()
 }
 
@@ -120,17 +124,26 @@ type claimTable struct {
 	// after the volume.
 	byPattern, bySlot, fenced, confirmed claimMap
 	released                             releasedClaims
+	// ownerCounts holds the number of owners of each volume.
+	ownerCounts table.Map[string, int]
 }
 
 func (t *claimTable) fork() claimTable {
 	return claimTable{byVolume: t.byVolume.Fork(), byPattern: t.byPattern.Fork(), bySlot: t.bySlot.Fork(),
-		fenced: t.fenced.Fork(), confirmed: t.confirmed.Fork(), released: t.released.fork()}
+		fenced: t.fenced.Fork(), confirmed: t.confirmed.Fork(), released: t.released.fork(), ownerCounts: t.ownerCounts.Fork()}
 }
 
 func (t *claimTable) indexClaim(c *Claim, isPresent bool) {
 	key := string(c.Key)
 	slotKey := key[volumeHashBytes:]
+	wasOwner := hasOwner(&t.byVolume, c.Volume, c.Owner)
 	setClaim(&t.byVolume, key, c, isPresent)
+	count, _ := t.ownerCounts.Get(string(c.Volume))
+	if count += CountIf(hasOwner(&t.byVolume, c.Volume, c.Owner)) - CountIf(wasOwner); count == 0 {
+		t.ownerCounts.Delete(string(c.Volume))
+	} else {
+		t.ownerCounts.Set(string(c.Volume), count)
+	}
 	setClaim(&t.bySlot, slotKey+string(c.Volume), c, isPresent)
 	if len(c.PatternHash) > 0 {
 		setClaim(&t.byPattern, string(c.PatternHash)+slotKey, c, isPresent)
@@ -427,6 +440,16 @@ func (st *Store) FenceVolume(template *Template, number uint32, mount *VolumeMou
 	}
 	next.FenceClockMs = max(next.FenceClockMs, endClockMs)
 	st.WriteClaim(next)
+}
+
+// IndefiniteFenceClockMs is the FenceClockMs of a fence that time does not end.
+const IndefiniteFenceClockMs = math.MaxInt64
+
+// ListIndefiniteFences returns the claims that have IndefiniteFenceClockMs because of the removed worker with workerName.
+func (st *Store) ListIndefiniteFences(workerName string) []*Claim {
+	return slices.DeleteFunc(listClaims(&st.Volumes.claims.fenced, ""), func(c *Claim) bool {
+		return c.FenceClockMs != IndefiniteFenceClockMs || c.WorkerName != workerName
+	})
 }
 
 // ExpireFences ends the fences whose time has come.

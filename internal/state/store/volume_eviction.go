@@ -71,16 +71,20 @@ func (st *Store) ReleaseClaims(s *Service, number uint32, kept *Template) {
 // CountClaims returns the number of all claims.
 func (st *Store) CountClaims() int { return st.Volumes.claims.byVolume.Len() }
 
-// surveyOwners returns the number of owners of claims on volume, and a claim of the oldest removed service among them, or nil.
-func (st *Store) surveyOwners(volume VolumeID) (count int, oldestRemoved *Claim) {
+func (st *Store) countOwners(volume VolumeID) int {
+	count, _ := st.Volumes.claims.ownerCounts.Get(string(volume))
+	return count
+}
+
+// findOldestRemovedOwner returns a claim on volume of the oldest removed service, or nil.
+func (st *Store) findOldestRemovedOwner(volume VolumeID) (oldestRemoved *Claim) {
 	for c := range listFirstClaims(&st.Volumes.claims.byVolume, volume) {
-		count++
 		if !st.HasService(c.ServiceId) && (oldestRemoved == nil || c.ServiceId < oldestRemoved.ServiceId) &&
 			!hasOwner(&st.Volumes.claims.fenced, volume, c.Owner) {
 			oldestRemoved = c
 		}
 	}
-	return count, oldestRemoved
+	return oldestRemoved
 }
 
 func hasOwner(claims *claimMap, volume VolumeID, owner Owner) bool {
@@ -93,13 +97,15 @@ func (st *Store) AdmitsOwner(volume VolumeID, owner Owner) bool {
 	if hasOwner(&st.Volumes.claims.byVolume, volume, owner) {
 		return true
 	}
-	count, oldestRemoved := st.surveyOwners(volume)
-	return count < MaxVolumeOwners || oldestRemoved != nil
+	return st.countOwners(volume) < MaxVolumeOwners || st.findOldestRemovedOwner(volume) != nil
 }
 
 // EvictExcessOwner deletes the claims of the oldest removed service on volume, if that has more than MaxVolumeOwners owners.
 func (st *Store) EvictExcessOwner(volume VolumeID) {
-	if count, oldest := st.surveyOwners(volume); count > MaxVolumeOwners && oldest != nil {
+	if st.countOwners(volume) <= MaxVolumeOwners {
+		return
+	}
+	if oldest := st.findOldestRemovedOwner(volume); oldest != nil {
 		for _, c := range listClaims(&st.Volumes.claims.byVolume, string(volume)+oldest.Owner.makeKey()) {
 			st.DeleteClaim(c)
 		}
@@ -110,8 +116,7 @@ func (st *Store) EvictExcessOwner(volume VolumeID) {
 // may read.
 func (st *Store) MeasureVolumeCheck(template *Template, number uint32) (readCount int) {
 	for index := range template.Data.Mounts {
-		count, _ := st.surveyOwners(template.Data.Mounts[index].GetID(number))
-		readCount += 1 + count
+		readCount += 1 + st.countOwners(template.Data.Mounts[index].GetID(number))
 	}
 	return readCount
 }

@@ -1,0 +1,53 @@
+package orchestrator
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// A forced removal does not state that the worker's tasks have stopped. If the worker is down, no agent may be left to stop them,
+// so their shared volumes are fenced until a new agent joins under its name, or the operator repeats the removal without force.
+
+// fenceVolumesIndefinitely sets those fences for t.
+func (c *taskController) fenceVolumesIndefinitely(t *store.Task) {
+	w := c.store.GetWorkerOf(t.ID)
+	for index := range t.Template.Data.Mounts {
+		mount := &t.Template.Data.Mounts[index]
+		volume := mount.GetID(t.Slot)
+		// The tasks of a global service share their volume on purpose, and none replaces another.
+		if !mount.IsShared || t.Held || (t.Template.Global && c.store.FindOnlyWriter(volume, t.Template.ServiceID) == nil) {
+			continue
+		}
+		if claim := c.store.FindClaim(volume, t.Template.GetOwner(), t.Slot); claim == nil || claim.IsOn(w) {
+			c.store.FenceVolume(t.Template, t.Slot, mount, w, store.IndefiniteFenceClockMs)
+		}
+	}
+}
+
+// ReleaseRemovedWorker ends the indefinite fences of the worker that operation names, unless it is forced. It reports whether
+// there were any, in which case no worker has that name.
+func (o *Orchestrator) ReleaseRemovedWorker(operation *api.RemoveWorker) bool {
+	if operation.GetForce() {
+		return false
+	}
+	claims := o.store.ListIndefiniteFences(operation.GetName())
+	for _, claim := range claims {
+		next := claim.Clone()
+		next.FenceClockMs = 0
+		o.store.WriteClaim(next)
+	}
+	return len(claims) > 0
+}
+
+// scheduleFenceExpiry ends the indefinite fences of workerName once its new agent has had the time to stop the remaining tasks.
+func (o *Orchestrator) scheduleFenceExpiry(workerName string) {
+	for _, claim := range o.store.ListIndefiniteFences(workerName) {
+		next, taskSpec := claim.Clone(), new(api.TaskSpec)
+		if s := o.store.FindService(claim.ServiceId); s != nil {
+			taskSpec = s.Config.Template.Spec
+		}
+		next.FenceClockMs = o.store.ClockMs + spec.GetMaxStopMs(taskSpec) + removalMarginMs
+		o.store.WriteClaim(next)
+	}
+}

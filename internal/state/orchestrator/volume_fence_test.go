@@ -1,0 +1,40 @@
+package orchestrator
+
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+func TestForcedRemovalOfADownWorkerStartsNoSecondWriter(t *testing.T) {
+	for _, release := range []string{"join", "removal"} {
+		t.Run(release, func(t *testing.T) {
+			s := newDatabaseSimulation(t, sharedMount)
+			submitRemoval := func(isForced bool) (err error) {
+				s.runBlock(func(o *Orchestrator) {
+					if operation := (&api.RemoveWorker{Name: "worker-0", Force: isForced}); !o.ReleaseRemovedWorker(operation) {
+						_, err = o.RemoveWorker(s.nextCommandID(), operation)
+					}
+				})
+				return err
+			}
+			s.setWorkersDown(true, 0)
+			s.requireNoError(submitRemoval(true))
+			s.requireRejection(submitRemoval(true), api.ResultCode_RESULT_CODE_NOT_FOUND, "worker-0")
+			s.runFor(120)
+			s.requirePending("db", "if that machine is off, 'node rm worker-0' without --force")
+			s.replaceService("db", makeRenamedSpec("db2", sharedMount))
+			s.requirePending("db2", "if that machine is off")
+			if release == "join" {
+				s.addWorkers(3, 1, func(_ int, worker *api.WorkerSpec) { worker.Name = "worker-0" })
+				s.runFor(10)
+				s.requirePending("db2", "the wait ends in")
+				s.runFor(30)
+			} else {
+				s.requireNoError(submitRemoval(false))
+				s.requireRejection(submitRemoval(false), api.ResultCode_RESULT_CODE_NOT_FOUND, "worker-0")
+			}
+			s.requireWorker("db2", "worker-1")
+		})
+	}
+}
