@@ -37,10 +37,7 @@ const (
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
 	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupThatPrecedesItsConstrainedDatabase"},
-	{id: "LOSS-33", test: "internal/state/orchestrator/volume_level4_known_issues_test.go:TestRaiseRequiresTheVolumeOfAStoppedService"},
-	{id: "LOSS-32", test: "internal/state/orchestrator/volume_level4_known_issues_test.go:TestRaiseKeepsTheGlobalVolumeOfADrainedWorker"},
 	{id: "LOSS-28", test: "internal/state/orchestrator/volume_known_issues_test.go:TestScaleUpBeforeTheTakeoverOfASharedVolume"},
-	{id: "LOSS-24", scripts: []script{{path: "operations/lost-worker-directory-two-writers.py", dependsOnTiming: true}}},
 	{id: "LOSS-25", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameWithAnotherProgramAndWithoutRemoval"},
 	{id: "LOSS-13", test: "internal/worker/driver/docker_volume_test.go:TestDockerPruneKeepsAVolumeOfAnEarlierRelease"},
 	{id: "LOSS-27", test: "client/images/volumes_test.go:TestVolumesOfAnUnresolvedImageAreProtected"},
@@ -53,7 +50,6 @@ var knownIssues = []knownIssue{
 	{id: "HALT-23", test: "internal/manager/known_issues_test.go:TestLeaderThatFillsItsBlocksIsTimedForACensoredCommand"},
 	{id: "HALT-24", noScriptReason: "each was measured once, and no script was written"},
 	{id: "HALT-17", noScriptReason: "recorded earlier, and not tried again"},
-	{id: "HALT-25", test: "internal/state/orchestrator/volume_level4_known_issues_test.go:TestSharedVolumesDoNotDelayAnotherRestart"},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
 	{id: "TOOL-9", noScriptReason: remainderOfFix},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}},
@@ -70,7 +66,6 @@ var knownIssues = []knownIssue{
 	{id: "TOOL-17", scripts: []script{{path: "operations/salvage-with-lagging-survivor.py", isExtended: true}}},
 	{id: "TOOL-11", scripts: []script{{path: "operations/global-service-down-no-alert.py"}}},
 	{id: "TASK-25", scripts: []script{{path: "operations/worker-gets-unstartable-tasks.py", dependsOnTiming: true}}},
-	{id: "TASK-35", noScriptReason: "seen on real processes, and no script was kept"},
 	{id: "TASK-28", noScriptReason: foundByReading},
 	{id: "TASK-29", noScriptReason: foundByReading},
 	{id: "TASK-23", test: "internal/worker/driver/docker/known_issues_test.go:TestInterruptedStartOnTheHostNetworkIsNoFailure"},
