@@ -1,14 +1,14 @@
-# TOOL-11: no alert fires for a global service that is down (open)
+# TOOL-11: no alert fired for a global service that was down (partly fixed)
 
-Found by an independent tester of operations (a model).
+Found by an independent tester of operations (a model). `QuorateServiceDown` stayed silent while all eligible workers of a global service were down. The
+alert about a lying manager ended when another manager was replaced.
 
-**Trigger.** All eligible workers of a global service are down, or a manager is replaced while another is proven faulty.
+**Cause.** The desired count of a global service is its number of slots, which was 0, as for a stopped service. Evidence counted only in its own epoch.
 
-**Effect.** `QuorateServiceDown` does not fire, or the faulty manager's alert ends.
+**Fix.** The gateway exports `quorate_service_global`, and the rule uses it. Evidence counts as long as every reconfiguration since has replaced another manager.
 
-**Cause.** The desired count is the number of slots, which is 0, and the rule needs it above 0. [true-outcomes.md](true-outcomes.md) describes the
-alert for a faulty manager.
+**Test.** `packaging/prometheus/alerts_test.yml`, `TestMetricsTellAGlobalServiceWithoutWorkersFromAStoppedOne`, `TestManagerStaysProvenFaultyUntilItIsReplaced`.
 
-**Not fixed yet.** No fix was attempted.
-
-**Test.** `TestKnownIssues` expects `operations/global-service-down-no-alert.py` in `internal/e2e/knownissues/testdata` to fail.
+**What remains.** All keys change in a reconfiguration. If the newcomer has the old name and address, the trust chain does not say who was replaced, and the
+alert ends. Keeping it would make it permanent after the liar itself was replaced in place. `TestManagerStaysProvenFaultyAfterAnotherIsReplacedInPlace` is
+expected to fail.

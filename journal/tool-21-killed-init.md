@@ -1,13 +1,10 @@
-# TOOL-21: a killed `quorate init` does not resume (open)
+# TOOL-21: a killed `quorate init` did not resume
 
-Found by a developer (a model), by reading the code.
+Found by a developer (a model), by reading the code. A second run refused to overwrite the trust file of the first, whose administrator's key was lost.
 
-**Trigger.** `quorate init` is killed between its files.
+**Cause.** That key was written last.
 
-**Effect.** It cannot be repeated in that directory.
+**Fix.** It is staged before the trust file, and renamed last. A run with the same managers and administrator completes a directory whose staged key belongs
+to its trust file. Any other trust file is still left alone.
 
-**Cause.** The command refuses to overwrite the files of its own incomplete run.
-
-**Not fixed yet.** No fix was attempted.
-
-**Test.** No script shows it: found by reading the code, and not reproduced.
+**Test.** `TestInterruptedCreationOfAClusterCanBeRepeated`, for the state after each step.

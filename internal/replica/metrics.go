@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +41,7 @@ func classifyMessage(message *peerpb.PeerMessage) trafficKind {
 type description struct {
 	status     *api.ManagerStatus
 	statistics consensus.Statistics
+	trust      *certificate.Trust
 }
 
 func (d *description) findPeer(index int) *api.PeerStatus {
@@ -51,15 +53,35 @@ func (d *description) findPeer(index int) *api.PeerStatus {
 	return nil
 }
 
-// countEvidence counts the evidence of the current epoch against manager index. A node stores at most one.
-func (d *description) countEvidence(index int) (count int) {
-	for _, encoded := range d.status.Evidence {
+// isProvenFaulty reports whether the node has evidence against the manager that now has index.
+func (d *description) isProvenFaulty(index int) bool {
+	return slices.ContainsFunc(d.status.Evidence, func(encoded []byte) bool {
 		evidence := &api.Evidence{}
-		if evidence.UnmarshalVT(encoded) == nil && evidence.Epoch == d.status.Epoch && int(evidence.Signer) == index {
-			count++
-		}
+		return evidence.UnmarshalVT(encoded) == nil && int(evidence.Signer) == index && hasStayedSince(d.trust, evidence.Epoch, index)
+	})
+}
+
+// hasStayedSince reports whether every reconfiguration since epoch has replaced another manager than that with index. All keys
+// change with the epoch, so only a new name or address shows which one was replaced.
+func hasStayedSince(trust *certificate.Trust, epoch uint64, index int) bool {
+	managers, err := trust.GetManagers(epoch)
+	if err != nil {
+		return false
 	}
-	return count
+	previous := managers.Set().Managers
+	for _, reconfiguration := range trust.ListReconfigurationsSince(epoch) {
+		replacesOther := false
+		for otherIndex, next := range reconfiguration.NextManagers.Managers {
+			if next.Name != previous[otherIndex].Name || next.Address != previous[otherIndex].Address {
+				replacesOther = otherIndex != index
+			}
+		}
+		if !replacesOther {
+			return false
+		}
+		previous = reconfiguration.NextManagers.Managers
+	}
+	return true
 }
 
 type metrics struct {
@@ -102,8 +124,13 @@ func newMetrics(describe func() *description) *metrics {
 	addGauge("evidence", "Stored proofs of conflicting signatures.", nil, func(d *description) float64 { return float64(len(d.status.Evidence)) })
 	for index := range certificate.ManagerCount {
 		labels := prometheus.Labels{"peer": strconv.Itoa(index)}
-		addGauge("peer_proven_faulty", "1 if stored evidence of the current epoch proves that the manager with this index signed conflicting messages.", labels,
-			func(d *description) float64 { return float64(d.countEvidence(index)) })
+		addGauge("peer_proven_faulty", "1 if stored evidence proves that the manager with this index signed conflicting messages.", labels,
+			func(d *description) float64 {
+				if d.isProvenFaulty(index) {
+					return 1
+				}
+				return 0
+			})
 		addGauge("peer_suspected", "1 if the peer has recently sent an invalid message.", labels, func(d *description) float64 {
 			return float64(min(len(d.findPeer(index).GetSuspicion()), 1))
 		})

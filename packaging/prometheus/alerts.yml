@@ -178,7 +178,7 @@ groups:
         expr: |
           max by (job, service) (
             quantile_over_time(0.5, quorate_service_ready_replicas{job=~"quorate-gateway.*"}[2m]) == 0
-              and quorate_service_desired_replicas > quorate_service_completed_replicas
+              and (quorate_service_desired_replicas > quorate_service_completed_replicas or quorate_service_global > quorate_service_desired_replicas)
           )
         for: 2m
         labels:

@@ -250,6 +250,23 @@ tests:
         eval_time: 30m
         exp_samples: []
 
+  - name: a global service without any worker is down
+    interval: 1m
+    input_series:
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="proxy"}', values: 0x10}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="proxy"}', values: 0x10}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="proxy"}', values: 0x10}
+      - {series: 'quorate_service_global{job="quorate-gateway", instance="a", service="proxy"}', values: 1x10}
+      - {series: 'quorate_service_desired_replicas{job="quorate-gateway", instance="a", service="stopped"}', values: 0x10}
+      - {series: 'quorate_service_ready_replicas{job="quorate-gateway", instance="a", service="stopped"}', values: 0x10}
+      - {series: 'quorate_service_completed_replicas{job="quorate-gateway", instance="a", service="stopped"}', values: 0x10}
+      - {series: 'quorate_service_global{job="quorate-gateway", instance="a", service="stopped"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname, service) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="QuorateServiceDown", service="proxy"}', value: 1}
+
   - name: all gateways are down
     interval: 1m
     input_series:

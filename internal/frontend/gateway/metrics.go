@@ -21,6 +21,14 @@ var serviceMetrics = []struct {
 	{newServiceDescription("desired_replicas", "Replicas that the service should have."), (*api.ServiceInfo).GetDesiredTasks},
 	{newServiceDescription("ready_replicas", "Tasks that have started and passed their health check, on workers that are up."), (*api.ServiceInfo).GetRunningTasks},
 	{newServiceDescription("completed_replicas", "Replicas whose task exited with code 0, and is not restarted."), (*api.ServiceInfo).GetCompletedTasks},
+	{newServiceDescription("global", "1 for a global service that is no job. It should run even if no eligible worker is up."), getGlobalFlag},
+}
+
+func getGlobalFlag(service *api.ServiceInfo) uint32 {
+	if service.GetSpec().GetGlobal() && !service.GetSpec().GetJob() {
+		return 1
+	}
+	return 0
 }
 
 // newMetricsRoute returns the route of the replica counts. Each scrape is one verified read.

@@ -1,9 +1,11 @@
 package orchestrator
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -157,6 +159,17 @@ func TestRolloutStopsAFailingPredecessorBeforeAReadyTask(t *testing.T) {
 }
 
 func TestRaiseFromLevel1KeepsCompletedReplicasComplete(t *testing.T) {
+	if err := checkCompletionsAfterRaise(t, 4); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete(t *testing.T) {
+	knownissue.ExpectFailure(t, "TOOL-8", checkCompletionsAfterRaise(t, 3))
+}
+
+// checkCompletionsAfterRaise fails if a replica that has completed at feature level 1 runs again after the raise to level.
+func checkCompletionsAfterRaise(t *testing.T, level uint32) error {
 	s, job := newRegionalSimulation(level1Reporter{t}, 1), makeServiceSpec("web", "v1", 2*maxExits)
 	s.secretVersions["key"], job.Task.Secrets = 1, []*api.SecretReference{{Name: "key"}}
 	job.Restart = &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_ON_FAILURE}
@@ -165,6 +178,9 @@ func TestRaiseFromLevel1KeepsCompletedReplicasComplete(t *testing.T) {
 	for _, info := range s.listAssignedTasks("web") {
 		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: info.GetId(), Exited: true})
 	}
-	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
-	s.requireChanges(append(s.updateSecret().TaskChanges, s.runFor(10)...), 0, 0, 0)
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(level) })
+	if changes := append(s.updateSecret().TaskChanges, s.runFor(10)...); len(changes) > 0 {
+		return fmt.Errorf("a secret update has changed %d tasks of a completed job", len(changes))
+	}
+	return nil
 }

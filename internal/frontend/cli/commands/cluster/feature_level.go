@@ -41,8 +41,24 @@ func NewFeatureLevelCommand(a *app.App) *cobra.Command {
 	}
 }
 
+// checkRaise refuses the migrations that lose the completions of level 1. They are replayed from logs, so they cannot be corrected.
+func checkRaise(currentLevel, level uint32) error {
+	if currentLevel == 1 && (level == 2 || level == 3) {
+		return fmt.Errorf("a raise from level 1 to level %d can mark completed replicas as failed, so that they run again: "+
+			"upgrade all managers and workers to this release, and run `quorate feature-level 4`", level)
+	}
+	return nil
+}
+
 // raiseFeatureLevel also prints the rights that the raise has changed.
 func raiseFeatureLevel(ctx context.Context, conn *app.Connection, level uint32) error {
+	cluster, err := conn.GetCluster(ctx)
+	if err == nil {
+		err = checkRaise(cluster.FeatureLevel, level)
+	}
+	if err != nil {
+		return err
+	}
 	set := &api.SetFeatureLevel{Level: level}
 	outcome, err := conn.Execute(ctx, &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: set}})
 	if err != nil {
