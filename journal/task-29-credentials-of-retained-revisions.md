@@ -1,14 +1,14 @@
-# TASK-29: new registry credentials do not reach retained revisions (open)
+# TASK-29: new registry credentials did not reach retained revisions
 
-Found by a developer (a model), by reading the code.
+Found by a developer (a model), by reading the code. After a rotation during a paused update, new tasks of the earlier revision and the rollback got the old
+credentials.
 
-**Trigger.** A rollback after a rotation of registry credentials, or `service update` after their rollback.
+**Cause.** The write of a secret revised only the current spec.
 
-**Effect.** The older revision pulls with the old credentials, or the update with the newest.
+**Fix.** From feature level 4, it also gives the new version to the fallback and the retained revisions, if they use it only as credentials. Credentials that
+`service update --with-registry-auth` writes with an update are the exception: they may be for another registry, so its rollback undoes them. `service update`
+already kept the version after such a rollback. `stack deploy` did not, and now does.
 
-**Cause.** Retained revisions and the fallback keep their version of the credentials. `applyImageOptions` can rebuild an inherited reference without
-its version.
+**Test.** `internal/state/orchestrator/credentials_test.go`, `TestStackDeployKeepsTheVersionOfInheritedRegistryCredentials`.
 
-**Not fixed yet.** No fix was attempted.
-
-**Test.** No script shows it: found by reading the code, and not reproduced.
+**Cost.** Wrong credentials now also reach the earlier revisions, until they are written again.

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/store"
 )
 
 // Authority is checked on the outcome of an operation, so that it holds however a spec came about: by a deploy, by a
@@ -78,6 +79,12 @@ func (s *State) applyAdmittedOperation(request *request, operation *api.Operatio
 		return admission.admitSecretConsumers(target)
 	}
 	produced, _, _ := s.Fleet().GetServiceValues(target)
+	if operation.GetDeployService() != nil {
+		s.orchestrator.RestoreFallback(previous, s.getSecrets().resolveSecret, func(fallback *api.ServiceSpec) bool {
+			// A fallback counts against the quotas, and must not get the deploy rejected.
+			return admission.checkGrant(fallback) == nil && (!s.isBounded(request.signer) || !store.ExceedsFootprint(fallback.Task, produced.Task))
+		})
+	}
 	return admission.admitSpec(produced, previous.GetStack())
 }
 

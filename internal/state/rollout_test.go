@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -70,7 +72,19 @@ func TestTwoManagersAloneAdvanceNoEviction(t *testing.T) {
 }
 
 func TestTwoRestoresOfOneBackupUseOtherTaskIDs(t *testing.T) {
-	snapshot := encodeSnapshot(t, newPopulatedCluster(t).state)
+	require.Greater(t, measureRestoredSequenceGap(t, encodeSnapshot(t, newPopulatedCluster(t).state)), uint64(store.MaxTotalReplicas))
+}
+
+func TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs(t *testing.T) {
+	var violation error
+	if measureRestoredSequenceGap(t, encodeSnapshot(t, newClusterAtLevel(t, 3).state)) == 0 {
+		violation = errors.New("both restored clusters have the same task sequence")
+	}
+	knownissue.ExpectFailure(t, "TOOL-9", violation)
+}
+
+// measureRestoredSequenceGap restores snapshot twice, and returns the difference between the task sequences.
+func measureRestoredSequenceGap(t *testing.T, snapshot []byte) uint64 {
 	digest := sha256.Sum256(snapshot)
 	var sequences []uint64
 	for _, managerPrefix := range []string{"r", "s"} {
@@ -80,5 +94,5 @@ func TestTwoRestoresOfOneBackupUseOtherTaskIDs(t *testing.T) {
 		require.NoError(t, err)
 		sequences = append(sequences, restored.getStore().TaskSequence)
 	}
-	require.Greater(t, max(sequences[0], sequences[1])-min(sequences[0], sequences[1]), uint64(store.MaxTotalReplicas))
+	return max(sequences[0], sequences[1]) - min(sequences[0], sequences[1])
 }

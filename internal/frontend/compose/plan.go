@@ -116,7 +116,7 @@ func (p *Plan) addService(desired, existing *api.ServiceSpec, newestVersions map
 		predicted.Task.Runtime = existing.Task.Runtime
 	}
 	for _, reference := range predicted.Task.Secrets {
-		reference.Version = newestVersions[reference.Name]
+		reference.Version = cmp.Or(reference.Version, newestVersions[reference.Name])
 	}
 	if change.Fields = compareSpecs(existing, predicted); len(change.Fields) == 0 {
 		change.Action = ActionUnchanged

@@ -145,7 +145,7 @@ func (c *rolloutController) canStopReadyTask(s *store.Service, excusedCount int)
 	r, missing := &s.Rollout, int(s.GetMissingCount())
 	limit := int(min(spec.GetBatchSize(s.GetRolloutPolicy()), store.MaxTotalReplicas)+r.Failures) + excusedCount
 	unready := s.UnreadySlots.Len() + missing - int(s.PhaseCounts[store.PhaseFinished]+s.EvictedSlotCount)
-	if unready >= limit && missing > 0 && c.scheduler.FindWorker(s, s.GetNewSlotRevision(), 0) == nil {
+	if unready >= limit && missing > 0 && c.scheduler.FindWorker(s, s.GetNewSlotRevision(c.store), 0) == nil {
 		unready -= missing
 	}
 	unassigned := int(s.PhaseCounts[store.PhaseVacant] + s.PhaseCounts[store.PhaseUnplaced] - r.Batch.Unassigned + r.Batch.Exempt)

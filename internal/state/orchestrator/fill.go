@@ -40,7 +40,7 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 	var targets *scheduler.Selector
 	for c.work.hasBudget() {
 		number, vacant := findVacantSlot(s, r)
-		isMissing := s.GetMissingCount() > 0 && s.GetNewSlotRevision() == r
+		isMissing := s.GetMissingCount() > 0 && s.GetNewSlotRevision(c.store) == r
 		if vacant == nil && !isMissing {
 			return false
 		}

@@ -66,7 +66,7 @@ func (c *replicaController) finishDrains() {
 func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
 	switch sl := s.GetSlot(w.Index + 1); {
 	case sl == nil:
-		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision().Number})
+		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision(c.store).Number})
 	case c.keepsEvictedSlot(s, sl, w) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
 		next := *sl
 		next.Exempt, next.Rollout = w.Evicted, 0
@@ -85,7 +85,7 @@ func (c *replicaController) reconcileGlobalSlots(w *store.Worker, cause *api.Cau
 		c.store.Block.Cost += slotReadCost
 		if c.needsSlotChange(c.store.Services.Get(index), c.store.Workers.Get(w.Index)) {
 			s := c.store.EditService(index)
-			c.toggleGlobalSlot(s, w, cause)
+			c.toggleGlobalSlot(s, w, c.work.getExclusionCause(w, s, cause))
 			c.store.Queues.Enqueue(s)
 		}
 	}

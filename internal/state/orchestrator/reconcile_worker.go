@@ -30,6 +30,9 @@ func (c *workerController) recordCommandCause(w *store.Worker, next *store.Worke
 		keepsCause = keepsCause || w.Relabeled && store.IsDirect(w.ReconcileCause) && slices.ContainsFunc(w.Tasks, func(t *store.Task) bool {
 			return !t.IsStopping() && !c.store.FindService(t.Template.ServiceID).Config.Placement.Admits(w.Terms)
 		})
+		if keepsCause && !w.Evicted {
+			c.work.recordExclusions(w, next.Spec, cause)
+		}
 		if next.IsDraining() && !w.IsDraining() {
 			next.DrainCause = store.DeferCause(cause)
 		}
@@ -41,6 +44,7 @@ func (c *workerController) recordCommandCause(w *store.Worker, next *store.Worke
 
 // reconcileChangedWorkers reconciles the workers that this block's commands changed, and then those of earlier blocks.
 func (c *workerController) reconcileChangedWorkers() {
+	c.work.indexExclusions()
 	c.work.limit = c.store.Block.Cost + c.work.budget.workers + c.work.commandCount*c.work.budget.workersPerCommand
 	for _, index := range c.work.foregroundWorkers {
 		if c.work.hasBudget() && c.store.WorkerSets.Unreconciled.Has(index) {
@@ -70,7 +74,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 			c.tasks.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.Template.Global:
 		case w.Relabeled && !s.Config.Placement.Admits(w.Terms):
-			c.reconcileExcludedTask(w, t, cause)
+			c.reconcileExcludedTask(w, t, c.work.getExclusionCause(w, s, cause))
 		default:
 			c.reconcileTask(w, t, cause)
 		}

@@ -16,16 +16,17 @@ type revisionController struct {
 }
 
 // hasSlotsOf reports whether a slot, or a predecessor that a slot may reinstate, has a revision other than the oldest.
-func hasSlotsOf(s *store.Service, r *store.ParsedRevision) bool {
+func hasSlotsOf(st *store.Store, s *store.Service, r *store.ParsedRevision) bool {
 	key, found := s.RevisedSlots.Seek(store.MakeIndexKey(0, s.Config.GetLowestNumber(r), 0))
-	return found && store.GetKeyRevision(key) <= r.Number || s.FindTemplateUse(r.Template) >= 0
+	assigned, _ := st.CountTasksOf(s, r)
+	return found && store.GetKeyRevision(key) <= r.Number || assigned > 0
 }
 
 // listRetainedRevisions returns config.retained for a new revision that replaces tasks.
-func listRetainedRevisions(s *store.Service) []*store.ParsedRevision {
+func listRetainedRevisions(st *store.Store, s *store.Service) []*store.ParsedRevision {
 	retained := append(slices.Clone(s.Config.Retained), s.Config.ParsedRevision)
 	oldest := retained[0]
-	retained = slices.DeleteFunc(retained, func(r *store.ParsedRevision) bool { return r != oldest && !hasSlotsOf(s, r) })
+	retained = slices.DeleteFunc(retained, func(r *store.ParsedRevision) bool { return r != oldest && !hasSlotsOf(st, s, r) })
 	if len(retained) > maxRetainedRevisions {
 		return slices.Delete(retained, 1, 2)
 	}
@@ -63,7 +64,7 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 			// A stand-in never replaces a container.
 			next.Fallback = nil
 		}
-		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(s), false, "", store.FailureEvent{}
+		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(c.store, s), false, "", store.FailureEvent{}
 	}
 	c.store.SetConfig(s, &next)
 	retryUnplacedSlots(c.store, s)

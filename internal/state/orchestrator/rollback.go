@@ -6,6 +6,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/store"
 )
 
 // RollbackService makes an earlier spec the current one, as a new revision, and returns the spec version.
@@ -38,6 +39,34 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 	o.revisions.incrementVersion(s)
 	o.store.PublishService(s)
 	return s.Version, nil
+}
+
+// RestoreFallback follows a deploy that has replaced the spec previous. An update that completes without any task drops its
+// fallback, which would hold ports and secrets for good. If the deploy has begun an update that rolls back by itself and lacks a
+// fallback, that gets the newest revision that succeeded, provided that it can still run and isAllowed accepts it.
+func (o *Orchestrator) RestoreFallback(previous *api.ServiceSpec, secrets SecretResolver, isAllowed func(target *api.ServiceSpec) bool) {
+	s := o.store.LookUpService(previous.GetName())
+	if s == nil || s.Config.Fallback != nil || o.store.IsBelowLevel4() || s.Replicas == 0 && !s.IsGlobal() {
+		return
+	}
+	current := s.Config.Spec
+	if current.GetUpdate().GetFailureAction() != api.FailureAction_FAILURE_ACTION_ROLLBACK || !store.ReplacesTasks(previous, current) {
+		return
+	}
+	target, err := s.FindRollbackTarget(0)
+	if err != nil || target.Outcome != api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED || current.Task.IsContainer() && !target.Spec.Task.IsContainer() {
+		return
+	}
+	target = target.CloneVT()
+	if cmp.Or(resolveSecrets(target.Spec, preferSecretsOf(previous, secrets)), o.store.CheckPortsAndNames(s, target.Spec)) != nil || !isAllowed(target.Spec) {
+		return
+	}
+	s = o.store.EditService(s.GetIndex())
+	next := *s.Config
+	next.Fallback = target
+	o.store.SetConfig(s, &next)
+	o.store.UpdateFootprint(s, false)
+	o.store.PublishService(s)
 }
 
 // DiscardFallback makes the unfinished update of a service pause if it fails, instead of rolling back.

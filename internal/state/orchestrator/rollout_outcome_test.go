@@ -179,8 +179,8 @@ func checkCompletionsAfterRaise(t *testing.T, level uint32) error {
 		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: info.GetId(), Exited: true})
 	}
 	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(level) })
-	if changes := append(s.updateSecret().TaskChanges, s.runFor(10)...); len(changes) > 0 {
-		return fmt.Errorf("a secret update has changed %d tasks of a completed job", len(changes))
+	if changeCount := len(s.updateSecret().TaskChanges) + len(s.runFor(10)); changeCount > 0 {
+		return fmt.Errorf("a secret update has changed %d tasks of a completed job", changeCount)
 	}
 	return nil
 }

@@ -226,13 +226,9 @@ func measureRevisionCost(stored *api.ServiceSpec) int { return 1 + stored.SizeVT
 func (o *Orchestrator) RollSecret(commandID certificate.Hash, name string, version uint64, digest []byte) (cost int) {
 	cause := o.acceptCommand(commandID)
 	for _, consumer := range slices.Collect(o.store.IterateSecretConsumers(name)) {
+		cost += o.rollEarlierCredentials(o.store.FindService(consumer.ID), name, version, digest, cause)
 		current := o.store.FindService(consumer.ID).Config.Spec
-		next := current.CloneVT()
-		for _, secret := range next.GetTask().GetSecrets() {
-			if secret.GetName() == name {
-				secret.Version, secret.Digest = version, digest
-			}
-		}
+		next := setSecretVersion(current, name, version, digest)
 		if !next.EqualVT(current) {
 			cost += measureRevisionCost(next)
 			s := o.store.EditService(consumer.GetIndex())

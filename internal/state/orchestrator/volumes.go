@@ -63,7 +63,7 @@ func (c *replicaController) selectNewSlot(s *store.Service) uint32 {
 		next := findHighestSlot(s) + 1
 		located := c.store.Volumes.SeekLocatedSlot(s.GetName(), next)
 		if !c.store.IsBelowLevel4() {
-			located = c.store.SeekClaimedSlot(s.GetNewSlotRevision().Template, next)
+			located = c.store.SeekClaimedSlot(s.GetNewSlotRevision(c.store).Template, next)
 		}
 		if next = cmp.Or(located, next); next < 1<<store.SlotNumberBits {
 			return next

@@ -54,8 +54,8 @@ func (q *Reader) getUnresolvedFailure(s *store.Service) string {
 }
 
 // describePendingTask describes the task that a slot waits for, or with slot 0 a replica that has no slot.
-func describePendingTask(s *store.Service, slotNumber uint32, cause *api.Cause, reason string) *api.TaskInfo {
-	r := s.GetNewSlotRevision()
+func (q *Reader) describePendingTask(s *store.Service, slotNumber uint32, cause *api.Cause, reason string) *api.TaskInfo {
+	r := s.GetNewSlotRevision(q.store)
 	if slotNumber != 0 {
 		r = s.GetSlotRevision(s.GetSlot(slotNumber))
 	}

@@ -203,7 +203,7 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 		sectionMissing: {
 			func(first uint64) (uint64, bool) { return first, first < uint64(s.GetMissingCount()) },
 			func(uint64) {
-				addItem(p, &p.result.Tasks, describePendingTask(s, 0, s.Resizes[len(s.Resizes)-1].Cause, pendingReason))
+				addItem(p, &p.result.Tasks, p.describePendingTask(s, 0, s.Resizes[len(s.Resizes)-1].Cause, pendingReason))
 			},
 		},
 		sectionStopping: {
@@ -239,9 +239,9 @@ func (p *pageBuilder) addSlotTasks(s *store.Service, number uint32, pendingReaso
 	case sl.TaskID != 0:
 		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.TaskID)))
 	case sl.Phase == store.PhaseVacant:
-		addItem(p, &p.result.Tasks, describePendingTask(s, number, sl.Cause, pendingReason))
+		addItem(p, &p.result.Tasks, p.describePendingTask(s, number, sl.Cause, pendingReason))
 	case sl.Phase != store.PhaseFinished:
-		addItem(p, &p.result.Tasks, describePendingTask(s, number, sl.Cause, p.scheduler.ExplainSlot(s, number)))
+		addItem(p, &p.result.Tasks, p.describePendingTask(s, number, sl.Cause, p.scheduler.ExplainSlot(s, number)))
 	}
 	if sl.PredecessorID != 0 && sl.Phase != store.PhaseAwaitingExit {
 		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.PredecessorID)))

@@ -33,7 +33,7 @@ func (sc *Scheduler) ExplainPending(s *store.Service) string {
 	if _, vacant := s.FindFirstSlot(store.PhaseVacant); vacant != nil {
 		return sc.explainUnschedulable(s.GetSlotRevision(vacant))
 	}
-	return sc.explainUnschedulable(s.GetNewSlotRevision())
+	return sc.explainUnschedulable(s.GetNewSlotRevision(sc.store))
 }
 
 // explainUnschedulable says why a task of r fits on no worker.
@@ -82,7 +82,7 @@ func (sc *Scheduler) ExplainBlocked(s *store.Service) string {
 	if !s.Blocked {
 		return ""
 	}
-	return sc.explainUnschedulable(s.GetNewSlotRevision())
+	return sc.explainUnschedulable(s.GetNewSlotRevision(sc.store))
 }
 
 // explainUnplaced says why a slot that depends on one worker has no task.

@@ -117,12 +117,12 @@ func (s *Service) GetSlotRevision(sl *Slot) *ParsedRevision {
 
 // GetNewSlotRevision returns the revision of the next slot that the service adds. While an update is paused or has
 // slots left to visit, that is the stable revision, except for the replicas that the update itself asked for.
-func (s *Service) GetNewSlotRevision() *ParsedRevision {
+func (s *Service) GetNewSlotRevision(st *Store) *ParsedRevision {
 	r, stable := &s.Rollout, s.Config.GetStableRevision()
 	if r.IsPaused() && stable == nil {
 		// No revision has succeeded, but one that still runs is a better choice than one that has failed.
 		for _, earlier := range s.Config.Retained {
-			if position := s.FindTemplateUse(earlier.Template); position >= 0 && s.Uses[position].running > 0 {
+			if _, running := st.CountTasksOf(s, earlier); running > 0 {
 				return earlier
 			}
 		}

@@ -32,7 +32,8 @@ def check_fault(cluster):
         cluster.start_manager(name)
     cluster.wait_for_managers(*cluster.managers)
     cluster.start_worker("w1")
-    cluster.raise_feature_level()
+    # The present command line refuses this raise.
+    assert wait_until(lambda: cluster.run_cli("feature-level", 3, check=False, binary=cluster.old_binary).returncode == 0, 15), "cannot raise the feature level"
     print(cluster.run_cli("service", "ls").stdout)
     cluster.run_cli("secret", "update", "--detach", "password", "-", standard_input="new")
     time.sleep(15)

@@ -151,7 +151,12 @@ func applyImageOptionsToStack(
 			// As in Swarm, a service keeps its credentials through deploys that name none.
 			for _, reference := range currentSpecs[spec.Name].GetTask().GetSecrets() {
 				if reference.RegistryCredentials {
-					spec.Task.Secrets = append(spec.Task.Secrets, &api.SecretReference{Name: reference.Name, RegistryCredentials: true})
+					inherited := &api.SecretReference{Name: reference.Name, RegistryCredentials: true}
+					if current.Cluster.GetFeatureLevel() >= 4 {
+						// After a rollback, this is not the newest version.
+						inherited.Version = reference.Version
+					}
+					spec.Task.Secrets = append(spec.Task.Secrets, inherited)
 				}
 			}
 			group.Go(func() (err error) {

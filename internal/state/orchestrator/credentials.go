@@ -1,0 +1,56 @@
+package orchestrator
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// setSecretVersion returns a copy of current whose references to the secret name have the given version.
+func setSecretVersion(current *api.ServiceSpec, name string, version uint64, digest []byte) *api.ServiceSpec {
+	next := current.CloneVT()
+	for _, secret := range next.GetTask().GetSecrets() {
+		if secret.GetName() == name {
+			secret.Version, secret.Digest = version, digest
+		}
+	}
+	return next
+}
+
+// rollEarlierCredentials gives a new version of registry credentials to the fallback and the retained revisions of s, whose tasks
+// may yet have to pull. It returns the cost of the changed specs.
+func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, version uint64, digest []byte, cause *api.Cause) (cost int) {
+	// Credentials that come with an update may be those of another registry, so its rollback undoes them.
+	if o.store.IsBelowLevel4() || bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId) {
+		return 0
+	}
+	rollSpec := func(earlier *api.ServiceSpec) (_ *api.ServiceSpec, isChanged bool) {
+		rolled := setSecretVersion(earlier, name, version, digest)
+		if rolled.EqualVT(earlier) || store.ReplacesTasks(earlier, rolled) {
+			return earlier, false
+		}
+		cost += measureRevisionCost(rolled)
+		return rolled, true
+	}
+	next := *s.Config
+	if rolled, isChanged := rollSpec(next.Fallback.GetSpec()); isChanged {
+		next.Fallback = next.Fallback.CloneVT()
+		next.Fallback.Spec = rolled
+	}
+	next.Retained = slices.Clone(next.Retained)
+	for index, r := range next.Retained {
+		if rolled, isChanged := rollSpec(r.Spec); isChanged {
+			next.Retained[index] = store.ParseRevision(s.ID, &api.Revision{Revision: r.Number, Spec: rolled})
+		}
+	}
+	if cost > 0 {
+		s = o.store.EditService(s.GetIndex())
+		o.store.SetConfig(s, &next)
+		o.store.UpdateFootprint(s, false)
+		retryUnplacedSlots(o.store, s)
+		o.work.scheduleService(s, cause)
+	}
+	return cost
+}
