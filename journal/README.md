@@ -248,10 +248,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed.
 - [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): A pinned task loses its reservation in the restart delay.
 - [task-25-worker-without-lease](task-25-worker-without-lease.md): a worker without a lease gets tasks while a manager is down (open).
-- [task-26-false-causes](task-26-false-causes.md): the task history named a false cause.
+- [task-26-false-causes](task-26-false-causes.md): the task history named a false cause (partly fixed).
 - [task-27-hung-disk-hides-exit](task-27-hung-disk-hides-exit.md): a hung disk of a process worker hid a task's exit.
-- [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks drops the fallback (open).
-- [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials do not reach retained revisions (open).
+- [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks dropped the fallback.
+- [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials did not reach retained revisions.
 - [task-30-backup-service-stays-behind](task-30-backup-service-stays-behind.md): a backup service stays with its copy when its database is moved.
 - [task-31-down-worker-blocks-shared-volume](task-31-down-worker-blocks-shared-volume.md): a down worker of a global service blocks new writers of its shared volume.
 - [task-32-volume-exchange-deadlock](task-32-volume-exchange-deadlock.md): two services that exchange their volumes deadlock.
@@ -317,10 +317,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-5-unconfigured-interface](tool-5-unconfigured-interface.md): an agent's crash leaves a container without a network.
 - [tool-6-two-unreadable-secrets](tool-6-two-unreadable-secrets.md): the procedure for a new recovery key took a service down.
 - [tool-7-unreadable-secret](tool-7-unreadable-secret.md): `stack deploy` called an unreadable secret unchanged.
-- [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed.
-- [tool-9-restored-task-ids](tool-9-restored-task-ids.md): two restores of one backup used the same task IDs.
+- [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed (partly fixed).
+- [tool-9-restored-task-ids](tool-9-restored-task-ids.md): two restores of one backup used the same task IDs (partly fixed).
 - [tool-10-keys-bound-last](tool-10-keys-bound-last.md): a failed `manager init` can be repeated.
-- [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fires for a global service that is down (open).
+- [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fired for a global service that was down (partly fixed).
 - [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
 - [tool-13-interrupted-join](tool-13-interrupted-join.md): an interrupted join lost the enrolment.
 - [tool-14-downgrade-after-drain](tool-14-downgrade-after-drain.md): a drained worker that returns to 0.2.0 starts no container.
@@ -330,7 +330,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.
 - [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage failed before a new epoch had a certificate.
 - [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0.
-- [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` does not resume (open).
+- [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` did not resume.
 - [tool-22-silent-refusal-of-succession](tool-22-silent-refusal-of-succession.md): workers refused a succession without a message.
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
