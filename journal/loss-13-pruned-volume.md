@@ -27,5 +27,5 @@ return to 0.3.0 until level 4 is active. Heartbeat replies now carry the level, 
 `docker volume rm` can report a volume as in use for 5 minutes after a crash.
 
 **What remains:** The engine cannot add an option to an existing volume. Creating it again around its data would need writes in the engine's own directory,
-where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, and those created by hand, but the task does not start
+where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, those created by hand or as disposable, but the task does not start
 empty. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.

@@ -15,6 +15,12 @@ them. A volume stays in the spec even if a later image lacks its path.
 **Cost:** Such a replica is pinned: it blocks a drain, waits for a worker that is down and updates stop-first, until the path is declared disposable. Its
 volume outlasts the service. Each new image costs the client one pull of its manifest and configuration.
 
-**What remains:** A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
+**Second fix:** Where no such volume exists, the agent no longer removes the anonymous one with the container, unless it is empty. It labels the volume and logs
+its name. A restart loop would fill the disk, so from the fourth volume of a slot only runs of 10 minutes or more keep theirs. Giving the volume to the next
+task was rejected: nothing pins the slot, so old data could return after two moves, and a job would find the files of its last run.
+`TestDockerKeepsTheDataAtAVolumePathOfTheImage` shows it on a real engine. The kept volumes use disk space until someone prunes them.
+
+**What remains:** The next task still starts empty, also after a client of 0.3.0 has deployed the stack again, which drops the generated mount.
+A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
 slot. An existing service gets its volume with its next image, because adding a mount replaces the task, and would itself lose the data.
 `TestVolumesOfAnUnresolvedImageAreProtected` is expected to fail.

@@ -22,9 +22,6 @@ import (
 // optionalReadTimeout bounds the wait for a registry that a deploy by digest must not depend on.
 const optionalReadTimeout = 3 * time.Second
 
-// temporaryDirectories hold nothing that a program may expect to find again. Many images of stateless servers declare one.
-var temporaryDirectories = []string{"/tmp/", "/var/tmp/", "/run/", "/var/run/", "/var/cache/"}
-
 // ErrAmbiguousVolume matches the refusal of a deploy that does not say whether a generated volume's data is still needed.
 var ErrAmbiguousVolume = errors.New("ambiguous volume")
 
@@ -58,8 +55,7 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 		return nil, err
 	}
 	for _, target := range targets {
-		isTemporary := slices.ContainsFunc(temporaryDirectories, func(directory string) bool { return strings.HasPrefix(target+"/", directory) })
-		if !isTemporary && addVolume(service, target) {
+		if !api.IsTemporaryPath(target) && addVolume(service, target) {
 			notices = append(notices, fmt.Sprintf("each replica keeps %q in the volume %s, and stays on its worker; "+
 				"if that data may be lost, mount the path with the scope disposable", target, formatVolumeName(service.Name, target)))
 		}

@@ -1,9 +1,11 @@
 package driver_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/moby/client"
 	"github.com/moby/moby/client/pkg/versions"
 	"github.com/samber/lo"
@@ -67,4 +69,31 @@ func TestDockerPruneKeepsAVolumeOfAnEarlierRelease(t *testing.T) {
 	f.pruneVolumes()
 	_, err := shared.engine.VolumeInspect(t.Context(), name, client.VolumeInspectOptions{})
 	knownissue.ExpectFailure(t, "LOSS-13", err)
+}
+
+func TestDockerKeepsTheDataAtAVolumePathOfTheImage(t *testing.T) {
+	f := newDockerFixture(t)
+	image := lo.Must(shared.registry.PushProgram("volumes:1", v1.Config{Volumes: map[string]struct{}{"/data/": {}, "/empty": {}, "/tmp": {}, "/cache": {}}}))
+	f.pruneVolumes()
+	initialCount := len(lo.Must(shared.engine.VolumeList(t.Context(), client.VolumeListOptions{})).Items)
+	for taskID := uint64(1); taskID <= 4; taskID++ {
+		spec := f.createSpec("write=/data/file", "write=/tmp/file", "write=/cache/file")
+		spec.Image, spec.Container = image, &api.ContainerSpec{Mounts: []*api.Mount{{Target: "/cache", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE}}}
+		f.launchTask(taskID, spec)
+		f.expectExit(taskID, 0, "")
+		f.Remove(taskID)
+		// Prepare waits for the removal of the container with that ID.
+		require.NoError(t, f.Prepare(t.Context(), createTask(taskID, f.createSpec("wait"))))
+	}
+	volumes := lo.Must(shared.engine.VolumeList(t.Context(), client.VolumeListOptions{})).Items
+	var kept []string
+	for _, volume := range volumes {
+		if target := volume.Labels["quorate.target"]; target != "" {
+			kept = append(kept, volume.Labels["quorate.task"]+target)
+			require.Contains(t, string(lo.Must(os.ReadFile(filepath.Join(volume.Mountpoint, "file")))), "written")
+		}
+	}
+	// The fourth short run counts as a restart loop.
+	require.ElementsMatch(t, []string{"1/data", "2/data", "3/data"}, kept)
+	require.Len(t, volumes, initialCount+len(kept))
 }

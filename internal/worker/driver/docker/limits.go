@@ -9,6 +9,10 @@ const (
 	slowRequestTimeout = 5 * time.Second
 	// volumeRetentionPeriod is the longest time for which an exited container stays to keep its volumes in use.
 	volumeRetentionPeriod = 5 * time.Minute
+	// The image volume of a task that ran for less than shortRunDuration is kept only while its slot has left fewer than
+	// maxRestartLoopVolumes.
+	shortRunDuration      = 10 * time.Minute
+	maxRestartLoopVolumes = 3
 	// retryInterval is the time between requests to an engine that is unavailable.
 	retryInterval = 250 * time.Millisecond
 	// defaultEngineTimeout is that of Config.EngineTimeout.

@@ -120,6 +120,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			return err
 		}
 	}
+	labelImageVolumes(&t.record, image, options.HostConfig)
 	encodedRecord, err := json.Marshal(&t.record)
 	if err != nil {
 		return err

@@ -154,7 +154,7 @@ func (d *Driver) Remove(taskID uint64) {
 	}
 }
 
-// removeTask saves the container's output, and removes it with its anonymous volumes. If Close interrupts that, the next
+// removeTask saves the container's output, and calls removeContainer. If Close interrupts that, the next
 // Open finds the container again.
 func (d *Driver) removeTask(t *task) {
 	delete(d.tasks, t.ID)
@@ -181,9 +181,7 @@ func (d *Driver) removeTask(t *task) {
 					d.config.Logger.Error("cannot save the output of a task", "task", t.ID, "error", err)
 				}
 			}
-			// Force covers a start that the engine completed after the driver that requested it had crashed.
-			_, err = d.getEngine().ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: true, Force: true})
-			return ignoreNotFound(err)
+			return d.removeContainer(ctx, t, hasOutput)
 		})
 		if d.ctx.Err() == nil {
 			d.removeFailure(t)

@@ -1,0 +1,136 @@
+package docker
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/moby/moby/api/types/container"
+	"github.com/moby/moby/api/types/mount"
+	"github.com/moby/moby/client"
+
+	"github.com/quorate/quorate/api"
+)
+
+// An image volume is the anonymous volume at a VOLUME path of the image that the spec does not mount. Nobody has declared
+// its data disposable, so it stays on the worker after its container.
+
+// Besides serviceLabel and taskLabel, an image volume has the slot of its task and its path as labels.
+const slotLabel, targetLabel = "quorate.slot", "quorate.target"
+
+// labelImageVolumes adds the mounts that the engine would add to host, with labels.
+func labelImageVolumes(r *record, image *localImage, host *container.HostConfig) {
+	for _, target := range slices.Sorted(maps.Keys(image.config.Volumes)) {
+		if target = path.Clean(target); path.IsAbs(target) && !api.IsTemporaryPath(target) && findMount(host, target) == nil {
+			host.Mounts = append(host.Mounts, mount.Mount{Type: mount.TypeVolume, Target: target, VolumeOptions: &mount.VolumeOptions{
+				Labels: map[string]string{
+					serviceLabel: r.Service, slotLabel: strconv.FormatUint(uint64(r.Slot), 10), taskLabel: strconv.FormatUint(r.ID, 10), targetLabel: target,
+				},
+			}})
+		}
+	}
+}
+
+func findMount(host *container.HostConfig, target string) *mount.Mount {
+	for index := range host.Mounts {
+		if path.Clean(host.Mounts[index].Target) == path.Clean(target) {
+			return &host.Mounts[index]
+		}
+	}
+	return nil
+}
+
+// removeContainer removes the container of t with its anonymous volumes, except the image volumes that hold data.
+func (d *Driver) removeContainer(ctx context.Context, t *task, hasRun bool) (err error) {
+	var kept, unneeded []container.MountPoint
+	if hasRun {
+		if kept, unneeded, err = d.partitionAnonymousVolumes(ctx, t); err != nil {
+			return err
+		}
+	}
+	// Force covers a start that the engine completed after the driver that requested it had crashed.
+	_, err = d.getEngine().ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: len(kept) == 0, Force: true})
+	if err != nil {
+		return ignoreNotFound(err)
+	}
+	for _, point := range kept {
+		d.config.Logger.Warn("keeping the data at a VOLUME path without a mount, which no later task uses; recover it, or remove it with `docker volume rm`",
+			"service", t.Service, "task", t.ID, "path", point.Destination, "volume", point.Name)
+	}
+	for _, point := range unneeded {
+		if _, err := d.getEngine().VolumeRemove(ctx, point.Name, client.VolumeRemoveOptions{}); ignoreNotFound(err) != nil {
+			d.config.Logger.Warn("cannot remove an anonymous volume", "task", t.ID, "volume", point.Name, "error", err)
+		}
+	}
+	return nil
+}
+
+func (d *Driver) partitionAnonymousVolumes(ctx context.Context, t *task) (kept, unneeded []container.MountPoint, _ error) {
+	inspected, err := d.getEngine().ContainerInspect(ctx, t.containerID, client.ContainerInspectOptions{})
+	if err != nil {
+		return nil, nil, ignoreNotFound(err)
+	}
+	for _, point := range inspected.Container.Mounts {
+		requested := findMount(inspected.Container.HostConfig, point.Destination)
+		if point.Type != mount.TypeVolume || requested != nil && requested.Source != "" {
+			continue
+		}
+		var labels map[string]string
+		if requested != nil && requested.VolumeOptions != nil {
+			labels = requested.VolumeOptions.Labels
+		}
+		// Releases up to 0.3.0 requested no mount for an image volume.
+		isImageVolume := labels[targetLabel] != "" || requested == nil && !api.IsTemporaryPath(point.Destination)
+		if isImageVolume && !isEmptyDirectory(point.Source) && !d.isOfRestartLoop(ctx, inspected.Container.State, labels) {
+			kept = append(kept, point)
+		} else {
+			unneeded = append(unneeded, point)
+		}
+	}
+	return kept, unneeded, nil
+}
+
+// isEmptyDirectory is false if the agent cannot read directory.
+func isEmptyDirectory(directory string) bool {
+	file, err := os.Open(directory)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, err = file.Readdirnames(1)
+	return errors.Is(err, io.EOF)
+}
+
+// isOfRestartLoop reports whether the image volume with labels is that of a short run, in a slot that has already left
+// maxRestartLoopVolumes at that path. Keeping those would fill the disk. It is false after any error.
+func (d *Driver) isOfRestartLoop(ctx context.Context, state *container.State, labels map[string]string) bool {
+	startedAt, startErr := time.Parse(time.RFC3339Nano, state.StartedAt)
+	finishedAt, finishErr := time.Parse(time.RFC3339Nano, state.FinishedAt)
+	if len(labels) == 0 || startErr != nil || finishErr != nil || finishedAt.Before(startedAt) || finishedAt.Sub(startedAt) >= shortRunDuration {
+		return false
+	}
+	filters := client.Filters{}
+	for _, key := range []string{serviceLabel, slotLabel, targetLabel} {
+		filters.Add("label", key+"="+labels[key])
+	}
+	listed, err := d.getEngine().VolumeList(ctx, client.VolumeListOptions{Filters: filters})
+	earlierCount := 0
+	for _, other := range listed.Items {
+		if getTaskID(other.Labels) < getTaskID(labels) {
+			earlierCount++
+		}
+	}
+	return err == nil && earlierCount >= maxRestartLoopVolumes
+}
+
+// getTaskID returns 0 if labels has no valid taskLabel.
+func getTaskID(labels map[string]string) uint64 {
+	taskID, _ := strconv.ParseUint(labels[taskLabel], 10, 64)
+	return taskID
+}
