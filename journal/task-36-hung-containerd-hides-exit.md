@@ -6,10 +6,12 @@
 
 **Cause:** The driver checked a container's process only after pings had failed, and the engine still responded to them.
 
-**Fix:** The driver checks the main process every 10 s during its wait. If that has been gone for 30 s and the engine still says that the container runs,
+**Fix:** The driver checks the main process every second during its wait. If that has been gone for 30 s and the engine still says that the container runs,
 the task has failed. The inspection comes first, so that a job keeps its exit code if the engine is only slow to clean up.
 
-**Test:** `TestHungRuntimeDoesNotHideAnExit`.
+**Second fix:** An independent tester of containers (a model) showed that the worker stayed `ready`, and kept new tasks. Every 10 s the driver now asks the engine for its
+version, which includes that of containerd. A timeout counts as a failed ping.
 
-**Cost and limits:** Two reads in `/proc` for each container every 10 s. A job that completes during such a hang counts as failed. The worker stays
-`ready`, so the replacement may be placed on it.
+**Test:** `TestHungRuntimeDoesNotHideAnExit` and `TestHungRuntimeCountsAsAMissingEngine`.
+
+**Cost and limits:** Two reads in `/proc` for each container every second. A job that completes during such a hang counts as failed.

@@ -51,6 +51,8 @@ type Config struct {
 	// procDirectory is /proc.
 	procDirectory string
 	lacksRouter   bool
+	// runtimeCheckTimeout, unless 0, replaces the constant in a test.
+	runtimeCheckTimeout time.Duration
 }
 
 // Driver implements driver.Driver.
@@ -76,8 +78,8 @@ type Driver struct {
 	cancel              context.CancelFunc
 	background          sync.WaitGroup
 	creations, removals *semaphore.Weighted
-	// monitorEngine sets lacksEngine after a third of Config.EngineTimeout, and ends engineContext after all of it.
-	lacksEngine   atomic.Bool
+	// monitorEngine sets startHold after a third of Config.EngineTimeout, and ends engineContext after all of it.
+	startHold     driver.StartHold
 	engineContext atomic.Pointer[context.Context]
 	problem       atomic.Pointer[api.WorkerProblem]
 
@@ -193,7 +195,7 @@ func (d *Driver) runInBackground(work func()) {
 
 // GetTraits implements driver.Driver.
 func (d *Driver) GetTraits() driver.Traits {
-	traits := driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.lacksEngine, Problem: &d.problem}
+	traits := driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.startHold.LacksEngine, Problem: &d.problem}
 	if d.router != nil {
 		traits.Tunnel = d.router.GetTunnel()
 	}

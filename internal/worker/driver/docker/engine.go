@@ -35,7 +35,7 @@ func (d *Driver) connectEngine() error {
 
 // monitorEngine measures an outage from its first failed ping, so that a pause of the agent is none.
 func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
-	var firstFailureAt time.Time
+	var firstFailureAt, runtimeCheckedAt time.Time
 	var apiVersion, engineDirectory string
 	for wait.Sleep(d.ctx, pingInterval) == nil {
 		d.clock.measureSetback()
@@ -51,7 +51,12 @@ func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
 			engineDirectory = info.Info.DockerRootDir
 		}
 		d.problem.Store(d.findProblem(engineDirectory))
-		if cancel(); err == nil {
+		if cancel(); err == nil && time.Since(runtimeCheckedAt) >= runtimeCheckInterval {
+			if err = d.checkRuntime(); err == nil {
+				runtimeCheckedAt = time.Now()
+			}
+		}
+		if err == nil {
 			firstFailureAt = time.Time{}
 		} else if firstFailureAt.IsZero() {
 			firstFailureAt = time.Now()
@@ -62,10 +67,20 @@ func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
 			endEngineContext = d.renewEngineContext()
 		}
 		lacksEngine := err != nil && time.Since(firstFailureAt) >= d.config.EngineTimeout/3
-		if !d.lacksEngine.Swap(lacksEngine) && lacksEngine {
+		if !d.startHold.SetLacksEngine(lacksEngine) && lacksEngine {
 			d.config.Logger.Error("the engine does not respond; this worker gets no tasks until it does", "error", err)
 		}
 	}
+}
+
+// checkRuntime fails if containerd hangs. The engine then still responds to pings, but waits for containerd's version.
+func (d *Driver) checkRuntime() error {
+	ctx, cancel := context.WithTimeout(d.ctx, cmp.Or(d.config.runtimeCheckTimeout, runtimeCheckTimeout))
+	defer cancel()
+	if _, err := d.getEngine().ServerVersion(ctx, client.ServerVersionOptions{}); errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("read the version of the engine's runtime: %w", err)
+	}
+	return nil
 }
 
 // renewEngineContext replaces d.engineContext, and returns the function that ends the new one.

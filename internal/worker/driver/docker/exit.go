@@ -99,7 +99,7 @@ func (d *Driver) waitForExit(t *task) {
 	d.saveRecord(t)
 	for {
 		seen, err := d.observeAfterWait(t)
-		if err != nil && t.ctx.Err() == nil && t.pid != 0 && d.hasEngineTimedOut() && !d.mayHaveProcess(t) {
+		if err != nil && t.ctx.Err() == nil && d.disconnectIfExited(t) && d.hasEngineTimedOut() {
 			seen, err = observation{failure: unobservedExitMessage}, nil
 		}
 		if err == nil && !isRunning(seen.state) {
@@ -112,9 +112,19 @@ func (d *Driver) waitForExit(t *task) {
 	}
 }
 
-func (d *Driver) mayHaveProcess(t *task) bool {
-	found, err := d.hasProcess(t, t.pid)
-	return found || err != nil
+// disconnectIfExited reports whether the process with t.pid is known to have exited. Without processes, t gets no more
+// traffic, however long the engine takes to report the exit code.
+func (d *Driver) disconnectIfExited(t *task) bool {
+	if found, err := d.hasProcess(t, t.pid); t.pid == 0 || found || err != nil {
+		return false
+	}
+	if !t.isDisconnected && !d.mayHaveProcesses(t) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		t.isDisconnected = true
+		d.releaseNetwork(t)
+	}
+	return true
 }
 
 // observeAfterWait observes t when it does not run or its wait has ended. It fails once the engine has timed out.
@@ -133,17 +143,17 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 	d.mutex.Unlock()
 	waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
 	// An engine whose runtime hangs still responds, but learns of no exit.
-	const checksPerTimeout = 3
-	for missedCount := 0; missedCount <= checksPerTimeout; {
+	checkInterval := min(pingInterval, d.config.EngineTimeout/3)
+	for exitedFor := time.Duration(0); exitedFor <= d.config.EngineTimeout; {
 		select {
 		case <-waiter.Result:
 			return d.observeContainer(ctx, t)
 		case err := <-waiter.Error:
 			d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
 			return d.observeContainer(ctx, t)
-		case <-time.After(d.config.EngineTimeout / checksPerTimeout):
-			if t.pid != 0 && !d.mayHaveProcess(t) {
-				missedCount++
+		case <-time.After(checkInterval):
+			if d.disconnectIfExited(t) {
+				exitedFor += checkInterval
 			}
 		}
 	}

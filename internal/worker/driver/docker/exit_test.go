@@ -134,10 +134,10 @@ func TestCrashedContainerKeepsItsVolumesInUseUntilItsSuccessorHasThem(t *testing
 	e.waitUntil("the removal of the stopped container", func() bool { return e.getContainer(3) == nil })
 }
 
-func TestHungRuntimeDoesNotHideAnExit(t *testing.T) {
-	t.Parallel()
+// killUnnoticed returns an engine that has not noticed the exit of the process of task 1.
+func killUnnoticed(t *testing.T, engineTimeout time.Duration) *fakeEngine {
 	e := newFakeEngine(t)
-	e.config.EngineTimeout = 300 * time.Millisecond
+	e.config.EngineTimeout = engineTimeout
 	e.restartAgent()
 	c := e.prepareTask(createTask(1))
 	process := e.startProcess(c)
@@ -147,5 +147,30 @@ func TestHungRuntimeDoesNotHideAnExit(t *testing.T) {
 	e.Start(createTask(1))
 	e.waitUntil("the wait", isWaiting.Load)
 	require.NoError(t, process.Kill())
+	return e
+}
+
+func TestDeadTaskIsDisconnectedBeforeItsExitCodeIsKnown(t *testing.T) {
+	t.Parallel()
+	e := killUnnoticed(t, time.Hour)
+	e.waitUntil("the release of the network", func() bool {
+		e.Driver.mutex.Lock()
+		defer e.Driver.mutex.Unlock()
+		return e.tasks[1].isDisconnected
+	})
+	require.False(t, e.getStatus(1).Exited)
+}
+
+func TestHungRuntimeDoesNotHideAnExit(t *testing.T) {
+	t.Parallel()
+	e := killUnnoticed(t, 300*time.Millisecond)
 	require.Equal(t, "the container exited while the engine was unavailable", e.waitForExit(1).Message)
+}
+
+func TestHungRuntimeCountsAsAMissingEngine(t *testing.T) {
+	e := newFakeEngine(t)
+	e.interceptRequests("/version", func(request *http.Request) { <-request.Context().Done() })
+	e.config.runtimeCheckTimeout, e.config.EngineTimeout = 100*time.Millisecond, 3*time.Second
+	e.restartAgent()
+	e.waitUntil("the report of the engine", e.GetTraits().LacksEngine.Load)
 }

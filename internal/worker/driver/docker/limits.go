@@ -13,6 +13,9 @@ const (
 	// maxRestartLoopVolumes.
 	shortRunDuration      = 10 * time.Minute
 	maxRestartLoopVolumes = 3
+	// runtimeCheckInterval is the time between checks of the engine's runtime, and runtimeCheckTimeout bounds each.
+	runtimeCheckInterval = 10 * time.Second
+	runtimeCheckTimeout  = 10 * time.Second
 	// retryInterval is the time between requests to an engine that is unavailable.
 	retryInterval = 250 * time.Millisecond
 	// defaultEngineTimeout is that of Config.EngineTimeout.

@@ -22,6 +22,9 @@ func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 			return err
 		}
 		instance, err := d.waitForEngine(ctx)
+		if err == nil {
+			err = d.startHold.Wait(ctx)
+		}
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,8 @@ import (
 // unreleasedFileName exists in a gate's directory from before the container's start until the gate's release.
 const unreleasedFileName = "unreleased"
 
+var errStartHeld = errors.New("the engine was unavailable, so the managers may have moved the task")
+
 // startResult is the outcome of an attempt to start a container.
 type startResult struct {
 	// err is nil if the task's command runs.
@@ -58,8 +60,8 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	return t.status
 }
 
-// attemptStart also reports whether the start has failed only because the engine has restarted or lost the container,
-// before the task's command could run.
+// attemptStart also reports whether the start has failed only because the engine has restarted, hung or lost the
+// container, before the task's command could run.
 func (d *Driver) attemptStart(t *task) (_ startResult, isRepeatable bool) {
 	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
 	defer cancel()
@@ -79,7 +81,7 @@ func (d *Driver) attemptStart(t *task) (_ startResult, isRepeatable bool) {
 	if result.mayHaveRun && !isInterrupted && ctx.Err() == nil && inspectErr == nil && !isRunning(state) {
 		result.mayHaveRun = d.mayHaveProcesses(t)
 	}
-	return result, !result.mayHaveRun && (isInterrupted || inspectErr == nil && state == nil)
+	return result, !result.mayHaveRun && (isInterrupted || errors.Is(result.err, errStartHeld) || inspectErr == nil && state == nil)
 }
 
 func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
@@ -91,6 +93,9 @@ func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
 		return startResult{err: requestStart(), mayHaveRun: true}
 	}
 	return startBehindGate(ctx, d.getGateDirectory(t), t.command, requestStart, func(ctx context.Context, pid int) error {
+		if d.startHold.IsActive() {
+			return errStartHeld
+		}
 		return d.router.ConnectTask(ctx, t.ID, t.command.routerVersion, pid)
 	})
 }

@@ -26,6 +26,8 @@ type task struct {
 	command gatedCommand
 	// pid is that of the container's main process, or 0 if the agent has not seen it. waitForExit owns it.
 	pid int
+	// isDisconnected is set by disconnectIfExited. Only waitForExit writes it.
+	isDisconnected bool
 
 	// hasBeenStarted is set before the engine is asked to start the container.
 	hasBeenStarted, isStopping bool

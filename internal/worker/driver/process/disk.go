@@ -14,7 +14,7 @@ import (
 func (d *Driver) monitorDisk(ctx context.Context) {
 	for wait.Sleep(ctx, diskCheckInterval) == nil {
 		d.recordDelayedExits()
-		d.isDiskBlocked.Store(d.writes.blockedCount.Load() > 0)
+		d.startHold.SetLacksEngine(d.writes.blockedCount.Load() > 0)
 		if d.ledger.hasFailed.Load() {
 			// Without new tasks, nothing else would show that the disk has recovered. No task has the ID 0.
 			d.saveEntry(&entry{Removed: true})
@@ -42,7 +42,7 @@ func (d *Driver) recordDelayedExits() {
 func (d *Driver) findProblem() *api.WorkerProblem {
 	var problem *api.WorkerProblem
 	switch {
-	case d.isDiskBlocked.Load():
+	case d.startHold.LacksEngine.Load():
 		problem = &api.WorkerProblem{BlocksStandIns: true, Message: "the disk of the data directory blocks writes"}
 	case driver.LacksSpace(d.config.Directory, minFreeDiskBytes, minFreeInodes):
 		problem = &api.WorkerProblem{BlocksStandIns: true, Message: "the disk of the data directory is full"}

@@ -48,10 +48,10 @@ type Driver struct {
 	logs   *logstore.Store
 	// background counts the goroutines that start and probe tasks, trim logs and watch adopted processes.
 	background sync.WaitGroup
-	// stopDiskMonitor ends the goroutine that sets problem and isDiskBlocked.
+	// stopDiskMonitor ends the goroutine that sets problem and startHold.
 	stopDiskMonitor context.CancelFunc
 	problem         atomic.Pointer[api.WorkerProblem]
-	isDiskBlocked   atomic.Bool
+	startHold       driver.StartHold
 	writes          writeMonitor
 
 	// mutex guards all fields below, and the tasks.
@@ -157,11 +157,11 @@ func (d *Driver) Detach() {
 
 // GetTraits implements driver.Driver.
 func (d *Driver) GetTraits() driver.Traits {
-	return driver.Traits{Problem: &d.problem, LacksEngine: &d.isDiskBlocked}
+	return driver.Traits{Problem: &d.problem, LacksEngine: &d.startHold.LacksEngine}
 }
 
 // Prepare implements driver.Driver. A process needs no preparation.
-func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }
+func (d *Driver) Prepare(ctx context.Context, _ driver.Task) error { return d.startHold.Wait(ctx) }
 
 // Start implements driver.Driver. The task's entry is durable before its process exists, so no crash makes it run twice.
 func (d *Driver) Start(request driver.Task) driver.Status {
@@ -192,13 +192,13 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	var stat procfs.ProcStat
 	var pid int
 	var err error
-	wasBlocked := d.writes.runWrite(func() {
+	d.writes.runWrite(func() {
 		if initial.RunsCommand {
 			d.logs.Claim(request.Identity)
 		}
 		err = d.ledger.writeQueue(true)
 	})
-	if wasBlocked && d.isDiskBlocked.Load() {
+	if d.startHold.IsActive() {
 		// The managers may have moved the task meanwhile, so the agent must check its assignment again.
 		d.mutex.Lock()
 		delete(d.tasks, t.ID)

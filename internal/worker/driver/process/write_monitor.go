@@ -14,14 +14,13 @@ type writeMonitor struct {
 	lateCount, blockedCount atomic.Int32
 }
 
-// runWrite calls write, and reports whether it took blockedWriteTimeout or longer.
-func (m *writeMonitor) runWrite(write func()) (wasBlocked bool) {
+// runWrite calls write, and counts it as blocked after blockedWriteTimeout.
+func (m *writeMonitor) runWrite(write func()) {
 	timer := time.AfterFunc(blockedWriteTimeout, func() { m.blockedCount.Add(1) })
 	write()
-	if wasBlocked = !timer.Stop(); wasBlocked {
+	if !timer.Stop() {
 		m.blockedCount.Add(-1)
 	}
-	return wasBlocked
 }
 
 // runOptionalWrite starts write, and waits for it at most optionalWriteTimeout, or not at all while an earlier one is late.
