@@ -261,6 +261,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-36-hung-containerd-hides-exit](task-36-hung-containerd-hides-exit.md): a hung containerd hid a container's exit.
 - [task-37-exchange-with-replicas](task-37-exchange-with-replicas.md): an exchange of volumes stalls with several replicas each.
 - [task-38-global-slot-reservation](task-38-global-slot-reservation.md): a global or renamed database loses its memory to a pending replica (open).
+- [task-39-moved-task-starts-after-recovery](task-39-moved-task-starts-after-recovery.md): a job ran twice after its worker's disk was frozen.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
@@ -283,6 +284,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-20-vxlan-on-one-machine](net-20-vxlan-on-one-machine.md): VXLAN between two workers of one machine carries no traffic (open).
 - [net-21-runtime-copy-after-downgrade](net-21-runtime-copy-after-downgrade.md): the runtime copy of the endpoints outlives a downgrade.
 - [net-22-ttl-during-upgrade](net-22-ttl-during-upgrade.md): a TTL in the range of the tags is refused during an upgrade.
+- [net-24-dead-task-keeps-traffic](net-24-dead-task-keeps-traffic.md): the dead tasks of a stopped engine got traffic for 30 s.
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
