@@ -359,9 +359,6 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (open).
 - [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
 - [test-8-forger-equivocates](test-8-forger-equivocates.md): the takeover test's attacker equivocated by accident.
-- [HALT-25-shared-volumes-delay-restarts](HALT-25-shared-volumes-delay-restarts.md): Services that share volumes delay other restarts (open).
-- [LOSS-32-raise-omits-drained-global-volume](LOSS-32-raise-omits-drained-global-volume.md): The raise omits a global service's volume on a drained worker (open).
-- [LOSS-33-raise-leaves-stopped-volume-unconfirmed](LOSS-33-raise-leaves-stopped-volume-unconfirmed.md): The raise leaves a stopped service's volume unconfirmed (open).
 - [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
 - [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
 - [client-targets-of-removed-service](client-targets-of-removed-service.md): Prometheus kept the targets of a removed service.
