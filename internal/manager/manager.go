@@ -192,7 +192,7 @@ func (m *Manager) createComponents() {
 	})
 	m.backfiller = backfill.New(backfill.Config{
 		Replica: m.replica, States: m.states, Archive: m.archive, Network: m.config.Network, Logger: m.config.Logger,
-		Throttling: m.throttling,
+		CheckReady: m.CheckReady, Throttling: m.throttling,
 	})
 }
 

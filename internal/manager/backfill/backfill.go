@@ -30,6 +30,8 @@ type Config struct {
 	Archive *archive.Archive
 	Network transport.Network
 	Logger  *slog.Logger
+	// CheckReady returns nil only if the latest state is current.
+	CheckReady func() error
 	// Throttling is optional. It names the peers that exceed their shares.
 	Throttling *fairshare.Monitor
 }
@@ -67,16 +69,16 @@ func New(config Config) *Backfiller {
 }
 
 // CountMissingSegments returns how many segments the archive lacks, cannot read, or has not verified since the start.
-// It is at least 1 while that is unknown.
+// It is at least 1 while that is unknown, which it is until the manager has caught up.
 func (b *Backfiller) CountMissingSegments() int64 {
 	// The verifier removes a damaged file before it lowers unverifiedCount, so this order misses none.
-	unverifiedCount, committed := b.unverifiedCount.Load(), b.config.States.GetLatest()
+	readyError, unverifiedCount, committed := b.config.CheckReady(), b.unverifiedCount.Load(), b.config.States.GetLatest()
 	if committed == nil {
 		return 1
 	}
 	missing, err := b.config.Archive.ListMissing(committed.State.ListSegments())
-	if err != nil {
-		return max(unverifiedCount, 1)
+	if err != nil || readyError != nil {
+		return max(unverifiedCount+int64(len(missing)), 1)
 	}
 	return unverifiedCount + int64(len(missing))
 }

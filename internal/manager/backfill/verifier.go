@@ -11,7 +11,7 @@ import (
 
 // runVerifier finds damage in the segments that no query reads, while the peers still have copies.
 func (b *Backfiller) runVerifier(ctx context.Context) {
-	if wait.Until(ctx, archiveRetryDelay, func() bool { return b.config.States.GetLatest() != nil }) != nil {
+	if wait.Until(ctx, archiveRetryDelay, func() bool { return b.config.CheckReady() == nil && b.config.States.GetLatest() != nil }) != nil {
 		return
 	}
 	b.config.Archive.Missing.Notify()

@@ -1,10 +1,12 @@
 package backfill
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,7 +40,7 @@ func TestDamagedSegmentThatNobodyReadsCountsAsMissing(t *testing.T) {
 			content[(offset+len(content))%len(content)] ^= 1
 			require.NoError(t, os.WriteFile(path, content, 0o600))
 		}
-		b := New(Config{States: statestore.New(), Archive: archive.New(directory), Logger: slog.New(slog.DiscardHandler)})
+		b := New(Config{CheckReady: func() error { return nil }, States: statestore.New(), Archive: archive.New(directory), Logger: slog.New(slog.DiscardHandler)})
 		require.Positive(t, b.CountMissingSegments(), "without a state")
 		b.config.States.Publish(&statestore.Committed{State: chain.State})
 		require.Positive(t, b.CountMissingSegments(), "before the verification")
@@ -52,5 +54,25 @@ func TestDamagedSegmentThatNobodyReadsCountsAsMissing(t *testing.T) {
 		flipByte(paths[2], -10)
 		time.Sleep(verificationInterval + time.Minute)
 		require.EqualValues(t, 3, b.CountMissingSegments(), "damage after the start")
+	})
+}
+
+func TestSegmentsCountAsMissingUntilTheManagerHasCaughtUp(t *testing.T) {
+	chain, directory := managertest.NewChain(t), t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		var isReady atomic.Bool
+		b := New(Config{States: statestore.New(), Archive: archive.New(directory), CheckReady: func() error {
+			if !isReady.Load() {
+				return errors.New("the manager is catching up")
+			}
+			return nil
+		}})
+		b.config.States.Publish(&statestore.Committed{State: chain.State})
+		go b.runVerifier(t.Context())
+		for _, expected := range []int64{1, 0, 1} {
+			isReady.Store(expected == 0)
+			time.Sleep(time.Minute)
+			require.Equal(t, expected, b.CountMissingSegments())
+		}
 	})
 }
