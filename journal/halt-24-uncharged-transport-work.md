@@ -1,4 +1,4 @@
-# HALT-24: some work of the transport is charged to nobody (open)
+# HALT-24: some work of the transport is charged to nobody (partly fixed)
 
 Found by a reviewer of the code (a model) and an independent tester of the core (a model).
 
@@ -9,6 +9,9 @@ Found by a reviewer of the code (a model) and an independent tester of the core 
 **Cause.** `crypto/tls` handles key updates without reporting them: 4.5 MB of them cost 1.2 s of CPU time. The 1.5 GiB of resident memory during 160
 uploads was not traced.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The socket counts its input, and each read of TLS subtracts the data and one record's overhead. A stream ends once 20 KiB are left over, which is
+about 750 key updates. No release sends any.
 
-**Test.** No script shows it: each was measured once, and no script was written.
+**Test.** `TestManyKeyUpdatesEndTheStream`.
+
+**What remains.** The memory was not measured again, and has no test. The transport admits 1 GiB of messages from all clients, which 160 such uploads nearly fill.

@@ -205,7 +205,7 @@ func (w *wire) applyControl(body []byte) error {
 		w.laneReader = w.expectLanes(laneToken(body))
 	case len(body) == 0 && isOnLanes:
 		w.laneReader.cancel(ErrClosed)
-		w.source, w.laneReader = w.connection, nil
+		w.source, w.laneReader = recordReader{w.connection}, nil
 	case len(body) == 0 && w.laneReader != nil:
 		w.source = w.laneReader
 	default:

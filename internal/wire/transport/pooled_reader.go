@@ -14,7 +14,7 @@ var errNoInput error = syscall.EAGAIN
 // pooledReader reads a TLS connection without an allocation on the calling goroutine, if the record fits in input.
 // That goroutine only waits for the socket. TLS, which allocates in each read, runs as a coroutine job.
 type pooledReader struct {
-	connection *tls.Conn
+	connection recordReader
 	socket     *socket
 	input      [prefetchBytes]byte
 
@@ -26,10 +26,10 @@ type pooledReader struct {
 }
 
 func newPooledReader(connection *tls.Conn, raw *socket) *pooledReader {
-	r := &pooledReader{connection: connection, socket: raw}
+	r := &pooledReader{connection: recordReader{connection}, socket: raw}
 	r.decrypt = func() {
 		raw.isNonBlocking = true
-		r.count, r.err = connection.Read(r.output)
+		r.count, r.err = r.connection.Read(r.output)
 		raw.isNonBlocking, r.output = false, nil
 	}
 	return r

@@ -30,6 +30,8 @@ type socket struct {
 	// While isHandshaking is set, Read returns at most maxHandshakeBytes in total, which handshakeBytes counts.
 	isHandshaking  bool
 	handshakeBytes int
+	// unmatchedBytes is the input since the handshake for which a recordReader has got no data.
+	unmatchedBytes int
 	// backlog, if set, takes all writes.
 	backlog *writeBacklog
 }
@@ -95,6 +97,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		}
 		buffer = buffer[:min(len(buffer), maxHandshakeBytes-s.handshakeBytes)]
 	}
+	if s.unmatchedBytes > maxUnmatchedBytes {
+		return 0, errRecordsWithoutData
+	}
 	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
 		return 0, err
 	}
@@ -105,6 +110,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
 	if s.isHandshaking {
 		s.handshakeBytes += count
+	} else {
+		s.unmatchedBytes += count
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) && !s.interrupted.Load() {
 		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)

@@ -42,7 +42,7 @@ type wire struct {
 }
 
 func newWire(connection *tls.Conn, budget *streamBudget) *wire {
-	return &wire{connection: connection, source: connection, socket: connection.NetConn().(*socket), budget: budget}
+	return &wire{connection: connection, source: recordReader{connection}, socket: connection.NetConn().(*socket), budget: budget}
 }
 
 // writeFrames sends whole frames, and takes ownership of the buffer.
@@ -214,7 +214,7 @@ func (w *wire) finishWrites() {
 	w.isDraining = true
 	w.readMutex.Unlock()
 	w.socket.resumeReads()
-	_, _ = io.Copy(io.Discard, w.connection)
+	_, _ = io.Copy(io.Discard, recordReader{w.connection})
 }
 
 // abort closes the connection without blocking. It may be called repeatedly.
