@@ -1,4 +1,4 @@
-# HALT-17: commits stall on very slow or lossy links (open)
+# HALT-17: commits stall on very slow or lossy links (partly fixed)
 
 Found by a developer (a model).
 
@@ -7,8 +7,9 @@ Found by a developer (a model).
 **Effect.** The block is sent again at each timeout, and almost nothing commits.
 
 **Cause.** See [order-pacing.md](order-pacing.md) and [catch-up-under-attack-and-loss.md](catch-up-under-attack-and-loss.md). One commit gap of 3.3 s
-is unexplained. The verification in `internal/manager/admission.go` also runs without `panics.Recover`.
+is unexplained. The verification in `internal/manager/admission.go` also ran without `panics.Recover`.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** A panic in a parallel verification now reaches the stream that caused it (`TestPanicInAParallelChunkReachesTheCaller`). No fix of the stalls was
+attempted.
 
 **Test.** No script shows it: recorded earlier, and not tried again.

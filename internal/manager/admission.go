@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -257,15 +260,21 @@ func (m *Manager) receiveReport(from int, report *statepb.SignedReport) error {
 	return err
 }
 
-// processChunks calls process on disjoint chunks that cover items, concurrently if there are many.
+// processChunks calls process on disjoint chunks that cover items, concurrently if there are many. A panic reaches the caller.
 func processChunks[T any](items []T, process func(chunk []T)) {
 	if len(items) < parallelThreshold {
 		process(items)
 		return
 	}
-	var group sync.WaitGroup
+	var group errgroup.Group
 	for chunk := range slices.Chunk(items, max(parallelThreshold/2, len(items)/runtime.GOMAXPROCS(0)+1)) {
-		group.Go(func() { process(chunk) })
+		group.Go(func() (err error) {
+			defer panics.Recover(&err)
+			process(chunk)
+			return nil
+		})
 	}
-	group.Wait()
+	if err := group.Wait(); err != nil {
+		panic(err)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
@@ -30,4 +32,8 @@ func TestForgedCommandIsFoundAtEveryIndexOfEveryBatchSize(t *testing.T) {
 			command.Signed.Signature = valid
 		}
 	}
+}
+
+func TestPanicInAParallelChunkReachesTheCaller(t *testing.T) {
+	require.Panics(t, func() { processChunks(make([]int, 2*parallelThreshold), func([]int) { panic("bug") }) })
 }
