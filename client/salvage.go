@@ -5,10 +5,15 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
 )
+
+// epochAdoptionDelay is the time for a manager to enter the epoch that the client's greeting has proven, and to be dialed again.
+const epochAdoptionDelay = 3 * time.Second
 
 // SalvageBackup is CreateBackup for a cluster that can no longer commit. The backup has every acknowledged command that
 // a reachable honest manager holds, also if no manager has stored its certificate, and may have commands whose outcome
@@ -23,6 +28,9 @@ func (c *Client) SalvageBackup(ctx context.Context, path string) (info *BackupIn
 func (c *Client) SalvageBranch(ctx context.Context, path, managerName string) (info *BackupInfo, err error) {
 	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) error {
 		base, votes, err := c.collectVotes(ctx, current)
+		if err != nil && current.trust.Current().Epoch() > 1 && wait.Sleep(ctx, epochAdoptionDelay) == nil {
+			base, votes, err = c.collectVotes(ctx, current)
+		}
 		if err != nil {
 			return err
 		}

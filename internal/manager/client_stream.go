@@ -113,6 +113,10 @@ func (m *Manager) authorizeClient(key certificate.PublicKey) error {
 func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) error {
 	status, key := m.replica.GetStatus(), stream.PeerKey()
 	if err := stream.Accept(status.Trust, status.Keys.Signing, func() error { return m.authorizeClient(key) }); err != nil {
+		if reconfiguration := stream.GetReconfiguration(); reconfiguration != nil && m.authorizeSalvage(key) == nil {
+			// The managers that have stored the reconfiguration may all be lost.
+			return errors.Join(err, m.replica.AdoptReconfiguration(reconfiguration))
+		}
 		return err
 	}
 	defer m.resources.clientStreams.Release(key, 1)

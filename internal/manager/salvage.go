@@ -3,6 +3,7 @@ package manager
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -56,4 +57,11 @@ func (s salvager) SalvageState(ctx context.Context, blocks []*api.VotedBlock) (*
 		branches[index] = forkBranch{first.Managers().Managers[block.Voter].Name, listCommandBlocks(salvage.Branches[index])}
 	}
 	return mergeBranches(first, branches)
+}
+
+func (m *Manager) authorizeSalvage(key certificate.PublicKey) error {
+	if m.states.GetLatest() == nil {
+		return errors.New("the manager has no state")
+	}
+	return m.authorizeRequest(key, &clientRequest{ClientRequest: &api.ClientRequest{Backup: &api.BackupRequest{}}})
 }

@@ -62,3 +62,13 @@ func (r *Replica) SalvageBlocks(ctx context.Context, blocks []*api.VotedBlock) (
 		}
 	}
 }
+
+// AdoptReconfiguration verifies reconfiguration, and enters the epoch that it begins, as if a peer had shown it.
+func (r *Replica) AdoptReconfiguration(reconfiguration *api.Reconfiguration) error {
+	trust := r.GetStatus().Trust
+	extended, err := trust.Extend(reconfiguration)
+	if current := r.mesh.Load(); err == nil && extended != trust && current != nil {
+		current.loop.postCall(func() { current.loop.node.ExtendTrust(extended) })
+	}
+	return err
+}

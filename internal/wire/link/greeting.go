@@ -105,6 +105,10 @@ func dialManager(
 	if err != nil {
 		return nil, err
 	}
+	if chain := sent.trust.ListReconfigurationsSince(max(sent.trust.Current().Epoch()-1, 1)); channel == transport.ChannelClient &&
+		len(chain) > 0 && chain[0].SizeVT() <= maxHelloReconfigurationBytes {
+		sent.lastReconfiguration = chain[0]
+	}
 	if err := sent.greetManager(ctx, stream, func(*streampb.Welcome) error {
 		if peerKey := stream.PeerKey(); !bytes.Equal(peerKey[:], manager.SigningKey) {
 			return fmt.Errorf("the server has key %s, which is not this manager's key in epoch %d of cluster %s",
@@ -120,8 +124,9 @@ func dialManager(
 
 // greeting is what a dialer says in streampb.Hello.
 type greeting struct {
-	trust             *certificate.Trust
-	supportsRebinding bool
+	trust               *certificate.Trust
+	supportsRebinding   bool
+	lastReconfiguration *api.Reconfiguration
 }
 
 // checkReconfigurations returns a *ReconfigurationError if reconfigurations extend trust, and nil if they add nothing.
@@ -143,6 +148,7 @@ func (g greeting) greetManager(ctx context.Context, stream transport.Stream, che
 	clusterID := g.trust.ClusterID()
 	stream.Send(&streampb.Hello{
 		ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: g.trust.Current().Epoch(), SupportsRebinding: g.supportsRebinding,
+		LastReconfiguration: g.lastReconfiguration,
 	})
 	welcome := &streampb.Welcome{}
 	if err := receiveGreeting(ctx, stream, welcome); err != nil {

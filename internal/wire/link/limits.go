@@ -30,3 +30,6 @@ const (
 	// maxRemoteTextBytes is how much of a peer's text QuoteRemoteText keeps.
 	maxRemoteTextBytes = 256
 )
+
+// maxHelloReconfigurationBytes keeps Hello within the 4 KiB of a first message.
+const maxHelloReconfigurationBytes = 3 << 10

@@ -144,6 +144,11 @@ func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.Private
 	return err
 }
 
+// GetReconfiguration returns the unverified reconfiguration that the dialer has sent to Accept, or nil.
+func (s *ServerStream) GetReconfiguration() *api.Reconfiguration {
+	return s.hello.GetLastReconfiguration()
+}
+
 // EndEpoch ends an accepted stream whose epoch trust has left. It keeps the connection if the dialer can.
 func (s *ServerStream) EndEpoch(trust *certificate.Trust) {
 	if !s.hello.SupportsRebinding {

@@ -31,8 +31,10 @@ type Hello struct {
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The dialer understands EpochEnd, and can keep the connection across a reconfiguration.
 	SupportsRebinding bool `protobuf:"varint,4,opt,name=supports_rebinding,json=supportsRebinding,proto3" json:"supports_rebinding,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From a client: the reconfiguration that began epoch, if it fits in a first message.
+	LastReconfiguration *api.Reconfiguration `protobuf:"bytes,5,opt,name=last_reconfiguration,json=lastReconfiguration,proto3" json:"last_reconfiguration,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -91,6 +93,13 @@ func (x *Hello) GetSupportsRebinding() bool {
 		return x.SupportsRebinding
 	}
 	return false
+}
+
+func (x *Hello) GetLastReconfiguration() *api.Reconfiguration {
+	if x != nil {
+		return x.LastReconfiguration
+	}
+	return nil
 }
 
 // Welcome is the response to Hello.
@@ -218,13 +227,14 @@ var File_internal_wire_streampb_handshake_proto protoreflect.FileDescriptor
 const file_internal_wire_streampb_handshake_proto_rawDesc = "" +
 	"\n" +
 	"&internal/wire/streampb/handshake.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\"\x96\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\"\xe6\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\"\x8d\x01\n" +
+	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\x12N\n" +
+	"\x14last_reconfiguration\x18\x05 \x01(\v2\x1b.quorate.v1.ReconfigurationR\x13lastReconfiguration\"\x8d\x01\n" +
 	"\aWelcome\x12G\n" +
 	"\x10reconfigurations\x18\x01 \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1f\n" +
@@ -255,13 +265,14 @@ var file_internal_wire_streampb_handshake_proto_goTypes = []any{
 	(*api.Reconfiguration)(nil), // 3: quorate.v1.Reconfiguration
 }
 var file_internal_wire_streampb_handshake_proto_depIdxs = []int32{
-	3, // 0: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	3, // 1: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: quorate.v1.Hello.last_reconfiguration:type_name -> quorate.v1.Reconfiguration
+	3, // 1: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	3, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_streampb_handshake_proto_init() }

@@ -28,6 +28,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.Epoch = m.Epoch
 	r.SupportsRebinding = m.SupportsRebinding
+	r.LastReconfiguration = m.LastReconfiguration.CloneVT()
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -113,6 +114,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.SupportsRebinding != that.SupportsRebinding {
+		return false
+	}
+	if !this.LastReconfiguration.EqualVT(that.LastReconfiguration) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -229,6 +233,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastReconfiguration != nil {
+		size, err := m.LastReconfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.SupportsRebinding {
 		i--
@@ -391,6 +405,10 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.SupportsRebinding {
 		n += 2
+	}
+	if m.LastReconfiguration != nil {
+		l = m.LastReconfiguration.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -560,6 +578,42 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SupportsRebinding = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReconfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastReconfiguration == nil {
+				m.LastReconfiguration = &api.Reconfiguration{}
+			}
+			if err := m.LastReconfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
