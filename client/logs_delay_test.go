@@ -73,7 +73,7 @@ func (f *fakeCluster) serveLogs(relayDelays [4]time.Duration, workers ...*fakeLo
 				setResult(request, response, listing)
 			case request.Relay != nil:
 				worker, stream := workersByName[request.Relay.Worker], f.streams[index]
-				body, err := tasklog.RespondToRequest(request.Relay.Body, f.epoch.Trust.Current(), 0, workerKey, worker)
+				body, err := tasklog.RespondToRequest(request.Relay.Body, f.epoch.Trust.Current(), 0, workerKey, worker, nil)
 				assert.NoError(f.t, err)
 				response.Relay = &api.RelayMessage{Body: body}
 				replies.Go(func() {

@@ -10,10 +10,16 @@ its operator's key, and a manager relays it only for that key. Heartbeat replies
 signature of one that two managers list, stores that within about 10 s, and restores it when three managers no longer list it. A worker that was offline
 since the removal has no source for that fact.
 
-**Test.** `TestJoinTokenEndsWithTheRightsOfItsCreator`, `TestManagerRelaysAGrantOnlyForItsOperator`, `TestRevokedAdministratorSignsNoSuccession`.
+A removal just before the loss of the managers missed the next heartbeat, and a faulty manager could still relay a removed operator's grant. Managers now
+push their list at the commit, and add the operators without rights that have an unexpired grant. A worker refuses the grant of one that two managers list.
+An independent tester of the operator's tools (a model) found that `manager endorse` called such a succession complete. The command reads no state, so it
+now states the condition.
+
+**Test.** `TestRemovalOfALogReaderIsPushedToTheWorkers`, `TestNoticesOfTwoManagersRevokeAKey`, `TestWorkerRefusesARequestThatHonestManagersRefuse`,
+`TestJoinTokenEndsWithTheRightsOfItsCreator`, `TestManagerRelaysAGrantOnlyForItsOperator`, `TestRevokedAdministratorSignsNoSuccession`.
 
 **Cost.** The rotation of an administrator's key revokes its tokens. Without a genesis administrator, a succession needs three managers.
 
-**Open.** A token from before level 4 has no recorded creator. A faulty manager can relay a removed operator's grant until it expires, because a worker
-checks only the receipt: `TestWorkerRefusesARequestThatHonestManagersRefuse` is expected to fail. A fix needs a second manager's confirmation of the
-reader, and was not attempted.
+**Open.** A token from before level 4 has no recorded creator: `TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator` is expected to fail. Revoking all such
+tokens at any removal would stop the enrolments of other administrators. The state holds no grants, so a manager that restarts forgets those below its
+snapshot. If two honest managers do, a faulty one can relay such a grant for the rest of its 10 minutes.

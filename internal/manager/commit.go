@@ -90,6 +90,7 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 		}
 		if mustRecheckStreams {
 			m.verifiers.verifiers.Clear()
+			m.dispatcher.PushRevocations()
 			m.closeInvalidStreams(trust)
 		}
 		if m.witness.HasUnsettledWorkers() {
@@ -103,6 +104,7 @@ func (m *Manager) finishCommit(commit queuedCommit) {
 	effects := commit.effects.effects
 	m.pool.Commit(pool.Block{State: commit.state, Commands: commit.effects.block.Commands, Effects: effects, Proof: commit.block.Proof}, time.Now())
 	m.metrics.recordBlock(effects)
+	m.dispatcher.RecordLogGrants(effects.Results)
 	m.pool.SetClockLead(commit.state.GetClockLeadMs(m.replica.GetStatus().Index))
 	if m.config.OnCommit != nil {
 		m.config.OnCommit(Commit{Checkpoint: commit.block.Checkpoint, Effects: effects, PayloadBytes: commit.block.PayloadBytes})

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -56,4 +58,17 @@ func TestRemovalIsProposedAndApprovedWithoutEventBudget(t *testing.T) {
 	id := c.proposeAs("root", buildRemoveOperator("stolen"))
 	c.expectResult("root", codeQuota, "budget", buildWithdraw(id))
 	c.approveAs("bob", id, true)
+}
+
+func TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator(t *testing.T) {
+	c := newClusterAtLevel(t, 3)
+	c.applyOperations(buildAddOperator("bob", roleAdmin, ""))
+	c.expectResult("bob", codeApplied, "", c.buildCreateToken("token", 9))
+	c.activateLevel4()
+	c.applyOperations(buildRemoveOperator("bob"))
+	var violation error
+	if c.state.IsJoinToken(deriveKey("token").Public()) {
+		violation = errors.New("the join token of a removed operator is valid")
+	}
+	knownissue.ExpectFailure(t, "SEC-7", violation)
 }

@@ -63,7 +63,7 @@ func (a *Agent) serveLogRequest(request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tasklog.RespondToRequest(request, managers, nowMs, a.config.Key, a.config.Driver)
+	return tasklog.RespondToRequest(request, managers, nowMs, a.config.Key, a.config.Driver, a.isLogReaderRevoked)
 }
 
 // getMedianClock returns a time that lies between the clocks of two honest managers. It requires a lease, so that a
@@ -83,4 +83,17 @@ func (a *Agent) getMedianClock(now time.Time) (int64, error) {
 	}
 	slices.Sort(clocksMs)
 	return clocksMs[len(clocksMs)/2], nil
+}
+
+// isLogReaderRevoked reports whether two managers, and so an honest one, say that operatorKey has no rights.
+func (a *Agent) isLogReaderRevoked(operatorKey []byte) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	claimCount := 0
+	for _, s := range a.streams {
+		if s != nil && slices.ContainsFunc(s.revokedLogReaders, func(key []byte) bool { return slices.Equal(key, operatorKey) }) {
+			claimCount++
+		}
+	}
+	return claimCount >= certificate.Witnesses
 }

@@ -38,6 +38,8 @@ type managerStream struct {
 	waitingSince time.Time
 	// claimedCounter is the change counter in the manager's last heartbeat reply.
 	claimedCounter uint64
+	// revokedLogReaders is that of the newest heartbeat reply.
+	revokedLogReaders [][]byte
 	// clockMs is the manager's clock in the reply that arrived at clockReceivedAt.
 	clockMs         int64
 	clockReceivedAt time.Time
@@ -169,6 +171,7 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *managerStream, response *worker
 	previous := a.guard.GetAssignment()
 	before, _ := a.guard.AuthorizeAction(now)
 	var err error
+	a.recordRevokedKeys(s, response.Heartbeat)
 	sent, found := a.receiveHeartbeatReply(s, response.Heartbeat, now)
 	isReadResponse := found && sent.read && update != nil
 	if isReadResponse {
@@ -247,5 +250,15 @@ func (a *Agent) recordInvalidUpdate(s *managerStream, err error) {
 	a.mutex.Unlock()
 	if !s.hasWarned.Swap(true) {
 		a.config.Logger.Warn("refused an invalid assignment update; its sender is faulty", "manager", name, "error", err)
+	}
+}
+
+// recordRevokedKeys also accepts a reply that responds to no heartbeat. reply may be nil.
+func (a *Agent) recordRevokedKeys(s *managerStream, reply *workerpb.HeartbeatReply) {
+	if reply == nil {
+		return
+	}
+	if s.revokedLogReaders = reply.RevokedLogReaders; reply.Number == 0 {
+		a.revocations.recordClaim(s.index, reply.RevokedAdministrators)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/async/wait"
@@ -23,6 +24,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // Config holds all that a Dispatcher uses of the rest of the manager.
@@ -59,6 +61,10 @@ type Dispatcher struct {
 	changedWorkers, bulkWorkers workerSet
 	pushSignal, bulkSignal      wait.Signal
 	pacer                       *pacer.Pacer
+
+	logReaders logReaders
+	// revocationNotice is the result of the last PushRevocations.
+	revocationNotice *workerpb.HeartbeatReply
 }
 
 // New returns a Dispatcher without streams.
@@ -71,6 +77,7 @@ func New(config Config) *Dispatcher {
 		bulkSignal: wait.NewSignal(),
 		pacer:      pacer.New(workers.count),
 		resources:  newResources(config.Throttling),
+		logReaders: logReaders{grants: map[certificate.PublicKey]*api.LogGrant{}},
 	}
 }
 

@@ -3,8 +3,6 @@ package dispatcher
 import (
 	"context"
 
-	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -24,17 +22,8 @@ func (d *Dispatcher) confirmLease(worker *workerStream, heartbeat *workerpb.Hear
 		FeatureLevel:  committed.ActiveFeatureLevel(),
 
 		RevokedAdministrators: d.listRevokedAdministrators(),
+		RevokedLogReaders:     d.logReaders.listRevoked(committed),
 	}
-}
-
-func (d *Dispatcher) listRevokedAdministrators() (indexes []uint32) {
-	committed := d.config.States.GetLatest().State
-	for index, administrator := range d.config.GetStatus().Trust.Genesis().Administrators {
-		if operator, _ := committed.FindOperator(certificate.PublicKey(administrator.Key)); operator.GetRole() != api.Role_ROLE_ADMIN {
-			indexes = append(indexes, uint32(index))
-		}
-	}
-	return indexes
 }
 
 // serveAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker

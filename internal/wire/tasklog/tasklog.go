@@ -36,9 +36,10 @@ func EncodeRequest(grant *api.Receipt, cursors []*api.LogCursor) []byte {
 }
 
 // RespondToRequest returns the encoded reply to encodedRequest, if managers certified its grant and the grant is valid at
-// the cluster time nowMs.
+// the cluster time nowMs. isRevoked, which may be nil, reports whether the operator of the grant has lost its rights.
 func RespondToRequest(
 	encodedRequest []byte, managers *certificate.Managers, nowMs int64, workerKey *certificate.PrivateKey, source Source,
+	isRevoked func(operatorKey []byte) bool,
 ) ([]byte, error) {
 	request, err := decodeRequest(encodedRequest)
 	if err != nil {
@@ -47,6 +48,9 @@ func RespondToRequest(
 	grant, err := verifyGrant(request.Grant, managers, nowMs)
 	if err != nil {
 		return nil, err
+	}
+	if isRevoked != nil && isRevoked(grant.OperatorKey) {
+		return nil, errors.New("the operator of the log grant has lost its rights")
 	}
 	chunks := readChunks(source, grant.Service, request.Cursors)
 	requestHash := hashRequest(encodedRequest)

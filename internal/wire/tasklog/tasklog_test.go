@@ -16,7 +16,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // textSource is the output of task 1 of the service web.
@@ -92,7 +91,7 @@ func (f *fixture) createGrant(edit func(*api.Result)) *api.Receipt {
 }
 
 func (f *fixture) respondToRequest(request []byte) ([]byte, error) {
-	return RespondToRequest(request, f.managers, expiresAtMs-1, f.workerKey, output)
+	return RespondToRequest(request, f.managers, expiresAtMs-1, f.workerKey, output, nil)
 }
 
 func (f *fixture) openReply(reply, request []byte) ([]*api.LogChunk, error) {
@@ -116,7 +115,7 @@ func TestRelayCanNeitherReadForgeNorReplay(t *testing.T) {
 	forgeries := map[string][]byte{
 		"the reply to an equal request":    lo.Must(f.respondToRequest(EncodeRequest(grant, cursors))),
 		"the reply to a rewritten request": lo.Must(f.respondToRequest(api.Encode(rewritten))),
-		"a reply signed by a manager":      lo.Must(RespondToRequest(request, f.managers, 0, createKey(0), textSource("forged"))),
+		"a reply signed by a manager":      lo.Must(RespondToRequest(request, f.managers, 0, createKey(0), textSource("forged"), nil)),
 		"an empty reply":                   nil,
 	}
 	for index := range reply {
@@ -233,9 +232,8 @@ func TestWorkerRefusesARequestThatHonestManagersRefuse(t *testing.T) {
 	if CheckRequest(request, f.managers, 0, createKey(0).Public()) == nil {
 		t.Fatal("an honest manager relays the grant of another key")
 	}
-	var fault error
-	if _, err := f.respondToRequest(request); err == nil {
-		fault = errors.New("the worker responds without a confirmation that the grant's operator still has rights")
+	isRevoked := func(key []byte) bool { return certificate.PublicKey(key) == createKey(20).Public() }
+	if _, err := RespondToRequest(request, f.managers, 0, f.workerKey, output, isRevoked); err == nil {
+		t.Fatal("the worker responds to the grant of a revoked operator")
 	}
-	knownissue.ExpectFailure(t, "SEC-7", fault)
 }

@@ -770,9 +770,10 @@ func (x *Heartbeat) GetProblem() *api.WorkerProblem {
 
 // HeartbeatReply confirms that epoch is current.
 type HeartbeatReply struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the reply responds to no heartbeat, and only has the two lists of revoked keys.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The change counter of the worker's committed assignment.
 	ChangeCounter uint64 `protobuf:"varint,3,opt,name=change_counter,json=changeCounter,proto3" json:"change_counter,omitempty"`
 	ClockMs       int64  `protobuf:"varint,4,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
@@ -780,8 +781,10 @@ type HeartbeatReply struct {
 	FeatureLevel uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The indexes of the administrators of the genesis whose keys have no administrator's rights now.
 	RevokedAdministrators []uint32 `protobuf:"varint,30,rep,packed,name=revoked_administrators,json=revokedAdministrators,proto3" json:"revoked_administrators,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The keys that have no rights now, but an unexpired log grant.
+	RevokedLogReaders [][]byte `protobuf:"bytes,31,rep,name=revoked_log_readers,json=revokedLogReaders,proto3" json:"revoked_log_readers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -852,6 +855,13 @@ func (x *HeartbeatReply) GetFeatureLevel() uint32 {
 func (x *HeartbeatReply) GetRevokedAdministrators() []uint32 {
 	if x != nil {
 		return x.RevokedAdministrators
+	}
+	return nil
+}
+
+func (x *HeartbeatReply) GetRevokedLogReaders() [][]byte {
+	if x != nil {
+		return x.RevokedLogReaders
 	}
 	return nil
 }
@@ -1217,14 +1227,15 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x15unresponsive_managers\x18\x05 \x01(\rR\x14unresponsiveManagers\x12!\n" +
 	"\flacks_engine\x18\n" +
 	" \x01(\bR\vlacksEngine\x123\n" +
-	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"\xdc\x01\n" +
+	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"\x8c\x02\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0echange_counter\x18\x03 \x01(\x04R\rchangeCounter\x12\x19\n" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12#\n" +
 	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\x125\n" +
-	"\x16revoked_administrators\x18\x1e \x03(\rR\x15revokedAdministrators\"\xef\x01\n" +
+	"\x16revoked_administrators\x18\x1e \x03(\rR\x15revokedAdministrators\x12.\n" +
+	"\x13revoked_log_readers\x18\x1f \x03(\fR\x11revokedLogReaders\"\xef\x01\n" +
 	"\fWorkerStatus\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12C\n" +

@@ -282,6 +282,15 @@ func (m *HeartbeatReply) CloneVT() *HeartbeatReply {
 		copy(tmpContainer, rhs)
 		r.RevokedAdministrators = tmpContainer
 	}
+	if rhs := m.RevokedLogReaders; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.RevokedLogReaders = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -758,6 +767,15 @@ func (this *HeartbeatReply) EqualVT(that *HeartbeatReply) bool {
 	for i, vx := range this.RevokedAdministrators {
 		vy := that.RevokedAdministrators[i]
 		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RevokedLogReaders) != len(that.RevokedLogReaders) {
+		return false
+	}
+	for i, vx := range this.RevokedLogReaders {
+		vy := that.RevokedLogReaders[i]
+		if string(vx) != string(vy) {
 			return false
 		}
 	}
@@ -1634,6 +1652,17 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RevokedLogReaders) > 0 {
+		for iNdEx := len(m.RevokedLogReaders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedLogReaders[iNdEx])
+			copy(dAtA[i:], m.RevokedLogReaders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedLogReaders[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
 	if len(m.RevokedAdministrators) > 0 {
 		var pksize2 int
 		for _, num := range m.RevokedAdministrators {
@@ -2239,6 +2268,12 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.RevokedLogReaders) > 0 {
+		for _, b := range m.RevokedLogReaders {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4426,6 +4461,38 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevokedAdministrators", wireType)
 			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedLogReaders", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedLogReaders = append(m.RevokedLogReaders, make([]byte, postIndex-iNdEx))
+			copy(m.RevokedLogReaders[len(m.RevokedLogReaders)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,49 @@
+package manager_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+func TestRemovalOfALogReaderIsPushedToTheWorkers(t *testing.T) {
+	c := startLimitedKeyCluster(t)
+	readerKey, err := secret.GenerateSealingKey()
+	require.NoError(t, err)
+	c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "viewer"}}})
+	operatorKey := c.viewerKey.Public()
+	c.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "reader", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
+	grant := &api.GrantLogAccess{Service: "web", ReaderKey: readerKey.PublicKey().Bytes()}
+	reader := c.Dial(client.Config{Key: c.viewerKey, Trust: c.Trust})
+	require.NoError(t, reader.Execute(t.Context(), &api.Operation{Kind: &api.Operation_GrantLogAccess{GrantLogAccess: grant}}).Err)
+
+	stream, err := c.dialFirstManager(transport.ChannelWorker, c.workerKey)
+	require.NoError(t, err)
+	var hasReply, hasNotice atomic.Bool
+	go func() {
+		for response := new(workerpb.WorkerResponse); stream.Receive(response) == nil; response = new(workerpb.WorkerResponse) {
+			if response.Heartbeat.GetNumber() != 0 {
+				hasReply.Store(true)
+			} else if response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{RevokedLogReaders: [][]byte{operatorKey[:]}}) {
+				hasNotice.Store(true)
+			}
+		}
+	}()
+	c.WaitUntil(func(context.Context) error {
+		stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1}})
+		return lo.Validate(hasReply.Load(), "the worker has no heartbeat reply")
+	})
+	c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "reader"}}})
+	c.WaitUntil(func(context.Context) error {
+		return lo.Validate(hasNotice.Load(), "the worker has no notice of the removal")
+	})
+}
