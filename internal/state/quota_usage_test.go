@@ -46,3 +46,23 @@ func TestQuotaCountsTheLabelsOfSecrets(t *testing.T) {
 		require.Zero(t, measureBytes(""))
 	}
 }
+
+func TestQuotaCountsSecondTasksAfterAChangeOfTheUpdatePolicy(t *testing.T) {
+	for _, policy := range []*api.UpdatePolicy{{}, {StartFirst: true, Parallelism: new(uint32(1))}} {
+		c := newCluster(t)
+		c.applyOperations(buildAddWorker("w0"), buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{CpuMillisQuota: 800}))
+		c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop", 4, setCPUMillis(100)))
+		c.settleTasks()
+		for _, update := range []*api.UpdatePolicy{{StartFirst: true, Parallelism: new(uint32(4))}, policy} {
+			c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop", 4, func(spec *api.ServiceSpec) {
+				spec.Task.Image, spec.Task.CpuMillis, spec.Update = "next", 100, update
+			}))
+		}
+		other := buildEditedDeploy("shop-other", 3, setCPUMillis(100))
+		c.expectResult("shop", codeQuota, "1100 reserved CPU", other)
+		c.state = reloadState(t, c.state)
+		c.expectResult("shop", codeQuota, "1100 reserved CPU", other)
+		c.settleTasks()
+		c.expectResult("shop", codeApplied, "", other)
+	}
+}

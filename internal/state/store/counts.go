@@ -3,6 +3,8 @@ package store
 // TaskTally counts tasks by state.
 type TaskTally struct {
 	assigned, Running, Starting int32
+	// held is the part of Starting that its worker may only prepare.
+	held int32
 	// Failing is the part of Starting that has failed its health check.
 	Failing int32
 	// Stopping includes LostStopping, and so does lost.
@@ -25,13 +27,14 @@ func tallyTask(t *Task) TaskTally {
 	case t.IsReady():
 		return TaskTally{assigned: 1, Running: 1}
 	default:
-		return TaskTally{assigned: 1, Starting: 1}
+		return TaskTally{assigned: 1, Starting: 1, held: int32(CountIf(t.Held))}
 	}
 }
 
 // replace subtracts the contribution previous, and adds next.
 func (sum *TaskTally) replace(previous, next TaskTally) {
 	sum.assigned += next.assigned - previous.assigned
+	sum.held += next.held - previous.held
 	sum.Running += next.Running - previous.Running
 	sum.Starting += next.Starting - previous.Starting
 	sum.Failing += next.Failing - previous.Failing

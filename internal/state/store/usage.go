@@ -119,6 +119,9 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 	var next footprint
 	if !isDeleted {
 		next = footprint{specFootprint: s.Config.footprint, exists: true, stoppingTasks: uint32(s.Tasks.Stopping - s.Tasks.LostStopping)}
+		// Second tasks outlast a change of the policy that has started them.
+		secondTaskCount := int(s.Tasks.assigned-s.Tasks.held-s.Tasks.Lost) - s.Slots.Len() - int(s.MovingCount)
+		next.maxSurge = max(next.maxSurge, uint32(max(secondTaskCount, 0)))
 		if s.Removed {
 			next.ingressPorts = 0
 		} else if next.replicas, next.isGlobal = s.Replicas, s.IsGlobal(); s.FallbackReplicas != nil {
@@ -232,7 +235,7 @@ func (st *Store) MeasureGrowth(name string, replicas uint32) Usage {
 		added := footprint{replicas: replicas - min(replicas, s.Replicas)}
 		added.cpuMillis, added.memoryMiB = s.Config.footprint.cpuMillis, s.Config.footprint.memoryMiB
 		if !st.IsBelowLevel4() {
-			added.maxSurge = s.Config.footprint.maxSurge
+			added.maxSurge = max(s.Config.footprint.maxSurge, s.footprint.maxSurge)
 		}
 		sum.add(&added, 1)
 		sum.fixed[ResourceCPUMillis] += sum.surge.cpuMillis
