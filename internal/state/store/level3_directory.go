@@ -16,6 +16,9 @@ import (
 // maxCombinedCandidates limits the subsets that MatchLevel3Directory tries to 4,096.
 const maxCombinedCandidates = 12
 
+// maxTasksInWorkerSets limits the total size of the sets of listTaskSetsByWorker.
+const maxTasksInWorkerSets = 1 << 20
+
 // RepublishDirectory publishes every task, service and route as the load of a snapshot would. It follows the raise to
 // feature level 4.
 func (st *Store) RepublishDirectory() {
@@ -108,6 +111,33 @@ func (st *Store) listSkippedTaskSets() iter.Seq[[]*Task] {
 			isBoundary := count == len(stopping) || stopping[count].UpdatedAtMs != stopping[count-1].UpdatedAtMs
 			if isBoundary && !yield(slices.Concat(stranded, stopping[:count])) {
 				return
+			}
+		}
+		listTaskSetsByWorker(slices.Concat(stranded, stopping))(yield)
+	}
+}
+
+// listTaskSetsByWorker iterates, for each time at which one of candidates last changed, over the subsets of the workers,
+// and yields their candidates from up to that time. The raise has skipped whole workers.
+func listTaskSetsByWorker(candidates []*Task) iter.Seq[[]*Task] {
+	slices.SortStableFunc(candidates, func(left, right *Task) int { return cmp.Compare(left.UpdatedAtMs, right.UpdatedAtMs) })
+	return func(yield func([]*Task) bool) {
+		var workers []uint32
+		remainingTasks := maxTasksInWorkerSets
+		for index, newest := range candidates {
+			if worker := GetWorkerIndex(newest.ID); !slices.Contains(workers, worker) {
+				workers = append(workers, worker)
+			}
+			if index+1 < len(candidates) && candidates[index+1].UpdatedAtMs == newest.UpdatedAtMs {
+				continue
+			}
+			for mask := 1; len(workers) <= maxCombinedCandidates && mask < 1<<len(workers); mask++ {
+				subset := slices.DeleteFunc(slices.Clone(candidates[:index+1]), func(t *Task) bool {
+					return mask>>slices.Index(workers, GetWorkerIndex(t.ID))&1 == 0
+				})
+				if remainingTasks -= len(subset); remainingTasks < 0 || !yield(subset) {
+					return
+				}
 			}
 		}
 	}
