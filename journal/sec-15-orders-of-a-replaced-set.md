@@ -8,6 +8,7 @@ Found by a developer (a model).
 
 **Cause.** A worker acts under its lease until that expires: see the [threat model](../docs/internals/threat-model.md).
 
-**Not fixed yet.** No fix was attempted.
+**Why it stays.** A worker that no message of the replacement reaches cannot tell it from a delay. It could ask three managers before each action, but their
+replies would be old on arrival too, and every start would cost a round trip. The orders themselves were committed by the set that was then current.
 
-**Test.** No script shows it: found by reading the code, and not reproduced.
+**Expected failure.** `TestWorkerThatMissesAReplacementActsOnNoOrderOfTheOldSet`.
