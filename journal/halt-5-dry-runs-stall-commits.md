@@ -14,5 +14,8 @@ by the deploy that stored the spec.
 **Test.** `TestCommandThatDoesNotApplyCostsNothingForTheStoredSpec`: a command beside a large spec allocated 284 kB without the fix, against 13 kB beside a
 small one.
 
-**Not done.** Execution time is still not charged to a key. The searches for a rollback target and for a missing constraint also read stored specs in a dry
-run, and were not measured at the limits.
+**Constraints.** Each operation of a key with constraints also parsed the stored constraints of its service. One dry run of 4,000 scale operations took 0.8 s
+beside 11 KB of them. The checks now use the constraints that the state has already parsed, which changes no hash (`TestDryRunParsesNoStoredConstraints`).
+
+**What remains.** A rollback or the write of a secret has to build its revision, also in a dry run. A block does that for at most 8 MiB of resulting specs,
+but the time is charged to no key. `TestDryRunOfARollbackCostsNothingForTheStoredSpec` is expected to fail.

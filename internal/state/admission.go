@@ -143,7 +143,8 @@ func (a specAdmission) restrictAutomaticRollback(current *api.ServiceSpec) {
 	if target == nil {
 		return
 	}
-	excess := cmp.Or(a.describeRestoredObject(current, target.Spec), a.describeDroppedConstraint(target.Spec), a.describeDroppedTeamConstraint(current, target.Spec))
+	config := a.state.getStore().LookUpService(current.Name).Config
+	excess := cmp.Or(a.describeRestoredObject(current, target.Spec), a.describeDroppedConstraint(config.FallbackConstraints), a.describeDroppedTeamConstraint(config))
 	if excess == "" {
 		return
 	}
@@ -179,9 +180,9 @@ func (a specAdmission) describeRestoredObject(current, target *api.ServiceSpec) 
 }
 
 // describeDroppedConstraint names a constraint of the signer that target lacks.
-func (a specAdmission) describeDroppedConstraint(target *api.ServiceSpec) string {
+func (a specAdmission) describeDroppedConstraint(target []spec.Constraint) string {
 	required, _ := spec.ParsePlacement(&api.Placement{Constraints: a.signer.operator.GetBounds().GetConstraints()})
-	if missing := spec.ListMissingConstraints(target.GetPlacement(), required.Constraints); len(missing) > 0 {
+	if missing := spec.ListMissingConstraints(target, required.Constraints); len(missing) > 0 {
 		return stable.Sprintf("drop the constraint %q of operator %q", missing[0], a.signer.operator.Name)
 	}
 	return ""

@@ -3,11 +3,13 @@ package state
 import (
 	"fmt"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // measureAllocatedBytes executes one command with operations beside a service with variableCount variables. Allocated
@@ -20,7 +22,11 @@ func measureAllocatedBytes(t *testing.T, variableCount int, expectedCode api.Res
 		task.Env = append(task.Env, fmt.Sprintf("V%d=1", index))
 	}
 	c.applyOperations(deploy)
-	client, block := c.openSession("root"), Block{Height: c.state.Height() + 1}
+	return c.measureCommandBytes(t, "root", expectedCode, operations...)
+}
+
+func (c *cluster) measureCommandBytes(t *testing.T, signer string, expectedCode api.ResultCode, operations ...*api.Operation) uint64 {
+	client, block := c.openSession(signer), Block{Height: c.state.Height() + 1}
 	for range 100 {
 		block.Commands = append(block.Commands, client.buildCommand(operations...))
 	}
@@ -43,4 +49,39 @@ func TestCommandThatDoesNotApplyCostsNothingForTheStoredSpec(t *testing.T) {
 			require.Less(t, large, 2*small, "bytes for %v with the result %v", first, code)
 		}
 	}
+}
+
+// measureConstrainedDryRun returns the bytes that a constrained deployer's dry run of operation allocates, beside a service
+// whose two revisions have constraintCount long constraints.
+func measureConstrainedDryRun(t *testing.T, constraintCount int, operation *api.Operation) uint64 {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w0"), buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{Constraints: []string{"node.labels.a!=b"}}))
+	for _, image := range []string{"first", "second"} {
+		c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop", 1, func(spec *api.ServiceSpec) {
+			spec.Task.Image, spec.Placement = image, &api.Placement{}
+			for index := range constraintCount {
+				spec.Placement.Constraints = append(spec.Placement.Constraints, fmt.Sprintf("node.labels.k%d!=%s", index, strings.Repeat("V", 2000)))
+			}
+		}))
+		c.settleTasks()
+	}
+	return c.measureCommandBytes(t, "shop", api.ResultCode_RESULT_CODE_DRY_RUN, operation, &api.Operation{Kind: &api.Operation_DryRun{DryRun: &api.DryRun{}}})
+}
+
+func TestDryRunParsesNoStoredConstraints(t *testing.T) {
+	update := buildEditedDeploy("shop", 1, func(spec *api.ServiceSpec) {
+		spec.Update = &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK}
+	})
+	for _, operation := range []*api.Operation{buildScale("shop", 2), update} {
+		require.Less(t, measureConstrainedDryRun(t, 31, operation), 2*measureConstrainedDryRun(t, 0, operation), "bytes for %v", operation)
+	}
+}
+
+func TestDryRunOfARollbackCostsNothingForTheStoredSpec(t *testing.T) {
+	rollback := &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "shop"}}}
+	var violation error
+	if small, large := measureConstrainedDryRun(t, 0, rollback), measureConstrainedDryRun(t, 31, rollback); large >= 2*small {
+		violation = fmt.Errorf("the dry run allocates %d bytes for a large stored spec, and %d for a small one", large, small)
+	}
+	knownissue.ExpectFailure(t, "HALT-5", violation)
 }

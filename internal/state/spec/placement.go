@@ -120,11 +120,10 @@ func ParsePlacement(placement *api.Placement) (Placement, error) {
 	return parsed, nil
 }
 
-// ListMissingConstraints returns the expressions of those of required that placement does not have in any spelling.
-func ListMissingConstraints(placement *api.Placement, required []Constraint) (missing []string) {
-	parsed, _ := ParsePlacement(placement)
+// ListMissingConstraints returns the expressions of those of required that present does not have in any spelling.
+func ListMissingConstraints(present, required []Constraint) (missing []string) {
 	for _, constraint := range required {
-		if !slices.ContainsFunc(parsed.Constraints, func(other Constraint) bool {
+		if !slices.ContainsFunc(present, func(other Constraint) bool {
 			return other.Term == constraint.Term && other.Negated == constraint.Negated
 		}) {
 			missing = append(missing, constraint.Expression)
@@ -136,7 +135,8 @@ func ListMissingConstraints(placement *api.Placement, required []Constraint) (mi
 // AddConstraints adds those of expressions, which are valid, that service lacks.
 func AddConstraints(service *api.ServiceSpec, expressions []string) {
 	required, _ := ParsePlacement(&api.Placement{Constraints: expressions})
-	if missing := ListMissingConstraints(service.Placement, required.Constraints); len(missing) > 0 {
+	present, _ := ParsePlacement(service.Placement)
+	if missing := ListMissingConstraints(present.Constraints, required.Constraints); len(missing) > 0 {
 		service.Placement = cmp.Or(service.Placement, &api.Placement{})
 		service.Placement.Constraints = append(service.Placement.Constraints, missing...)
 	}

@@ -42,6 +42,27 @@ type ServiceConfig struct {
 	// footprint and publishedPorts are derived by SetConfig, from ListActiveSpecs.
 	footprint      specFootprint
 	publishedPorts []publishedPort
+	// FallbackConstraints holds the stated constraints of Fallback. SetConfig derives it.
+	FallbackConstraints []spec.Constraint
+}
+
+// ListStatedConstraints returns the constraints of r without that of its runtime.
+func (r *ParsedRevision) ListStatedConstraints() []spec.Constraint {
+	return r.Placement.Constraints[:len(r.Placement.Constraints)-1]
+}
+
+// parseConstraints returns the stated constraints of stored, without parsing those that c holds. Both may be nil.
+func (c *ServiceConfig) parseConstraints(stored *api.ServiceSpec) []spec.Constraint {
+	switch {
+	case len(stored.GetPlacement().GetConstraints()) == 0:
+		return nil
+	case c != nil && stored == c.Fallback.GetSpec():
+		return c.FallbackConstraints
+	case c != nil && stored == c.Spec:
+		return c.ListStatedConstraints()
+	}
+	parsed, _ := spec.ParsePlacement(stored.Placement)
+	return parsed.Constraints
 }
 
 func (c *ServiceConfig) measureSize() (size int) {
@@ -165,7 +186,7 @@ func RestrictsEqually(a, b *api.ServiceSpec) bool {
 func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	st.SetBlocked(s, false)
 	if next != nil {
-		next.footprint = measureSpecFootprint(next)
+		next.footprint, next.FallbackConstraints = measureSpecFootprint(next), s.Config.parseConstraints(next.Fallback.GetSpec())
 		next.publishedPorts = listPublishedPorts(slices.Collect(next.ListActiveSpecs())...)
 	}
 	st.retainConfig(s, next, 1)
