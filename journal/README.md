@@ -199,6 +199,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-33-raise-leaves-stopped-volume-unconfirmed](loss-33-raise-leaves-stopped-volume-unconfirmed.md): a service with 0 replicas at the raise starts without its volume.
 - [loss-34-rename-abandons-image-volume](loss-34-rename-abandons-image-volume.md): a rename abandoned the volume that was generated for an image.
 - [loss-35-generated-mount-outlasts-image](loss-35-generated-mount-outlasts-image.md): a generated mount could not be removed, and hid other files.
+- [loss-36-wipe-check-before-catch-up](loss-36-wipe-check-before-catch-up.md): a manager without data passed the check before a wipe.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -215,14 +216,14 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-14-raised-limits](halt-14-raised-limits.md): raised limits sheltered a slow leader.
 - [halt-15-forwarding-search](halt-15-forwarding-search.md): the search for commands to forward scanned the whole backlog.
 - [halt-16-closed-or-stalled-log](halt-16-closed-or-stalled-log.md): a closed or stalled log stopped a daemon.
-- [halt-17-slow-and-lossy-links](halt-17-slow-and-lossy-links.md): commits stall on very slow or lossy links (open).
+- [halt-17-slow-and-lossy-links](halt-17-slow-and-lossy-links.md): commits stall on very slow or lossy links (partly fixed).
 - [halt-18-charge-of-later-fields](halt-18-charge-of-later-fields.md): Two releases charged a command with fields of a later level differently.
 - [halt-19-field-count-of-a-block](halt-19-field-count-of-a-block.md): A leader and its followers counted the fields of a block differently.
 - [halt-20-large-certificates](halt-20-large-certificates.md): Large TLS certificates of unknown keys exhausted the managers' memory.
 - [halt-21-pooled-buffers](halt-21-pooled-buffers.md): A fragment of one byte held a pooled buffer of 6 MiB.
 - [halt-22-backup-fills-disks](halt-22-backup-fills-disks.md): a finished backup fills the managers' disks.
 - [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (open).
-- [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (open).
+- [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (partly fixed).
 - [halt-25-shared-volumes-delay-restarts](halt-25-shared-volumes-delay-restarts.md): services that share volumes delay the restarts of other services.
 - [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
 - [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
@@ -334,6 +335,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0.
 - [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` did not resume.
 - [tool-22-silent-refusal-of-succession](tool-22-silent-refusal-of-succession.md): workers refused a succession without a message.
+- [tool-23-salvage-with-client-in-next-epoch](tool-23-salvage-with-client-in-next-epoch.md): a salvage was refused if only the client had stored a reconfiguration.
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
@@ -349,6 +351,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [sec-13-removal-needs-budget](sec-13-removal-needs-budget.md): an administrator without event budget could not approve a removal.
 - [sec-14-streams-without-budget](sec-14-streams-without-budget.md): a deployer can flush three event streams (open).
 - [sec-15-orders-of-a-replaced-set](sec-15-orders-of-a-replaced-set.md): orders of a replaced manager set stay valid for one lease (open).
+- [sec-16-policy-change-escapes-quota](sec-16-policy-change-escapes-quota.md): a change of the update policy took second tasks out of the quota.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
