@@ -201,8 +201,6 @@ func (m *machine) describeDataPath() []string {
 		m.namespace,
 		`nft list table ip quorate0; iptables --list-rules FORWARD | grep quorate; ip -4 route show dev quorate0`,
 	)
-	// Each agent numbers the networks anew.
-	router = regexp.MustCompile(`0x0000000[1-9]`).ReplaceAllString(router, "number")
 	words := strings.FieldsFunc(
 		router+host,
 		func(character rune) bool { return strings.ContainsRune(" \t\n,", character) },

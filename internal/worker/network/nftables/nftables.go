@@ -11,13 +11,14 @@ import (
 	"os/exec"
 	"strings"
 
+	"github.com/samber/lo"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
-// Element identifies an element of a set or a map, in the syntax of nft.
+// Element identifies an element of a set or a map, as nft lists it, but with decimal numbers.
 type Element struct{ Set, Key string }
 
 // Table is a table of the family ip. It is not safe for concurrent use.
@@ -48,7 +49,8 @@ func NewTable(name string, isShared bool) *Table {
 // SetNamespace selects the namespace to which the next Write adds the table.
 func (t *Table) SetNamespace(n namespace.Namespace) { t.namespace, t.isWritten = n, false }
 
-// SetRules replaces the body of the table, which must declare every set.
+// SetRules replaces the body of the table, which must declare every set and the policy of every base chain. A set needs
+// a new name if its type changes, because old kernels ignore the declaration of an existing set.
 func (t *Table) SetRules(rules string) {
 	if rules != t.rules {
 		t.rules, t.isWritten = rules, false
@@ -70,7 +72,7 @@ func (t *Table) SetElement(element Element, value *string) {
 	}
 }
 
-// Write applies all changes in one transaction. It reports whether it has replaced the whole table.
+// Write applies all changes in one transaction. It reports whether it has written the rules too.
 func (t *Table) Write(ctx context.Context) (isReplaced bool, err error) {
 	if t.isWritten {
 		script := t.formatChanges()
@@ -82,19 +84,52 @@ func (t *Table) Write(ctx context.Context) (isReplaced bool, err error) {
 			return false, nil
 		}
 	}
-	clear(t.changes)
-	additions := map[string][]string{}
-	for element, value := range t.elements {
-		additions[element.Set] = append(additions[element.Set], formatElement(element, value))
+	// A transaction is not atomic for a packet in flight, which can find a new chain or set still empty, and then the
+	// deleted one already empty. So the table is deleted only if it cannot be updated in place.
+	if t.updateInPlace(ctx) == nil {
+		return true, nil
 	}
-	script := fmt.Sprintf(
-		"%stable ip %s {\n%s}\n%s",
-		formatDeletion(t.name),
-		t.name,
-		t.rules,
-		t.formatCommands("add", additions),
-	)
-	return true, t.runTransaction(ctx, script)
+	return true, t.runTransaction(ctx, formatDeletion(t.name)+t.formatDeclaration()+t.formatDifference(nil))
+}
+
+// updateInPlace replaces the rules of the kernel's table, and keeps each chain, set and element that is still needed.
+func (t *Table) updateInPlace(ctx context.Context) error {
+	var listing string
+	err := t.namespace.Run(func() (err error) {
+		listing, err = t.listTable(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	existing, declared := parseObjects(listing), parseObjects(t.rules)
+	script := fmt.Sprintf("flush table ip %s\n", t.name) + t.formatDeclaration() + t.formatDifference(parseElements(listing))
+	// nft lists sets before the chains to which they can refer.
+	for _, obsolete := range lo.Without(existing, declared...) {
+		script += fmt.Sprintf("delete %s ip %s %s\n", obsolete.kind, t.name, obsolete.name)
+	}
+	return t.runTransaction(ctx, script)
+}
+
+// listTable acts on the caller's namespace.
+func (t *Table) listTable(ctx context.Context) (string, error) {
+	return RunProgram(ctx, "", "nft", "list", "table", "ip", t.name)
+}
+
+func (t *Table) formatDeclaration() string {
+	return fmt.Sprintf("table ip %s {\n%s}\n", t.name, t.rules)
+}
+
+// formatDifference returns the commands that turn the elements in existing into those of t.
+func (t *Table) formatDifference(existing map[Element]string) string {
+	clear(t.changes)
+	for element := range t.elements {
+		t.changes[element] = nil
+	}
+	for element, value := range existing {
+		t.changes[element] = &value
+	}
+	return t.formatChanges()
 }
 
 func (t *Table) formatChanges() string {
@@ -143,7 +178,7 @@ func (t *Table) runTransaction(ctx context.Context, script string) error {
 			_, err = RunProgram(ctx, script, "nft", "-f", "-")
 		}
 		if err == nil && t.isShared {
-			t.listing, err = RunProgram(ctx, "", "nft", "list", "table", "ip", t.name)
+			t.listing, err = t.listTable(ctx)
 		}
 		// If another transaction has run meanwhile, Check finds a higher generation.
 		t.generation, t.isWritten = before+1, err == nil
@@ -165,7 +200,7 @@ func (t *Table) Check(ctx context.Context) bool {
 		if !t.isShared {
 			return errChanged
 		}
-		listing, err := RunProgram(ctx, "", "nft", "list", "table", "ip", t.name)
+		listing, err := t.listTable(ctx)
 		if err == nil && listing != t.listing {
 			return errChanged
 		}

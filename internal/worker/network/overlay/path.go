@@ -63,6 +63,7 @@ func newDataPath(s *site) *dataPath {
 	d.uplink, d.planner = newUplink(s, d.flows), newPlanner(d.table.SetElement, d.records.SetRecord)
 	d.planner.balancers.isDead = d.isDead
 	d.table.SetNamespace(s.router)
+	addTTLChains(d.table)
 	return d
 }
 

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
@@ -38,7 +40,8 @@ type planner struct {
 	names    map[directory.Selection]*directory.Node
 	networks map[string]networkState
 	// networkIDs numbers the networks for the sets, so that no text of a spec reaches nft.
-	networkIDs map[string]int
+	networkIDs     map[string]int
+	usedNetworkIDs map[int]bool
 }
 
 // networkState is what the worker knows of a network that it has fetched.
@@ -57,7 +60,7 @@ func newPlanner(setElement func(nftables.Element, *string), setRecord func(resol
 		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements),
 		tasks: map[uint64]*localTask{},
 		names: map[directory.Selection]*directory.Node{}, networks: map[string]networkState{},
-		networkIDs: map[string]int{},
+		networkIDs: map[string]int{}, usedNetworkIDs: map[int]bool{},
 	}
 	p.balancers.getNetworkID = p.getNetworkID
 	return p
@@ -69,9 +72,18 @@ func encodeRecord(record any) string {
 	return string(encoded)
 }
 
+// maxNetworkID keeps an ID below the bits of the mark that select a routing table.
+const maxNetworkID = tasksMark - 1
+
+// getNetworkID derives the ID from the name, so that a restarted agent changes no ID between two lookups of a packet.
 func (p *planner) getNetworkID(network string) int {
 	if p.networkIDs[network] == 0 {
-		p.networkIDs[network] = len(p.networkIDs) + 1
+		hash := certificate.HashTagged("quorate/network-id/v1", []byte(network))
+		id := int(binary.BigEndian.Uint32(hash[:])%maxNetworkID) + 1
+		for p.usedNetworkIDs[id] {
+			id = id%maxNetworkID + 1
+		}
+		p.networkIDs[network], p.usedNetworkIDs[id] = id, true
 	}
 	return p.networkIDs[network]
 }

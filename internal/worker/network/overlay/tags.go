@@ -38,6 +38,13 @@ func computeTaskTag(taskID uint64) taskTag {
 	}
 }
 
+// addTTLChains adds the elements that lead from each TTL of a tag to the chain that writes it.
+func addTTLChains(table *nftables.Table) {
+	for _, ttl := range (routerRules{}).ListTagTTLs() {
+		table.SetElement(nftables.Element{Set: "ttl_chains", Key: strconv.Itoa(ttl)}, new(fmt.Sprint("jump set_ttl_", ttl)))
+	}
+}
+
 // addSentTag adds the elements that write the tag of e into the packets to its address.
 func addSentTag(elements elementMap, e endpoint) {
 	tag, address := computeTaskTag(e.taskID), e.address.String()
