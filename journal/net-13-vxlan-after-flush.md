@@ -1,13 +1,18 @@
-# NET-13: any host can inject VXLAN packets after a flush of the ruleset (open)
+# NET-13: any host could inject VXLAN packets after a flush of the ruleset
 
 Found by a developer (a model), and reproduced by an independent tester (a model).
 
-**Trigger.** With VXLAN, the host's ruleset is flushed.
+**Symptom.** With VXLAN, datagrams from a host that is no worker reached a task between a flush of the host's ruleset and its repair.
 
-**Effect.** Any host can inject packets until the repair.
+**Cause.** The only filter of source addresses was in the host's table.
 
-**Cause.** The filter of source addresses is in the host's table, which a flush removes until the agent repairs it.
+**Fix.** The router filters too. Its table accepts only the source MAC addresses of peers, and the VXLAN device has learning enabled, with which the kernel drops a
+frame whose MAC address has a permanent forwarding entry for another machine. Neither needs the agent or the host's rules, and permitted traffic continues.
 
-**Not fixed yet.** No fix was attempted.
+**Rejected designs.** A table with the `owner` flag ends with its process. An XFRM policy would interfere with the operator's IPsec. A secret that the host's table
+writes into each packet would stop all traffic at each flush.
 
-**Test.** `TestKnownIssues` expects `networks/vxlan-after-flush.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestVXLANAcceptsOnlyPeersWithoutTheHostsTable`.
+
+**Cost.** The upgrade replaces the VXLAN device once, which interrupts its traffic briefly. VXLAN still trusts source addresses. That includes the address of a worker's
+machine that the engine gives to its own containers, if that machine has lost the worker's table but not the engine's rules.

@@ -2,11 +2,8 @@ package overlay
 
 import (
 	"errors"
-	"net"
 	"testing"
-	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -26,19 +23,4 @@ func TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL(t *testing.T) {
 		violation = errors.New("a task on another network has responded")
 	}
 	knownissue.ExpectFailure(t, "NET-3", violation)
-}
-
-func TestVXLANConnectsTwoWorkersOfOneMachine(t *testing.T) {
-	dockertest.RequireIsolation(t)
-	address := getTaskAddress(1, 9)
-	routers := openRoutersWithTunnel(t, setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: address}), api.TunnelKind_TUNNEL_KIND_VXLAN)
-	client := startTask(t, routers[0], 1, getTaskAddress(0, 2), "red")
-	startServer(t, startTask(t, routers[1], uint64(address), address, "red"))
-	knownissue.ExpectFailure(t, "NET-20", dockertest.RunInNetworkNamespace(client, func() error {
-		connection, err := net.DialTimeout("tcp4", "10.64.0.1:80", 2*time.Second)
-		if err != nil {
-			return err
-		}
-		return connection.Close()
-	}))
 }

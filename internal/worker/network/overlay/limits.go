@@ -57,6 +57,10 @@ const (
 	// maxConcurrentRepairs bounds the tasks whose interface is being replaced.
 	maxConcurrentRepairs = 16
 
+	// These bound the entries that a VXLAN device learns from other hosts while the host's table is missing.
+	maxForwardingEntries = 1 << 16
+	learnedEntrySeconds  = 10
+
 	defaultLinkMTU = 1500
 	maxLinkMTU     = 9000
 )

@@ -142,6 +142,7 @@ func (d *dataPath) planSubnets() {
 			elements[nftables.Element{Set: "previous_gateways", Key: subnet.Addr().String()}] = gateway.String()
 		}
 	}
+	addVXLANSenders(elements, d.peers)
 	d.planner.elements.replace(routerOwner{}, elements)
 }
 

@@ -199,10 +199,14 @@ func listLocalAddresses() map[netip.Addr]bool {
 }
 
 func (ps *peerSet) selectTransport(p *peer) transport {
+	hasKeys := ps.own.GetTunnel() != nil && p.route.Tunnel != nil
 	switch kind := ps.settings.GetTunnel(); {
+	case hasKeys && p.isOnThisMachine:
+		// Between two VXLAN devices of one machine, a packet keeps the route of the sender's router.
+		return wireGuardTransport
 	case kind == api.TunnelKind_TUNNEL_KIND_VXLAN:
 		return vxlanTransport
-	case ps.own.GetTunnel() != nil && p.route.Tunnel != nil:
+	case hasKeys:
 		return wireGuardTransport
 	case kind != api.TunnelKind_TUNNEL_KIND_UNSPECIFIED:
 		return noTransport

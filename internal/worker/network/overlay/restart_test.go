@@ -70,7 +70,7 @@ func TestRestartAndChangeOfRulesDeleteNoObjectInUse(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	local, remote := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 9)}, &workerpb.DirectoryEndpoint{Address: getTaskAddress(1, 9)}
 	view := setService(setService(nil, "blue", 1, remote), "red", 1, local, remote)
-	router := openRoutersWithTunnel(t, view, api.TunnelKind_TUNNEL_KIND_VXLAN)[0]
+	router := openRoutersWithTunnel(t, view, api.TunnelKind_TUNNEL_KIND_VXLAN, makeRemoteRoute(2))[0]
 	startTask(t, router, uint64(local.Address), local.Address, "red")
 	for index := range 8 {
 		startTask(t, router, uint64(1+index), getTaskAddress(0, 20+index), fmt.Sprint("network", index))

@@ -33,9 +33,9 @@ func openRouters(t *testing.T, view discovery.View) [2]*Router {
 	return openRoutersWithTunnel(t, view, api.TunnelKind_TUNNEL_KIND_WIREGUARD)
 }
 
-func openRoutersWithTunnel(t *testing.T, view discovery.View, tunnel api.TunnelKind) (routers [2]*Router) {
+func openRoutersWithTunnel(t *testing.T, view discovery.View, tunnel api.TunnelKind, otherRoutes ...*workerpb.DirectoryRoute) (routers [2]*Router) {
 	group := &workerpb.DirectoryRoutes{
-		Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: tunnel},
+		Settings: &api.NetworkSettings{AddressRange: testRange, Tunnel: tunnel}, Routes: otherRoutes,
 	}
 	for index := range routers {
 		router, err := Open(Config{Owner: fmt.Sprint(index, "123456789ab"), Directory: t.TempDir(), Logger: slog.Default()})

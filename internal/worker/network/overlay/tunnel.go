@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/nftables"
 	"github.com/quorate/quorate/internal/worker/network/wireguard"
 )
 
@@ -146,13 +147,27 @@ func getVXLANIdentity(kind transport, route *workerpb.DirectoryRoute) (int, net.
 	return max(int(key[0])<<16|int(key[1])<<8|int(key[2]), level2ID+1), makeMAC(macOfTunnel, key)
 }
 
+// addVXLANSenders adds the MAC address of each peer that gets a forwarding entry.
+func addVXLANSenders(elements elementMap, peers *peerSet) {
+	for kind, set := range map[transport]string{vxlanTransport: "vxlan_senders", level2Transport: "level2_vxlan_senders"} {
+		for _, p := range peers.ordered {
+			if p.needsForwardingEntry(kind) {
+				_, mac := getVXLANIdentity(kind, p.route)
+				elements[nftables.Element{Set: set, Key: mac.String()}] = ""
+			}
+		}
+	}
+}
+
+func (p *peer) needsForwardingEntry(kind transport) bool { return p.uses(kind) && p.address.IsValid() }
+
 // ensureVXLAN replaces the device if the worker's address has changed, since peers accept only that source address.
 func (t *tunnels) ensureVXLAN(link netlink.Link, kind transport, peers *peerSet) (netlink.Link, error) {
 	id, mac := getVXLANIdentity(kind, peers.own)
 	existing, _ := link.(*netlink.Vxlan)
 	// Until the worker's own host name is resolved, an adopted device keeps its address.
 	hasSource := existing != nil && (convertIP(existing.SrcAddr) == peers.sourceAddress || !peers.ownAddress.IsValid())
-	if hasSource && existing.VxlanId == id && bytes.Equal(existing.HardwareAddr, mac) {
+	if hasSource && existing.Learning && existing.VxlanId == id && bytes.Equal(existing.HardwareAddr, mac) {
 		return link, nil
 	}
 	attributes := netlink.NewLinkAttrs()
@@ -163,9 +178,11 @@ func (t *tunnels) ensureVXLAN(link netlink.Link, kind transport, peers *peerSet)
 	)
 	err := deleteLink(t.site.links, attributes.Name)
 	if err == nil {
-		// The device learns nothing from packets.
+		// With Learning, the kernel drops a frame whose source MAC address has a permanent forwarding entry for another
+		// machine than the sender. Unlike the host's table, that outlasts a flush of the ruleset. No learned entry is used.
 		err = hostLinks.LinkAdd(&netlink.Vxlan{
 			LinkAttrs: attributes, VxlanId: id, Port: VXLANPort, SrcAddr: peers.sourceAddress.AsSlice(), UDPCSum: true,
+			Learning: true, Age: learnedEntrySeconds, Limit: maxForwardingEntries,
 		})
 	}
 	if err != nil {
@@ -185,7 +202,7 @@ func (t *tunnels) writeVXLANPeers(peers *peerSet) error {
 		index := t.links[kind].Attrs().Index
 		var neighbors, forwardings []netlink.Neigh
 		for _, p := range peers.ordered {
-			if p.sendTransport != kind || !p.address.IsValid() {
+			if !p.needsForwardingEntry(kind) {
 				continue
 			}
 			id, mac := getVXLANIdentity(kind, p.route)
