@@ -1,4 +1,4 @@
-# NET-11: resolved names leak until no name of a large network resolves (partly fixed)
+# NET-11: resolved names leak until no name of a large network resolves
 
 Found by an independent tester of the service networks (a model).
 
@@ -16,5 +16,6 @@ stale endpoints.
 
 **Cost.** If a network becomes large after such a removal, a client that kept the address must resolve the name again.
 
-**Still open.** A poll holds a random part of the selections beyond 2,048 or 64 KiB, and a worker follows at most 4,096. The worker does not know tenants, so it cannot share
-polls among them. `TestNetworksOfOneTenantDoNotDelayThoseOfAnother` is expected to fail.
+**Thousands of networks.** A poll holds at most 2,048 selections or 64 KiB, and a worker follows at most 4,096. The worker does not know tenants, but a tenant's networks start
+with its prefix. So polls, subscriptions and requested names now alternate between the branches of the prefix tree of the networks' names, where all networks of one tenant are
+one branch. Only a tenant above its share is delayed. `TestNetworksOfOneTenantDoNotDelayThoseOfAnother` and `TestNetworksOfOneTenantDoNotDisplaceTheSubscriptionsOfAnother` show it.

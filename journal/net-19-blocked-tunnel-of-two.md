@@ -8,6 +8,8 @@ Found by an independent tester of the service networks (a model).
 
 **Cause.** A worker becomes impaired only if at least two peers are silent.
 
-**Not fixed yet.** No fix was attempted.
+**Not fixed yet.** Two workers cannot tell whose firewall is at fault: a blocked output of one looks like a blocked input of the other. Three designs were rejected
+before implementation. Impairing both leaves no worker for tasks with networks. Impairing the one that receives nothing does the same if both directions are blocked. A
+tie-break can pick the healthy worker, which then restarts no task with a local volume. Both workers name the unreachable peer in `node ls`.
 
 **Test.** `TestKnownIssues` expects `networks/blocked-tunnel-stays-ready.sh` in `internal/e2e/knownissues/testdata` to fail.

@@ -15,6 +15,7 @@ the best class. Ingress ports have no further leaves, because that release would
 
 **Tests.** `TestEveryWorkerReceivesTheServingTasksOfALargeService`, `TestLeavesOfALargeServiceAreMerged`.
 
-**Cost.** A worker receives up to 256 endpoints of a service that is changing, instead of 64. More than 64 tasks with one `hostname` still share one trie.
+**Cost.** A worker receives up to 256 endpoints of a service that is changing, instead of 64.
 
-**Still open.** `TestEveryWorkerReceivesAServingTaskOfASharedHostname` shows the remainder, and is expected to fail.
+**A shared `hostname`** had the same fault. Above 64 tasks, the name now has only the best class, and a scope that no worker reads holds all classes. Workers of
+release 0.3.0 need no change. `TestEveryWorkerReceivesAServingTaskOfASharedHostname` shows it.

@@ -12,7 +12,7 @@ their format, so workers of release 0.3.0 read them.
 
 **Tests.** `TestKeyWithThePrefixOfAnotherWorkerDoesNotEnrol`, `TestRouteWithoutATunnelDoesNotReplaceOneWithItsKeyPrefix`.
 
-**Cost.** Beside 2,000 container workers, one in two million honest joins is refused, and needs a new key. A stand-in that later states the container runtime is not
-checked for 4 bytes, which matters only with VXLAN.
+**Cost.** Beside 2,000 container workers, one in two million honest joins is refused, and needs a new key.
 
-**Still open.** `TestChangeOfRuntimeDoesNotDuplicateAMACAddress` shows the remainder, and is expected to fail.
+**A change of runtime.** A stand-in that later stated the container runtime was not checked for 4 bytes. It now keeps its runtime, gets no task, and has a problem that says why.
+`TestChangeOfRuntimeDoesNotDuplicateAMACAddress` shows it.

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"testing"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -50,4 +51,25 @@ func TestEveryWorkerReceivesTheServingTasksOfALargeService(t *testing.T) {
 	scaleAndCheck(2, false)
 	leafCount := s.fleet.store.Trees.Directory.FindNested("backend").FindNested("web").Len()
 	s.require(leafCount == 1, "a service with 2 tasks has %d leaves, expected 1", leafCount)
+}
+
+func TestEveryWorkerReceivesAServingTaskOfASharedHostname(t *testing.T) {
+	s, service := newContainerSimulation(t, 4), makeNetworkedSpec("web", "v1", 2, 8080)
+	service.Task.Container = &api.ContainerSpec{Hostname: "shared"}
+	s.deployService(service.CloneVT())
+	s.runUntilSettled()
+	for _, replicaCount := range []uint32{300, 2} {
+		service.Replicas = &replicaCount
+		s.runBlock(func(o *Orchestrator) { s.submitDeploy(o, service.CloneVT()) })
+		s.requireDirectoryOfServingTasks()
+		for firstByte := range 256 {
+			servingCount, _ := s.countSelectedEndpoints(directory.Selection{Scope: "backend", Name: "shared"}, certificate.PublicKey{byte(firstByte)})
+			s.require(servingCount == 2, "at %d replicas, worker %d receives %d serving tasks", replicaCount, firstByte, servingCount)
+		}
+		s.runUntilSettled()
+		s.requireDirectoryOfServingTasks()
+		endpointCount := len(s.listEndpointAddresses("backend", "shared"))
+		s.require(endpointCount == int(replicaCount), "the hostname has %d endpoints, expected %d", endpointCount, replicaCount)
+	}
+	s.require(s.fleet.store.Trees.Directory.FindNested(directory.HostGroupsScope) == nil, "the groups outlast the scale-down")
 }

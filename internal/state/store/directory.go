@@ -87,18 +87,37 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 		return
 	}
 	for _, network := range taskSpec.GetNetworks() {
-		st.Trees.writeHostname(directory.Selection{Scope: network.GetName(), Name: endpoint.Hostname}, key, value)
-		st.Block.SearchCost += SlotWriteCost
+		st.writeHostname(directory.Selection{Scope: network.GetName(), Name: endpoint.Hostname}, key, value)
 	}
 }
 
 // writeHostname sets the endpoint of the task with key under its host name. A nil value deletes it.
-func (tr *trees) writeHostname(name directory.Selection, key string, value []byte) {
+func (st *Store) writeHostname(name directory.Selection, key string, value []byte) {
 	hostsKey := directory.EncodeID(directory.HostsID)
-	names := tr.Directory.FindNested(name.Scope)
-	services := names.FindNested(name.Name)
-	services = services.Set(hostsKey, nil, services.FindNested(hostsKey).Set(key, value, nil))
-	tr.Directory = tr.Directory.Set(name.Scope, nil, names.Set(name.Name, nil, services))
+	groupsName := directory.Selection{Scope: directory.HostGroupsScope, Name: name.Scope + " " + name.Name}
+	classes := groupsName.FindContent(st.Trees.Directory)
+	groups := endpointGroups{isDivided: classes != nil}
+	for class := range groups.tries {
+		groups.tries[class] = classes.FindNested(directory.EncodeID(uint64(class)))
+	}
+	if !groups.isDivided {
+		groups.tries[0] = name.FindContent(st.Trees.Directory).FindNested(hostsKey)
+	}
+	groups.setEndpoint(key, value)
+	groups.regroupEndpoints(!st.IsBelowLevel4())
+	if st.Block.SearchCost += SlotWriteCost; groups.isDivided != (classes != nil) {
+		st.Block.SearchCost += SlotWriteCost * directory.MaxSelectedEndpoints
+	}
+	best, _ := groups.splitBestGroup()
+	st.Trees.writeNames(hostsKey, []directory.Selection{name}, nil, best)
+	for class, trie := range groups.tries {
+		if !groups.isDivided {
+			trie = nil
+		}
+		if trie != nil || classes != nil {
+			st.Trees.writeNames(directory.EncodeID(uint64(class)), []directory.Selection{groupsName}, nil, trie)
+		}
+	}
 }
 
 func (tr *trees) writeNames(serviceKey string, all []directory.Selection, value []byte, endpoints *directory.Node) {

@@ -12,10 +12,13 @@ import (
 // spec invalid, and a tunnel that is invalid or has the key of another worker.
 func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerCondition) WorkerStatus {
 	w := worker.WorkerStatus
-	problem, needsApproval := spec.NormalizeProblem(condition.GetProblem()), st.needsRuntimeApproval(worker, condition)
-	if needsApproval {
-		problem = unapprovedRuntimeProblem
+	var runtimeProblem *api.WorkerProblem
+	if st.causesKeyCollision(worker, condition) {
+		runtimeProblem = keyCollisionProblem
+	} else if st.needsRuntimeApproval(worker, condition) {
+		runtimeProblem = unapprovedRuntimeProblem
 	}
+	problem := cmp.Or(runtimeProblem, spec.NormalizeProblem(condition.GetProblem()))
 	if !problem.EqualVT(w.Problem) {
 		w.Problem = problem
 	}
@@ -26,7 +29,7 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	current := w.Spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
 	address, runtime := cmp.Or(condition.GetAddress(), current.GetAddress()), current.GetRuntime()
-	if condition.Runtime != nil && !needsApproval {
+	if condition.Runtime != nil && runtimeProblem == nil {
 		runtime = condition.GetRuntime()
 	}
 	if cpuMillis == current.GetCpuMillis() && memoryMiB == current.GetMemoryMib() && address == current.GetAddress() && runtime == current.GetRuntime() {
@@ -57,7 +60,8 @@ func (st *Store) needsRuntimeApproval(w *Worker, condition *statepb.WorkerCondit
 
 // AwaitsRuntimeApproval reports whether the agent of w has another runtime than the cluster has accepted, and so gets no task.
 func (st *Store) AwaitsRuntimeApproval(w *Worker) bool {
-	return w.Problem.GetMessage() == unapprovedRuntimeProblem.Message && !st.IsBelowLevel4()
+	message := w.Problem.GetMessage()
+	return (message == unapprovedRuntimeProblem.Message || message == keyCollisionProblem.Message) && !st.IsBelowLevel4()
 }
 
 // NeedsCondition reports whether condition would change the worker with index.

@@ -29,6 +29,10 @@ const (
 	RoutesScope  = "/routes"
 )
 
+// HostGroupsScope holds the endpoints, by class, of each host name that has more than MaxSelectedEndpoints. The name on
+// the network then has only the best class. No worker reads this scope.
+const HostGroupsScope = "/host-groups"
+
 const (
 	scopeLevel = iota
 	nameLevel

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"maps"
 
+	"github.com/samber/lo"
+	"github.com/samber/lo/mutable"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -62,8 +65,11 @@ func (m *Mirror) Subscribe(selections []directory.Selection, mark guard.Position
 	if m.newest.IsBefore(mark) {
 		m.newest = mark
 	}
+	if len(selections) > directory.MaxQueries {
+		selections = OrderFairly(selections, nil)[:directory.MaxQueries]
+	}
 	isSelected := make(map[directory.Selection]bool, len(selections))
-	for _, selection := range selections[:min(len(selections), directory.MaxQueries)] {
+	for _, selection := range selections {
 		if isSelected[selection] = true; m.subscriptions[selection] == nil {
 			m.subscriptions[selection] = &subscription{position: m.newest}
 		}
@@ -82,10 +88,11 @@ const (
 )
 
 // CreateRequest returns the request for all changes, with its queries in random order. Beyond the limits it holds a
-// random part of them: a fixed rotation could send the same part to the faulty manager each time.
+// random part of the largest tenants' queries: a fixed rotation could send the same part to the faulty manager each time.
 func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 	request, byteCount := &workerpb.DirectoryRequest{}, 0
-	for selection, held := range m.subscriptions {
+	for _, selection := range OrderFairly(lo.Keys(m.subscriptions), mutable.Shuffle) {
+		held := m.subscriptions[selection]
 		query := &workerpb.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
 		if held.root != nil {
 			if query.Digest = selection.ComputeDigest(selection.FindContent(held.root)); !held.needsWholeProof {

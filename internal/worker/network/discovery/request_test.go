@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/guard"
 )
@@ -48,9 +47,19 @@ func TestNetworksOfOneTenantDoNotDelayThoseOfAnother(t *testing.T) {
 			}
 		}
 	}
-	var violation error
-	if requestCount < pollCount {
-		violation = fmt.Errorf("%d of %d polls ask for the other tenant's network", requestCount, pollCount)
+	require.Equal(t, pollCount, requestCount, "polls that ask for the other tenant's network")
+}
+
+func TestNetworksOfOneTenantDoNotDisplaceTheSubscriptionsOfAnother(t *testing.T) {
+	var selections []directory.Selection
+	for index := range 2 * directory.MaxQueries {
+		selections = append(selections, directory.Selection{Scope: fmt.Sprint("team-a", index)})
 	}
-	knownissue.ExpectFailure(t, "NET-11", violation)
+	others := []directory.Selection{{Scope: directory.RoutesScope}, {Scope: "team-b"}, {Scope: "team-b", Name: "db"}, {Scope: "team-b2"}}
+	mirror := NewMirror(certificate.PublicKey{})
+	mirror.Subscribe(append(selections, others...), guard.Position{})
+	require.Equal(t, directory.MaxQueries, len(mirror.subscriptions))
+	for _, selection := range others {
+		require.NotNil(t, mirror.subscriptions[selection], "%v", selection)
+	}
 }

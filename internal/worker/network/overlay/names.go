@@ -75,7 +75,7 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 		p.balancers.replace(name, balanced)
 		return
 	}
-	var record resolver.Name
+	record := resolver.Name{ByService: map[netip.Addr]resolver.ServiceTasks{}}
 	elements, records, balanced := elementMap{}, recordMap{}, map[balancerKey][]endpoint{}
 	byService := map[uint64][]endpoint{}
 	for service := range services.ListLeaves() {
@@ -96,15 +96,18 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 		}
 		if serviceID == directory.HostsID {
 			record.Hosts = appendAddresses(nil, selectEndpoints(endpoints, isServing, isStaying, isAny))
+			record.AreHostsFallback = !slices.ContainsFunc(endpoints, isServing)
 			continue
 		}
 		balanced[balancerKey{serviceID: serviceID}] = endpoints
-		record.Services = append(
-			record.Services,
-			ConvertAddress(directory.GetServiceAddress(p.balancers.addressRanges[0], serviceID)),
-		)
-		record.Tasks = appendAddresses(record.Tasks, selectEndpoints(endpoints, isServing, isReady))
-		record.Peers = appendAddresses(record.Peers, selectEndpoints(endpoints, isStaying))
+		address := ConvertAddress(directory.GetServiceAddress(p.balancers.addressRanges[0], serviceID))
+		tasks := resolver.ServiceTasks{
+			Tasks:     appendAddresses(nil, selectEndpoints(endpoints, isServing, isReady)),
+			Peers:     appendAddresses(nil, selectEndpoints(endpoints, isStaying)),
+			IsServing: slices.ContainsFunc(endpoints, isServing),
+		}
+		record.Services, record.ByService[address] = append(record.Services, address), tasks
+		record.Tasks, record.Peers = append(record.Tasks, tasks.Tasks...), append(record.Peers, tasks.Peers...)
 	}
 	if isKnown {
 		records[resolver.GetNameKey(name.Scope, name.Name)] = encodeRecord(record)

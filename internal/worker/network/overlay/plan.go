@@ -113,7 +113,9 @@ func (p *planner) setTasks(changes map[uint64]*localTask) {
 
 func (p *planner) reportTasks() (report taskReport) {
 	for _, taskID := range slices.Sorted(maps.Keys(p.tasks)) {
-		report = report.add(p.tasks[taskID].Address)
+		if task := p.tasks[taskID]; !task.hasExited {
+			report = report.add(task.Address)
+		}
 	}
 	return report
 }

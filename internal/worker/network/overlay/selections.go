@@ -96,7 +96,7 @@ func selectRequests(requests []directory.Selection, view discovery.View) (select
 			dormant = append(dormant, name)
 		}
 	}
-	ordered := lo.Interleave(lo.PartitionBy(append(existing, others...), func(name directory.Selection) string { return name.Scope })...)
+	ordered := discovery.OrderFairly(append(existing, others...), nil)
 	selectedCount := min(len(ordered), maxRequestedNames)
 	dormantCount := min(len(dormant), resolver.MaxRequests-spareRequestCount-selectedCount)
 	return ordered[:selectedCount], slices.Concat(expired, ordered[selectedCount:], dormant[dormantCount:])

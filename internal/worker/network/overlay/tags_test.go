@@ -60,12 +60,12 @@ func openRoutersWithTunnel(t *testing.T, view discovery.View, tunnel api.TunnelK
 }
 
 // startTask connects a new network namespace to router, and returns its path.
-func startTask(t *testing.T, router *Router, taskID uint64, address uint32, network string) string {
+func startTask(t *testing.T, router *Router, taskID uint64, address uint32, networks ...string) string {
 	process := exec.Command("sleep", "1h")
 	process.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
-	version := router.AddTask(taskID, &Attachment{Address: ConvertAddress(address), Networks: []string{network}})
+	version := router.AddTask(taskID, &Attachment{Address: ConvertAddress(address), Networks: networks})
 	require.NoError(t, router.ConnectTask(t.Context(), taskID, version, process.Process.Pid))
 	return fmt.Sprintf("/proc/%d/ns/net", process.Process.Pid)
 }

@@ -24,6 +24,11 @@ type taskProcess struct {
 	namespaceID uint64
 }
 
+// hasExited reports whether the process is known to be gone. p may be nil.
+func (p *taskProcess) hasExited() bool {
+	return p != nil && p.pid > 0 && errors.Is(unix.Kill(p.pid, 0), unix.ESRCH)
+}
+
 var errProcessExited = errors.New("the container's process has exited")
 
 func openProcessNamespace(pid int) (_ namespace.Namespace, id uint64, _ error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/internal/wire/directory"
 )
@@ -133,6 +134,8 @@ func (h *handler) listUpstreams(client Client) (servers []string) {
 type answer struct {
 	addresses []netip.Addr
 	pointer   string
+	// isPartial is set if a pending name may have further addresses.
+	isPartial bool
 }
 
 func (a *answer) listRecords(question dns.Question) (records []dns.RR) {
@@ -153,7 +156,8 @@ func (a *answer) listRecords(question dns.Question) (records []dns.RR) {
 func (h *handler) findAnswer(networks []string, name string) (_ *answer, isCertain bool) {
 	for startedAt := time.Now(); name != ""; time.Sleep(pollInterval) {
 		l := lookup{directory: h.directory, networks: networks}
-		if found := l.findAnswer(name); found != nil || len(l.pending) == 0 {
+		found := l.findAnswer(name)
+		if (found != nil && !found.isPartial) || len(l.pending) == 0 {
 			return found, true
 		}
 		mustWait := false
@@ -165,7 +169,7 @@ func (h *handler) findAnswer(networks []string, name string) (_ *answer, isCerta
 			mustWait = mustWait || (err == nil && max(time.Since(requestedAt), time.Since(startedAt)) < pendingTimeout)
 		}
 		if !mustWait {
-			return nil, false
+			return found, false
 		}
 	}
 	return nil, true
@@ -187,12 +191,15 @@ func (l *lookup) findAnswer(name string) *answer {
 	hosts := record.Hosts
 	if label, service, _ := strings.Cut(name, "."); service != "" && (label == "tasks" || label == "peers") {
 		record = l.findName(service)
+		pendingCount := len(l.pending)
+		record = l.mergeTasks(service, record)
+		isPartial := len(l.pending) > pendingCount
 		switch {
 		case len(record.Services) == 0:
 		case label == "tasks":
-			return &answer{addresses: record.Tasks}
+			return &answer{addresses: record.Tasks, isPartial: isPartial}
 		default:
-			return &answer{addresses: record.Peers}
+			return &answer{addresses: record.Peers, isPartial: isPartial}
 		}
 	}
 	for _, network := range l.networks {
@@ -208,28 +215,66 @@ func (l *lookup) findAnswer(name string) *answer {
 	return nil
 }
 
+// mergeTasks returns first with the tasks that its services have under name on all networks. Those differ while an update
+// changes the networks of a service.
+func (l *lookup) mergeTasks(name string, first Name) Name {
+	if len(first.ByService) == 0 || len(l.networks) == 1 {
+		return first
+	}
+	merged := map[netip.Addr]ServiceTasks{}
+	for _, scope := range l.networks {
+		record := l.readName(scope, name)
+		for service := range first.ByService {
+			all, part := merged[service], record.ByService[service]
+			if part.IsServing && !all.IsServing {
+				all.Tasks, all.IsServing = nil, true
+			}
+			if part.IsServing == all.IsServing {
+				all.Tasks = lo.Union(all.Tasks, part.Tasks)
+			}
+			all.Peers = lo.Union(all.Peers, part.Peers)
+			merged[service] = all
+		}
+	}
+	first.Tasks, first.Peers = nil, nil
+	for _, all := range merged {
+		first.Tasks, first.Peers = append(first.Tasks, all.Tasks...), append(first.Peers, all.Peers...)
+	}
+	return first
+}
+
+// readName returns the record of name on the network scope, which is empty if it is pending or does not exist.
+func (l *lookup) readName(scope, name string) (record Name) {
+	var network Network
+	selection := directory.Selection{Scope: scope, Name: name}
+	isFetched := l.directory.readRecord(GetNetworkKey(scope), &network)
+	isKnown := l.directory.readRecord(GetNameKey(scope, name), &record)
+	switch {
+	case len(record.Services)+len(record.Hosts) > 0:
+		// The client may keep the address, so the agent must follow the name if the network becomes large.
+		_, _ = l.directory.AddRequest(selection)
+	case !isFetched:
+		l.pending = append(l.pending, directory.Selection{Scope: scope})
+	case network.IsLarge && !isKnown:
+		l.pending = append(l.pending, selection)
+	}
+	return record
+}
+
 // findName returns the record of the first network that has a service with name, or else of the first that has a host.
 func (l *lookup) findName(name string) (hostRecord Name) {
 	for _, scope := range l.networks {
-		var network Network
-		var record Name
-		selection := directory.Selection{Scope: scope, Name: name}
-		isFetched := l.directory.readRecord(GetNetworkKey(scope), &network)
-		isKnown := l.directory.readRecord(GetNameKey(scope, name), &record)
-		switch {
-		case len(record.Services)+len(record.Hosts) > 0:
-			// The client may keep the address, so the agent must follow the name if the network becomes large.
-			_, _ = l.directory.AddRequest(selection)
-			if len(record.Services) > 0 {
-				return record
-			}
-			if len(hostRecord.Hosts) == 0 {
+		switch record := l.readName(scope, name); {
+		case len(record.Services) > 0:
+			return record
+		case len(record.Hosts) == 0:
+		case len(hostRecord.Hosts) == 0:
+			hostRecord = record
+		case hostRecord.AreHostsFallback && !record.AreHostsFallback:
+			// During an update, the first network can have only some of the tasks that this one has.
+			if l.directory.readRecord(GetTaskKey(scope, FormatPointerName(hostRecord.Hosts[0])), new(Name)) {
 				hostRecord = record
 			}
-		case !isFetched:
-			l.pending = append(l.pending, directory.Selection{Scope: scope})
-		case network.IsLarge && !isKnown:
-			l.pending = append(l.pending, selection)
 		}
 	}
 	return hostRecord

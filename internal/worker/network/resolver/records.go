@@ -61,10 +61,22 @@ type Name struct {
 	Services []netip.Addr `json:"services,omitempty"`
 	Tasks    []netip.Addr `json:"tasks,omitempty"`
 	Peers    []netip.Addr `json:"peers,omitempty"`
+	// ByService divides Tasks and Peers by virtual address. An agent of release 0.3.0 omits it.
+	ByService map[netip.Addr]ServiceTasks `json:"by_service,omitempty"`
 	// Hosts holds the tasks with the host name NAME. A service of that name takes precedence.
 	Hosts []netip.Addr `json:"hosts,omitempty"`
+	// AreHostsFallback is set if no task in Hosts is serving.
+	AreHostsFallback bool `json:"are_hosts_fallback,omitempty"`
 	// Pointer is the host name of an address.
 	Pointer string `json:"pointer,omitempty"`
+}
+
+// ServiceTasks holds the addresses of tasks.NAME and peers.NAME that belong to one service.
+type ServiceTasks struct {
+	Tasks []netip.Addr `json:"tasks,omitempty"`
+	Peers []netip.Addr `json:"peers,omitempty"`
+	// IsServing is set if Tasks holds serving tasks, and not stopping ones.
+	IsServing bool `json:"is_serving,omitempty"`
 }
 
 // Directory holds the records, the resolver's log, and the requested names. It need not be durable.
