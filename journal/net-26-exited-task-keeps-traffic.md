@@ -10,4 +10,5 @@ Found by an independent tester of the containers (a model).
 
 **Test.** `TestExitedTaskLosesItsTrafficBeforeTheDriverRemovesIt`.
 
-**Cost.** One system call for each task every 0.4 s. A process counts as running until its shim has reaped it.
+**Cost.** One system call for each task every 0.4 s. A process counts as running until its shim has reaped it. An adopted task is watched only through the first process of its PID
+namespace, because the driver may pass any of its processes.

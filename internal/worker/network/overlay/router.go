@@ -268,13 +268,14 @@ func (r *Router) ConnectTask(ctx context.Context, taskID, version uint64, pid in
 	return nil
 }
 
-// AdoptTask adds a running task, whose main process has pid. The router gives it an interface if it has none there.
+// AdoptTask adds a running task, one of whose processes has pid. The router gives it an interface if it has none there.
 func (r *Router) AdoptTask(taskID uint64, attachment *Attachment, pid int) error {
 	process, err := r.site.findProcess(pid)
 	if err != nil {
 		// The task keeps the interface that it has.
 		process = &taskProcess{}
 	}
+	process.isMain = process.isMain && isInitProcess(pid)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.setTask(taskID, &localTask{Attachment: attachment, process: process, isAdopted: true})
