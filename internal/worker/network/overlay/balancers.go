@@ -201,7 +201,7 @@ func (bs *balancers) selectTargets(endpoints []endpoint) (selected []endpoint, c
 func (bs *balancers) planBalancer(key balancerKey) {
 	b := bs.byKey[key]
 	selected, byNetwork := bs.selectTargetsByNetwork(b)
-	targets := appendAddresses(nil, selected)
+	targets := listAddresses(selected)
 	for _, address := range b.targets {
 		if !slices.Contains(targets, address) {
 			bs.staleAddresses[address] = true

@@ -17,6 +17,9 @@ const (
 	updateTimeout = time.Minute
 	// refreshTimeout bounds the wait of a new task for current copies of its networks. It allows for four polls.
 	refreshTimeout = 2500 * time.Millisecond
+	// carrierTimeout bounds the wait for a new interface of a task, which is checked every carrierPollInterval.
+	carrierTimeout      = 5 * time.Second
+	carrierPollInterval = time.Millisecond
 	// problemDelay is how long a fault must resist repair before the worker reports it.
 	problemDelay = 3 * time.Second
 

@@ -47,7 +47,7 @@ func selectEndpoints(endpoints []endpoint, filters ...func(endpoint) bool) (sele
 	return selected
 }
 
-func appendAddresses(addresses []netip.Addr, endpoints []endpoint) []netip.Addr {
+func listAddresses(endpoints []endpoint) (addresses []netip.Addr) {
 	for _, e := range endpoints {
 		addresses = append(addresses, e.address)
 	}
@@ -95,15 +95,15 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 			records[resolver.GetTaskKey(name.Scope, resolver.FormatPointerName(e.address))] = encodeRecord(pointer)
 		}
 		if serviceID == directory.HostsID {
-			record.Hosts = appendAddresses(nil, selectEndpoints(endpoints, isServing, isStaying, isAny))
+			record.Hosts = listAddresses(selectEndpoints(endpoints, isServing, isStaying, isAny))
 			record.AreHostsFallback = !slices.ContainsFunc(endpoints, isServing)
 			continue
 		}
 		balanced[balancerKey{serviceID: serviceID}] = endpoints
 		address := ConvertAddress(directory.GetServiceAddress(p.balancers.addressRanges[0], serviceID))
 		tasks := resolver.ServiceTasks{
-			Tasks:     appendAddresses(nil, selectEndpoints(endpoints, isServing, isReady)),
-			Peers:     appendAddresses(nil, selectEndpoints(endpoints, isStaying)),
+			Tasks:     listAddresses(selectEndpoints(endpoints, isServing, isReady)),
+			Peers:     listAddresses(selectEndpoints(endpoints, isStaying)),
 			IsServing: slices.ContainsFunc(endpoints, isServing),
 		}
 		record.Services, record.ByService[address] = append(record.Services, address), tasks

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 	"github.com/quorate/quorate/internal/worker/network/wireguard"
 )
@@ -113,10 +115,25 @@ func (s *site) connectTask(task *Attachment, process *taskProcess) error {
 	if err == nil {
 		err = configureInterface(containerLinks, task)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.routeToTask(pair, task.Address)
 	}
-	return s.routeToTask(pair, task.Address)
+	if err == nil {
+		waitForCarrier(containerLinks)
+	}
+	return err
+}
+
+// waitForCarrier returns when the task's interface can send. It drops packets until a background thread of the kernel has
+// handled the carrier of the router's end.
+func waitForCarrier(containerLinks *netlink.Handle) {
+	ctx, cancel := context.WithTimeout(context.Background(), carrierTimeout)
+	defer cancel()
+	// After carrierTimeout, the task starts and may lose its first packets.
+	_ = wait.Until(ctx, carrierPollInterval, func() bool {
+		link, err := containerLinks.LinkByName(InterfaceName)
+		return err != nil || link.Attrs().OperState == netlink.OperUp
+	})
 }
 
 func listTaskSysctls(task *Attachment) map[string]string {
