@@ -273,19 +273,23 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-8-upstream-outage](net-8-upstream-outage.md): an outage of the upstream DNS server made service names fail.
 - [net-9-stored-endpoints](net-9-stored-endpoints.md): the disk decided which endpoints a worker used.
 - [net-10-task-addresses-on-large-networks](net-10-task-addresses-on-large-networks.md): task names and addresses fail on a large network (open).
-- [net-11-resolved-names-leak](net-11-resolved-names-leak.md): resolved names leak until no name of a large network resolves (partly fixed).
+- [net-11-resolved-names-leak](net-11-resolved-names-leak.md): resolved names leak until no name of a large network resolves.
 - [net-12-copied-tunnel-key](net-12-copied-tunnel-key.md): a copied tunnel key gives a ready worker without a tunnel.
-- [net-13-vxlan-after-flush](net-13-vxlan-after-flush.md): any host can inject VXLAN packets after a flush of the ruleset (open).
+- [net-13-vxlan-after-flush](net-13-vxlan-after-flush.md): any host could inject VXLAN packets after a flush of the ruleset.
 - [net-14-hostname-hides-names](net-14-hostname-hides-names.md): the hostname `tasks.db` hid the tasks of `db`.
 - [net-15-closed-listener](net-15-closed-listener.md): a deploy captures a port that a process has just closed.
 - [net-16-address-range-change](net-16-address-range-change.md): a change of the address range is incomplete.
 - [net-17-vxlan-source-address](net-17-vxlan-source-address.md): a VXLAN device keeps an old source address.
 - [net-18-virtual-address-reuse](net-18-virtual-address-reuse.md): a removed service's virtual address is reused at once.
 - [net-19-blocked-tunnel-of-two](net-19-blocked-tunnel-of-two.md): a blocked tunnel does not impair one of two workers (open).
-- [net-20-vxlan-on-one-machine](net-20-vxlan-on-one-machine.md): VXLAN between two workers of one machine carries no traffic (open).
+- [net-20-vxlan-on-one-machine](net-20-vxlan-on-one-machine.md): VXLAN between two workers of one machine carried no traffic.
 - [net-21-runtime-copy-after-downgrade](net-21-runtime-copy-after-downgrade.md): the runtime copy of the endpoints outlives a downgrade.
 - [net-22-ttl-during-upgrade](net-22-ttl-during-upgrade.md): a TTL in the range of the tags is refused during an upgrade.
+- [net-23-table-replacement](net-23-table-replacement.md): an agent's restart refused or dropped connections.
 - [net-24-dead-task-keeps-traffic](net-24-dead-task-keeps-traffic.md): the dead tasks of a stopped engine got traffic for 30 s.
+- [net-25-tasks-on-several-networks](net-25-tasks-on-several-networks.md): an update that added a network emptied `tasks.NAME`.
+- [net-26-exited-task-keeps-traffic](net-26-exited-task-keeps-traffic.md): exited tasks got traffic for 30 s after their engine had stopped.
+- [net-29-first-packet](net-29-first-packet.md): a new task could lose its first packets.
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
