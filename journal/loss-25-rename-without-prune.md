@@ -9,8 +9,13 @@ Found by a developer (a model), by reading the code.
 **Cause.** Two running services that both write a named local volume are not drawn to one worker. Joining them would put two databases on one
 directory.
 
-**Fix.** A slot without a copy waits while another service with its image and command writes the volume. `TestRenameWithoutRemovalWaitsForTheOldService` shows it.
+**Fix.** A slot without a current copy waits while another service with its image and command writes the volume. With another program, its first
+task waits if it could get another copy of a named volume. Services that one command creates are exempt. Comparing creation times was not enough,
+because two commands can share a block.
 
-**Cost.** A deliberate second service needs a constraint or a move.
+**Tests.** `TestRenameWithoutRemovalWaitsForTheOldService`, `TestRenameWithAnotherProgramAndWithoutRemoval` and the random histories with transfers.
 
-**Still open.** With another image or command, or a shared volume, the commands equal those that add a second user: `TestRenameWithAnotherProgramAndWithoutRemoval`.
+**Cost.** A second writer that is added later needs a constraint or a move. Two older tests, and the operator of the random histories, now give one.
+
+**Still open.** With another program and a bind mount, the commands equal those that add an unrelated service with the same host path, which must
+not wait ([TASK-33](task-33-removed-service-blocks-host-path.md)). `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.

@@ -1,4 +1,4 @@
-# LOSS-28: a rollback during a volume's transfer gives an empty volume or two writers (partly fixed)
+# LOSS-28: a rollback during a volume's transfer gives an empty volume or two writers
 
 Found by an independent tester of the volumes (a model).
 
@@ -9,9 +9,14 @@ Found by an independent tester of the volumes (a model).
 **Cause.** The rollback gives the volume back to the old service, so both count as running writers, which are not drawn to one worker and do not wait
 for each other.
 
-**Fix.** [LOSS-30](loss-30-rollback-during-volume-transfer.md) fixes the automatic rollback, and a manual one is now refused. A scale-up waits under the rule
-of [LOSS-25](loss-25-rename-without-prune.md), whose remainder applies.
+**Fix.** [LOSS-30](loss-30-rollback-during-volume-transfer.md) fixes the automatic rollback, and a manual one is now refused. The check compares specs:
+a first version read only the old service's claims, and the random histories got past it with a service that had never started. After a scale-up,
+the service that starts second waits under the rule of [LOSS-25](loss-25-rename-without-prune.md). For a shared volume, a new service records the
+stopped service with its program as its predecessor, and the two wait for each other.
 
-**Tests.** `TestManualRollbackDoesNotUndoAVolumeTransfer` and `TestScaleUpDoesNotUndoAVolumeTransfer`.
+**Cost.** Of two such services with a shared volume only one runs, until the waiting one is created again while the other runs.
 
-**Still open.** A scale-up before the takeover of a shared volume: `TestScaleUpBeforeTheTakeoverOfASharedVolume` is expected to fail.
+**Limits.** A scale-up adds a second user, as any deploy does, if the programs differ or the old service has never written the shared volume.
+
+**Tests.** `TestManualRollbackDoesNotUndoAVolumeTransfer`, `TestRollbackBeforeTheReceiverOfPerSlotVolumesHasSlots`, `TestScaleUpDoesNotUndoAVolumeTransfer`,
+`TestScaleUpBeforeTheTakeoverOfASharedVolume` and `TestRandomHistoriesWithTransfersKeepEachVolume`.

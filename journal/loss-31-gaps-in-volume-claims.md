@@ -1,4 +1,4 @@
-# LOSS-31: eight gaps in the volume claims gave an empty volume or two writers (partly fixed)
+# LOSS-31: nine gaps in the volume claims gave an empty volume or two writers (partly fixed)
 
 Found by an independent tester of the volumes (a model). The tests are in `internal/state/orchestrator/volume_return_test.go`.
 
@@ -10,9 +10,11 @@ Found by an independent tester of the volumes (a model). The tests are in `inter
 | A rename to a name with another copy | The old claim decided alone | It waits for a selection |
 | A rename adds a volume on another worker | The host path yielded | It binds for the same program |
 | A backup is deployed with a constrained database | The backup was placed first | Writers are placed first |
+| A backup precedes its constrained database | It kept its empty volume | The first writer restarts it on its own worker |
 | The scope becomes shared after a forced removal | Local mounts had no fence | All writable mounts get one |
 | The constraint of a global writer changes | Global tasks never waited for each other | The only task moves stop-first |
 
 **Cost.** A service that is created again also waits for a selection if a removed one with its program has another copy.
 
-**Still open.** A backup that is placed before its database can be stays on another copy: `TestBackupThatPrecedesItsConstrainedDatabase`.
+**Still open.** Such a backup stays where it is if it has a second local volume or the volume is external, because either may hold its own data.
+`TestBackupWithASecondVolumeThatPrecedesItsDatabase` is expected to fail.

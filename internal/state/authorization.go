@@ -100,12 +100,7 @@ func (a authority) redactServiceNames(err error, target string) error {
 	if err == nil || a.scope.Prefix == "" {
 		return err
 	}
-	message := truncateText(err.Error(), 2*maxMessageBytes)
-	for _, suffix := range strings.Split(message, `service "`)[1:] {
-		if name, _, _ := strings.Cut(suffix, `"`); name != target && !a.scope.Covers(name) {
-			message = strings.ReplaceAll(message, `service "`+name+`"`, "a service outside the key's prefix")
-			message = strings.ReplaceAll(message, `and "`+name+`"`, "and its name")
-		}
-	}
+	message := rejection.RedactServiceNames(truncateText(err.Error(), 2*maxMessageBytes), "a service outside the key's prefix",
+		func(name string) bool { return name == target || a.scope.Covers(name) })
 	return &rejection.Error{Code: rejection.GetCode(err), Message: message}
 }

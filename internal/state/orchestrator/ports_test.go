@@ -69,7 +69,7 @@ func TestAutomaticRollbackPausesIfItsPortWasTakenAtLevel3(t *testing.T) {
 	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
 	s.failTask(s.listAssignedTasks("web")[0].GetId())
 	s.requireRolloutState(statePaused)
-	s.requireContains(s.getService("web").GetRolloutMessage(), `8080/tcp belongs to service "other"`)
+	s.requireContains(s.getService("web").GetRolloutMessage(), "8080/tcp belongs to another service")
 }
 
 func TestHostPortsCountAgainstTheBudgetOfABlock(t *testing.T) {

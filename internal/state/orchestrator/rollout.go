@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
@@ -142,7 +143,9 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 		return
 	}
 	if err := c.checkFallback(s, fallback); err != nil {
-		r.Message += fmt.Sprintf("; it cannot return to revision %d: %v", fallback.GetRevision(), err)
+		// A key whose prefix covers only s can read this message.
+		conflict := rejection.RedactServiceNames(err.Error(), "another service", func(name string) bool { return name == s.GetName() })
+		r.Message += fmt.Sprintf("; it cannot return to revision %d: %s", fallback.GetRevision(), conflict)
 		c.effects.emitEvent("rollout.paused", s.GetName(), r.Message)
 		return
 	}

@@ -126,7 +126,7 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
 	o.store.IndexName(s, true)
 	if s.HasVolumes() && !o.store.IsBelowLevel4() {
-		s.CreationCommandID = cause.GetCommandId()
+		s.CreationCommandID, s.PredecessorServiceID = cause.GetCommandId(), o.store.FindPredecessorService(s.Config.Template)
 	}
 	o.revisions.setReplicas(s, replicas, cause)
 	if s.IsGlobal() {

@@ -64,6 +64,7 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 		next.IsAdopted = next.IsAdopted || t.AdoptedVolumeMask>>mount.Index&1 != 0
 		if c.store.WriteClaim(next); previous == nil {
 			c.store.EvictExcessOwner(next.Volume)
+			c.relocateReaders(s, t, mount)
 		}
 	}
 	c.store.ReleaseClaims(s, t.Slot, t.Template)

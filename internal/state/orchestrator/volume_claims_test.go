@@ -83,6 +83,9 @@ func TestRenameKeepsTheVolumeThatAnotherServiceMountedFirst(t *testing.T) {
 			expected := "worker-0"
 			if first.Name == "other" {
 				expected = "worker-1"
+				s.requirePending("db", "another service writes volume data")
+				s.moveService("db", expected)
+				s.runUntilSettled()
 			}
 			s.requireWorker("db", expected)
 			s.replaceService("db", makeNamedSpec("postgres", localMount))

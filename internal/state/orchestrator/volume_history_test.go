@@ -31,6 +31,8 @@ type volumeHistory struct {
 	// hasTransfers enables submitTransferCommand. previousDatabase is the service that is passing the volume to db, or nil.
 	hasTransfers     bool
 	previousDatabase *api.ServiceSpec
+	// wasPreviousRunning is set if previousDatabase was writing the volume when the transfer began.
+	wasPreviousRunning bool
 }
 
 func newVolumeHistory(t reporter, seed uint64) *volumeHistory {
@@ -132,8 +134,8 @@ func (h *volumeHistory) resolveWaits(o *Orchestrator) {
 		return
 	}
 	for _, info := range h.listTasks(h.db.Name) {
-		message := info.GetMessage()
-		if strings.Contains(message, "has been removed") || strings.Contains(message, "different copies") || strings.Contains(message, "two workers") {
+		isReason := func(text string) bool { return strings.Contains(info.GetMessage(), text) }
+		if slices.ContainsFunc([]string{"has been removed", "different copies", "two workers", "its own copy"}, isReason) {
 			worker := h.oracle.getContent(expandDataVolume(h.mount, info.GetSlot())).newestWorker
 			if !o.store.WorkersByName.Has(worker) {
 				worker = h.pickWorker(o).Spec.GetName()

@@ -37,6 +37,10 @@ func (h *volumeHistory) submitTransferCommand(o *Orchestrator) bool {
 	}
 	h.logf("transfer from %s to %s: %s", previous.Name, h.db.Name, kind)
 	h.previousDatabase = previous
+	h.wasPreviousRunning = slices.ContainsFunc(h.oracle.processes, func(p *volumeProcess) bool {
+		t := o.store.FindTask(p.id)
+		return t != nil && t.Template.ServiceID == o.store.LookUpService(previous.Name).ID && p.volume != "" && p.isRunning()
+	})
 	h.deployDatabase(o, "good")
 	return true
 }
@@ -50,7 +54,8 @@ func (h *volumeHistory) continueTransfer(o *Orchestrator) {
 	case command == "roll back" && previous.Task.Container.Mounts == nil:
 		_, err := o.RollbackService(h.nextCommandID(), &api.RollbackService{Name: previous.Name}, h.resolveSecret)
 		h.logf("%v", err)
-	case command == "scale up" && !isShared(h.mount):
+	case command == "scale up" && (h.wasPreviousRunning || !isShared(h.mount)):
+		// A service that has never written a shared volume is a new user of it.
 		h.submitScale(o, previous.Name, 1)
 	}
 }

@@ -44,6 +44,9 @@ func TestRenamedServiceKeepsItsVolumeAndWaitsForTheOldWriter(t *testing.T) {
 			s := newDatabaseSimulation(t, mount)
 			backup := makeDatabaseSpec("backup", 1, mount)
 			backup.Name = "backup"
+			if mount == localMount {
+				backup.Placement = &api.Placement{Constraints: []string{"node.hostname!=worker-0"}}
+			}
 			s.deployService(backup)
 			s.runUntilSettled()
 			s.requireAssigned(1, "backup")

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"slices"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -24,4 +25,39 @@ func (o *Orchestrator) orderWritersFirst(services []foregroundService) []foregro
 		}
 	}
 	return append(others, followers...)
+}
+
+// relocateReaders restarts the readers of a named local volume on the worker of t, its first writer. Each of them has only created
+// an empty volume on a worker that the constraints of t exclude.
+func (c *taskController) relocateReaders(s *store.Service, t *store.Task, mount *store.VolumeMount) {
+	if !mount.IsWritable || mount.IsShared || mount.IsBind || s.IsGlobal() || s.Config.Spec.GetJob() {
+		return
+	}
+	w, claims := c.store.GetWorkerOf(t.ID), c.store.ListCounterparts(t.Template, t.Slot, mount)
+	if slices.ContainsFunc(claims, func(claim *store.Claim) bool { return claim.IsWriter }) {
+		return
+	}
+	for _, claim := range claims {
+		if claim.IsOn(w) || claim.IsAdopted || claim.Owner.IsGlobal || claim.ServiceId == s.ID || c.store.IsIdle(claim) {
+			continue
+		}
+		reader := c.store.FindService(claim.ServiceId)
+		if !reader.Config.Placement.Admits(w.Terms) || mayHaveOwnData(reader.Config.Template) {
+			continue
+		}
+		next := claim.Clone()
+		next.IsContested = true
+		c.store.WriteClaim(next)
+		// A job may not run twice, so only its next run follows the writer.
+		if running := c.store.FindTask(reader.GetSlot(claim.Slot).TaskID); running != nil && !reader.Config.Spec.GetJob() {
+			c.stopTaskImmediately(running, store.DeferCause(t.Cause), api.EndReason_END_REASON_MOVED)
+			c.discardData(c.store.FindTask(running.ID))
+		}
+	}
+}
+
+// mayHaveOwnData reports whether the reader with template has a second volume, or an external one that an operator may have filled.
+func mayHaveOwnData(template *store.Template) bool {
+	localMounts := slices.DeleteFunc(slices.Clone(template.Data.Mounts), func(mount store.VolumeMount) bool { return mount.IsShared })
+	return len(localMounts) != 1 || template.Spec.GetContainer().GetMounts()[localMounts[0].Index].GetExternal()
 }

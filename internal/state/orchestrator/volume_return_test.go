@@ -31,7 +31,7 @@ func TestManualRollbackDoesNotUndoAVolumeTransfer(t *testing.T) {
 		s.runFor(seconds)
 		s.runBlock(func(o *Orchestrator) {
 			_, err := o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
-			s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, "volume data is being transferred to service receiver")
+			s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `volume data is being transferred to service "receiver"`)
 			s.requireNoError(o.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "receiver"}))
 			_, err = o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
 			s.requireNoError(err)
@@ -49,7 +49,7 @@ func TestScaleUpDoesNotUndoAVolumeTransfer(t *testing.T) {
 		s.scaleService("db", 1)
 		s.runFor(30)
 		s.requireWorker("db", "worker-0")
-		s.requirePending("receiver", "service db writes volume data")
+		s.requirePending("receiver", "another service writes volume data")
 	})
 	for _, mount := range []*api.Mount{localMount, sharedMount} {
 		t.Run("after the takeover of "+mount.Source, func(t *testing.T) {
@@ -57,7 +57,7 @@ func TestScaleUpDoesNotUndoAVolumeTransfer(t *testing.T) {
 			s.scaleService("db", 0)
 			s.deployAndSettle(makeRenamedSpec("receiver", mount))
 			s.scaleService("db", 1)
-			s.requirePending("db", "service receiver writes volume")
+			s.requirePending("db", "another service writes volume")
 			s.scaleService("receiver", 0)
 			s.requirePending("db", "has not stopped yet")
 			s.runUntilSettled()
@@ -110,7 +110,7 @@ func TestRenameWithoutRemovalWaitsForTheOldService(t *testing.T) {
 	for _, mount := range []*api.Mount{localMount, bindMount} {
 		s := newDatabaseSimulation(t, mount)
 		s.deployAndSettle(makeRenamedSpec("postgres", mount))
-		s.requirePending("postgres", "service db writes volume "+mount.Source)
+		s.requirePending("postgres", "another service writes volume "+mount.Source)
 		s.removeServiceAndSettle("db")
 		s.requireWorker("postgres", "worker-0")
 
@@ -251,5 +251,40 @@ func TestRollbackBeforeTheReceiverOfPerSlotVolumesHasSlots(t *testing.T) {
 		s.submitDeploy(o, makeNamedSpec("receiver", mount))
 		_, err = o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
 	})
-	s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, "volume data-2 is being transferred to service receiver")
+	s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `volume data-2 is being transferred to service "receiver"`)
+}
+
+func TestRenameWithAnotherProgramAndWithoutRemoval(t *testing.T) {
+	s := newDatabaseSimulation(t, localMount)
+	s.deployAndSettle(makeNamedSpec("postgres", localMount))
+	s.requirePending("postgres", "another service writes volume data on worker worker-0")
+	s.removeServiceAndSettle("db")
+	s.requireWorker("postgres", "worker-0")
+
+	s.deployAndSettle(makeNamedSpec("moved", localMount))
+	s.moveService("moved", "worker-0")
+	s.requireWorker("moved", "worker-0")
+	constrained := makeNamedSpec("constrained", localMount)
+	constrained.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-0"}}
+	s.deployService(constrained)
+	s.requireWorker("constrained", "worker-0")
+}
+
+func TestBackupThatPrecedesItsConstrainedDatabase(t *testing.T) {
+	s, db := newContainerSimulation(t, 3), makeNamedSpec("db", localMount)
+	db.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-2"}}
+	s.deployAndSettle(makeNamedSpec("backup", readOnlyMount))
+	s.deployAndSettle(db)
+	s.requireWorker("backup", "worker-2")
+}
+
+func TestScaleUpBeforeTheTakeoverOfASharedVolume(t *testing.T) {
+	s := newDatabaseSimulation(t, sharedMount)
+	s.scaleService("db", 0)
+	s.deployService(makeRenamedSpec("receiver", sharedMount))
+	s.scaleService("db", 1)
+	s.runFor(30)
+	s.requirePending("receiver", "another service writes volume")
+	s.removeServiceAndSettle("db")
+	s.requireWorker("receiver", "worker-0")
 }

@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -29,6 +30,7 @@ func TestFailedUpdateDoesNotRollBackAVolumeTransfer(t *testing.T) {
 			info := s.getService("db")
 			isPaused := info.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_PAUSED
 			s.require(isPaused == (trigger != "no transfer"), "db is %v, expected a pause only in a transfer", info)
+			s.require(!strings.Contains(info.String(), "heir"), "db is %v, expected no name of another service", info)
 			if trigger == "pull" {
 				s.requirePending("heir", "has not stopped yet")
 			}

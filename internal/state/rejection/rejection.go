@@ -3,6 +3,7 @@ package rejection
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/stable"
@@ -36,4 +37,15 @@ func GetCode(err error) api.ResultCode {
 		return rejected.Code
 	}
 	return api.ResultCode_RESULT_CODE_INVALID
+}
+
+// RedactServiceNames returns message with replacement in place of each `service "NAME"` for which isVisible is false.
+func RedactServiceNames(message, replacement string, isVisible func(name string) bool) string {
+	for _, suffix := range strings.Split(message, `service "`)[1:] {
+		if name, _, _ := strings.Cut(suffix, `"`); !isVisible(name) {
+			message = strings.ReplaceAll(message, `service "`+name+`"`, replacement)
+			message = strings.ReplaceAll(message, `and "`+name+`"`, "and its name")
+		}
+	}
+	return message
 }

@@ -3,10 +3,12 @@ package scheduler
 import (
 	"fmt"
 
+	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
 // The waits of this file depend on claims and not on tasks, so they also hold while the other service is between two tasks.
+// Their messages do not name that service, which may be outside the prefix of the reader's key.
 
 // isTakenOver reports whether another service has taken over the slot's copy of the volume from the slot's service. A receiver
 // with fewer replicas marks only the lowest slots, so the first claim counts for all slots that use its copy.
@@ -39,11 +41,14 @@ func (u *volumeUse) explainTransfer() string {
 		switch other := u.store.FindService(claim.ServiceId); {
 		case other.ID == u.service.ID:
 		case isPassedOn && u.mayUseCopyOf(claim):
-			return fmt.Sprintf("revision %d writes volume %s, which service %s has taken over; deploy the service again",
-				u.revision.Number, name, other.GetName())
+			return fmt.Sprintf("revision %d writes volume %s, which another service has taken over on worker %s; deploy the service again",
+				u.revision.Number, name, claim.WorkerName)
 		case mayBeRenamed && u.duplicatesService(other, claim):
-			return fmt.Sprintf("service %s writes volume %s with the same image and command; remove that service to transfer the volume%s",
-				other.GetName(), name, u.formatDuplicateHint())
+			return fmt.Sprintf("another service writes volume %s on worker %s with the same image and command; remove that service to "+
+				"transfer the volume%s", name, claim.WorkerName, u.formatDuplicateHint())
+		case mayBeRenamed && u.mayMissCopy(other, claim):
+			return fmt.Sprintf("another service writes volume %s on worker %s, and each worker has its own copy; remove that service "+
+				"to transfer the volume%s", name, claim.WorkerName, u.formatDuplicateHint())
 		}
 	}
 	return ""
@@ -56,7 +61,7 @@ func (u *volumeUse) mayBeRenamed() bool {
 	case u.revision.Spec.GetJob():
 		return false
 	case u.mount.IsShared:
-		return u.own != nil && u.own.TakeoverSequence != 0 && u.isTakenOver() && !u.sharesVolume()
+		return (u.returnsToSharedVolume() || u.own == nil || u.own.ServiceId != u.service.ID || u.own.IsReleased) && !u.sharesVolume()
 	case u.mount.IsBind && u.service.IsGlobal():
 		return false
 	case u.own != nil && !u.own.IsSuperseded():
@@ -69,8 +74,35 @@ func (u *volumeUse) mayBeRenamed() bool {
 // Services that one deploy creates on a new volume have no data to transfer.
 func (u *volumeUse) duplicatesService(other *store.Service, claim *store.Claim) bool {
 	isOfSameDeploy := u.isCreatedWith(other) && (claim.ProvisionalTaskId != 0 || (!u.mount.IsShared && u.worker == nil))
-	return !claim.IsJob && !isOfSameDeploy && claim.HasProgramOf(u.revision.Template) &&
-		(u.mount.IsShared || u.store.AdmitsClaim(u.revision, claim))
+	return !claim.IsJob && !isOfSameDeploy && claim.HasProgramOf(u.revision.Template) && u.mayReplace(other, claim)
+}
+
+func (u *volumeUse) mayReplace(other *store.Service, claim *store.Claim) bool {
+	if u.mount.IsShared {
+		return u.returnsToSharedVolume() || other.ID == u.service.PredecessorServiceID || other.PredecessorServiceID == u.service.ID
+	}
+	return u.store.AdmitsClaim(u.revision, claim)
+}
+
+func (u *volumeUse) returnsToSharedVolume() bool {
+	return u.own != nil && u.own.TakeoverSequence != 0 && u.isTakenOver()
+}
+
+// mayMissCopy reports whether the first task of the slot may get another copy of a named volume than that of claim, although
+// nothing in its spec says so. The slot's service may be the older service other, renamed and with another image or command.
+func (u *volumeUse) mayMissCopy(other *store.Service, claim *store.Claim) bool {
+	switch {
+	case u.mount.IsShared || u.mount.IsBind || u.own != nil || u.service.IsGlobal() || (u.worker != nil && claim.IsOn(u.worker)):
+		return false
+	case claim.IsJob || other.ID > u.service.ID || u.isCreatedWith(other) || (other.IsGlobal() && other.Slots.Len() > 1):
+		return false
+	case u.store.LocateNewestTask(u.service.GetSlot(u.number)).ID != 0 || !u.store.AdmitsClaim(u.revision, claim):
+		return false
+	}
+	if _, isBinding := u.scheduler.ListCopies(u.revision, u.number, u.mount); isBinding {
+		return false
+	}
+	return u.store.WorkerSets.FilterByConstraints(new(bitmap.Arena), u.store.WorkerSets.All, u.revision).Count() > 1
 }
 
 func (u *volumeUse) isCreatedWith(other *store.Service) bool {

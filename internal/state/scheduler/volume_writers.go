@@ -14,7 +14,7 @@ import (
 func (sc *Scheduler) restrictByWriters(affinity *Affinity, r *store.ParsedRevision, number uint32) {
 	s := sc.store.FindService(r.Template.ServiceID)
 	for index := range r.Template.Data.Mounts {
-		use := volumeUse{store: sc.store, service: s, revision: r, number: number, mount: &r.Template.Data.Mounts[index]}
+		use := volumeUse{scheduler: sc, store: sc.store, service: s, revision: r, number: number, mount: &r.Template.Data.Mounts[index]}
 		use.volume = use.mount.GetID(number)
 		use.own = sc.store.FindClaim(use.volume, r.Template.GetOwner(), number)
 		if !use.mount.IsShared {
@@ -35,12 +35,13 @@ func (sc *Scheduler) restrictByWriters(affinity *Affinity, r *store.ParsedRevisi
 
 // volumeUse is one mount of the next task of a slot.
 type volumeUse struct {
-	store    *store.Store
-	service  *store.Service
-	revision *store.ParsedRevision
-	number   uint32
-	mount    *store.VolumeMount
-	volume   store.VolumeID
+	scheduler *Scheduler
+	store     *store.Store
+	service   *store.Service
+	revision  *store.ParsedRevision
+	number    uint32
+	mount     *store.VolumeMount
+	volume    store.VolumeID
 	// own is the slot's claim on the volume, or nil.
 	own *store.Claim
 	// worker is the one whose copy the task gets. It is nil for a shared volume, and if the scheduler chooses.

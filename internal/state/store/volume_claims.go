@@ -225,6 +225,29 @@ func (st *Store) ListActiveWriterClaims(volume VolumeID, number uint32) (active 
 	return active
 }
 
+// maxPredecessorCandidates bounds the owners that FindPredecessorService reads for one mount, outside any budget.
+const maxPredecessorCandidates = 32
+
+// FindPredecessorService returns Service.PredecessorServiceID for a new service with template: the newest such service, or 0.
+func (st *Store) FindPredecessorService(template *Template) (serviceID uint64) {
+	for _, mount := range template.Data.Mounts {
+		index, readCount := &st.Volumes.claims.byVolume, 0
+		if mount.IsPerSlot {
+			index = &st.Volumes.claims.byPattern
+		}
+		for c := range listFirstClaims(index, mount.patternID) {
+			if readCount++; !mount.IsShared || readCount > maxPredecessorCandidates {
+				break
+			}
+			if s := st.LookUpService(c.Owner.ServiceName); s != nil && s.ID != template.ServiceID && !s.IsGlobal() && s.Replicas == 0 &&
+				s.Config.Template.Data.programHash == template.Data.programHash {
+				serviceID = max(serviceID, s.ID)
+			}
+		}
+	}
+	return serviceID
+}
+
 // ListSlotClaims returns the claims of a slot on all volumes.
 func (st *Store) ListSlotClaims(owner Owner, number uint32) []*Claim {
 	return listClaims(&st.Volumes.claims.bySlot, owner.makeSlotKey(number))

@@ -1,10 +1,10 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/stable"
 )
 
 // CheckVolumeTransfers returns an error if fallback writes a volume that the current spec of s does not, and that another
@@ -36,7 +36,7 @@ func (st *Store) CheckVolumeTransfers(s *Service, fallback *api.ServiceSpec) err
 			for _, number := range numbers {
 				volume := mount.GetID(number)
 				if own, found := vacated[volume]; found && (own == nil || own.TakeoverSequence != 0 || !st.isCurrentWriter(other, volume)) {
-					return fmt.Errorf("volume %s is being transferred to service %s", mount.GetName(number), other.GetName())
+					return stable.Errorf("volume %s is being transferred to service %q", mount.GetName(number), other.GetName())
 				}
 			}
 		}

@@ -1290,8 +1290,10 @@ type ServiceRecord struct {
 	FailureEventExpiryClockMs int64  `protobuf:"varint,17,opt,name=failure_event_expiry_clock_ms,json=failureEventExpiryClockMs,proto3" json:"failure_event_expiry_clock_ms,omitempty"`
 	// The command that has created the service, if it had a volume then. From feature level 4.
 	CreationCommandId []byte `protobuf:"bytes,18,opt,name=creation_command_id,json=creationCommandId,proto3" json:"creation_command_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A service with the same program and shared volume that had 0 replicas at the creation of this one. From feature level 4.
+	PredecessorServiceId uint64 `protobuf:"varint,19,opt,name=predecessor_service_id,json=predecessorServiceId,proto3" json:"predecessor_service_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -1448,6 +1450,13 @@ func (x *ServiceRecord) GetCreationCommandId() []byte {
 		return x.CreationCommandId
 	}
 	return nil
+}
+
+func (x *ServiceRecord) GetPredecessorServiceId() uint64 {
+	if x != nil {
+		return x.PredecessorServiceId
+	}
+	return 0
 }
 
 // ResizeRecord attributes the slots added or removed until their number reaches target.
@@ -1968,7 +1977,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xdc\x05\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x92\x06\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -1988,7 +1997,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11fallback_replicas\x18\x0f \x01(\rH\x00R\x10fallbackReplicas\x88\x01\x01\x124\n" +
 	"\x16failure_event_severity\x18\x10 \x01(\rR\x14failureEventSeverity\x12@\n" +
 	"\x1dfailure_event_expiry_clock_ms\x18\x11 \x01(\x03R\x19failureEventExpiryClockMs\x12.\n" +
-	"\x13creation_command_id\x18\x12 \x01(\fR\x11creationCommandIdB\x14\n" +
+	"\x13creation_command_id\x18\x12 \x01(\fR\x11creationCommandId\x124\n" +
+	"\x16predecessor_service_id\x18\x13 \x01(\x04R\x14predecessorServiceIdB\x14\n" +
 	"\x12_fallback_replicas\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +

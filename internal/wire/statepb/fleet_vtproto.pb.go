@@ -336,6 +336,7 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 	r.Proven = m.Proven
 	r.FailureEventSeverity = m.FailureEventSeverity
 	r.FailureEventExpiryClockMs = m.FailureEventExpiryClockMs
+	r.PredecessorServiceId = m.PredecessorServiceId
 	if rhs := m.Resizes; rhs != nil {
 		tmpContainer := make([]*ResizeRecord, len(rhs))
 		for k, v := range rhs {
@@ -1029,6 +1030,9 @@ func (this *ServiceRecord) EqualVT(that *ServiceRecord) bool {
 		return false
 	}
 	if string(this.CreationCommandId) != string(that.CreationCommandId) {
+		return false
+	}
+	if this.PredecessorServiceId != that.PredecessorServiceId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2376,6 +2380,13 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PredecessorServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorServiceId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.CreationCommandId) > 0 {
 		i -= len(m.CreationCommandId)
 		copy(dAtA[i:], m.CreationCommandId)
@@ -3383,6 +3394,9 @@ func (m *ServiceRecord) SizeVT() (n int) {
 	l = len(m.CreationCommandId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PredecessorServiceId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PredecessorServiceId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6933,6 +6947,25 @@ func (m *ServiceRecord) UnmarshalVT(dAtA []byte) error {
 				m.CreationCommandId = []byte{}
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorServiceId", wireType)
+			}
+			m.PredecessorServiceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorServiceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
