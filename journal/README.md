@@ -192,7 +192,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-25-rename-without-prune](loss-25-rename-without-prune.md): a rename without `--prune` can start on an empty volume (partly fixed).
 - [loss-26-damaged-event-segment](loss-26-damaged-event-segment.md): a damaged event segment passes the check before a wipe.
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (partly fixed).
-- [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers (partly fixed).
+- [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers.
 - [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
 - [loss-31-gaps-in-volume-claims](loss-31-gaps-in-volume-claims.md): eight gaps in the volume claims gave an empty volume or two writers (partly fixed).
 - [loss-32-raise-forgets-drained-global-volume](loss-32-raise-forgets-drained-global-volume.md): the raise forgets a global service's volume on a drained worker.
@@ -356,6 +356,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [sec-14-streams-without-budget](sec-14-streams-without-budget.md): a deployer can flush three event streams (open).
 - [sec-15-orders-of-a-replaced-set](sec-15-orders-of-a-replaced-set.md): orders of a replaced manager set stay valid for one lease (open).
 - [sec-16-policy-change-escapes-quota](sec-16-policy-change-escapes-quota.md): a change of the update policy took second tasks out of the quota.
+- [sec-17-paused-update-names-another-service](sec-17-paused-update-names-another-service.md): a paused update named a service outside the reader's prefix.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
