@@ -93,17 +93,26 @@ func JoinWorkerWithKey(
 		return nil, newRefusedOutcome(err)
 	}
 	defer c.Close()
-	sendJoin := func(proof []byte) Outcome {
-		return c.Execute(ctx, &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: &api.JoinWorker{Spec: spec, PossessionProof: proof}}})
-	}
 	var proof []byte
 	if workerKey != nil {
 		proof = workerKey.ProvePossession(config.Trust.ClusterID(), config.Key.Public())
 	}
+	outcome := c.executeJoin(ctx, spec, proof)
+	return c.Trust(), outcome
+}
+
+// executeJoin sends proof only if the cluster's feature level accepts it.
+func (c *Client) executeJoin(ctx context.Context, spec *api.WorkerSpec, proof []byte) Outcome {
+	sendJoin := func(proof []byte) Outcome {
+		return c.Execute(ctx, &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: &api.JoinWorker{Spec: spec, PossessionProof: proof}}})
+	}
 	outcome := sendJoin(proof)
 	// A token cannot read the feature level. Below level 4, the proof is rejected as an unknown field.
 	if proof != nil && outcome.Result.GetCode() == api.ResultCode_RESULT_CODE_INVALID && strings.Contains(outcome.Result.Message, " at feature level ") {
-		outcome = sendJoin(nil)
+		// The level may rise between the two commands.
+		if outcome = sendJoin(nil); strings.Contains(outcome.Result.GetMessage(), "which feature level 4 requires") {
+			outcome = sendJoin(proof)
+		}
 	}
-	return c.Trust(), outcome
+	return outcome
 }

@@ -33,6 +33,9 @@ const (
 	maxInFlightBytes = 8 << 20
 	// maxAgreeingClockSkewMs is how far apart the clocks of two managers may be if they alone date a command.
 	maxAgreeingClockSkewMs = 250
+	// Commands wait for clockJumpDelay after the managers' clocks have advanced by more than maxClockJump.
+	maxClockJump   = api.MaxSessionLifetime - maxSessionLifetime
+	clockJumpDelay = 3 * time.Second
 	// maxBatchCommands is the most commands in one message, and the most that are signed before the first is sent.
 	maxBatchCommands = 64
 	// From minBatchingCommands in flight on, the pause between messages is 1/batchingPauseDivisor of the age of the

@@ -28,6 +28,8 @@ type outbox struct {
 	inFlight      map[certificate.Hash]*Pending
 	inFlightBytes int
 
+	clock clockFilter
+
 	// blockedSince is when the queue last stopped for a reason other than credits. It is zero while it moves.
 	blockedSince time.Time
 	// backlogDeadline is until when the commands that accumulated during such a stop may wait for credits.
@@ -137,7 +139,7 @@ func (c *Client) takeBatch(now time.Time) (batch []*Pending, commands []*api.Sig
 		return nil, nil
 	}
 	granted, ready := c.epoch.getSendGrant(now)
-	if !ready || !c.prepareSession(granted.clockMs) {
+	if !ready || !o.clock.acceptClock(granted.clockMs, now) || !c.prepareSession(granted.clockMs) {
 		c.refuseOverdue(now, ready)
 		return nil, nil
 	}
@@ -217,9 +219,12 @@ func (c *Client) refuseOverdue(now time.Time, ready bool) {
 	for count < len(o.queue) && now.Sub(o.queue[count].submittedAt) >= c.readyTimeout {
 		count++
 	}
-	if ready {
+	switch {
+	case ready && !o.clock.jumpedAt.IsZero():
+		c.refuseQueued(count, errClockJumped)
+	case ready:
 		c.refuseQueued(count, errSessionUnfinished)
-	} else if count > 0 {
+	case count > 0:
 		c.refuseQueued(count, c.epoch.explainUnready(now))
 	}
 }

@@ -19,4 +19,8 @@ results are part of what those votes have signed, so they cannot be corrected ei
 | The client cancels the command when its wait ends. | The cancellation also needs a quorum, and is ordered after the block. |
 
 The case is limited to blocks that were proposed before the leader noticed the outage, and such a command always ends as `unknown`, never as `refused`.
-A faulty leader can also propose an overdue command before cluster time has caught up. That part could be closed by a rule for voting, and was not attempted.
+
+**Why the rest cannot be removed.** A faulty leader can also propose an overdue command before cluster time has caught up. Followers could refuse to vote for
+it by their own clocks, but the command would still be free to apply after an outage: that leader can collect two votes just before the deadline, and withhold
+its own. And a returning manager cannot tell a history in which the block has committed from one in which it has not, so it must decide alike in both. Any
+rule that drops an overdue block thus drops a saved command in some run. `quorate command cancel` settles such a command.

@@ -37,6 +37,8 @@ type Tracker struct {
 	requestedCount, completedCount uint32
 	// failingSince is the time of the first failure since a replica last completed, or zero.
 	failingSince time.Time
+	// previous is the last status, or nil.
+	previous *api.ServiceInfo
 }
 
 // SetRequestedCount records the replica count that the command has left, which may have changed before the first status.
@@ -44,6 +46,8 @@ func (t *Tracker) SetRequestedCount(count uint32) { t.requestedCount = count }
 
 // UpdateState takes the job's newest status. The error is set with StateFailed, and has the task's exit code and cause.
 func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error) {
+	previous := t.previous
+	t.previous = job
 	t.requestedCount = cmp.Or(t.requestedCount, job.DesiredTasks)
 	if job.CompletedTasks != t.completedCount {
 		t.completedCount, t.failingSince = job.CompletedTasks, time.Time{}
@@ -56,8 +60,7 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 	// A window resets the count of attempts.
 	retriesForever := restart.GetMaxAttempts() == 0 || restart.GetWindowMs() != 0
 	// During a rollout, the counts include the outcomes of the previous revision.
-	isRolling := job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING ||
-		job.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+	isRolling := hasActiveRollout(job)
 	lacksWorker := job.Spec.GetGlobal() && job.DesiredTasks == 0
 	switch {
 	case !isRolling && job.FailedTasks > 0:
@@ -67,6 +70,8 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 	case !job.Spec.GetGlobal() && job.DesiredTasks < t.requestedCount:
 		return StateFailed, fmt.Errorf("another command has scaled job %s from %d to %d replicas before it completed",
 			name, t.requestedCount, job.DesiredTasks)
+	case job.Spec.GetGlobal() && hasLostUnfinishedReplica(previous, job):
+		return StateFailed, fmt.Errorf("a worker of job %s was drained, evicted, removed or excluded before its task completed", name)
 	case !isRolling && !lacksWorker && job.CompletedTasks >= job.DesiredTasks:
 		return StateComplete, nil
 	case job.RunningTasks > 0 || job.RestartingTasks > 0:
@@ -75,4 +80,21 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 		return StateStarting, nil
 	}
 	return StatePending, nil
+}
+
+func hasActiveRollout(job *api.ServiceInfo) bool {
+	return job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING || job.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+}
+
+// hasLostUnfinishedReplica compares two statuses of a global job, of which previous may be nil.
+func hasLostUnfinishedReplica(previous, job *api.ServiceInfo) bool {
+	if job.DesiredTasks >= previous.GetDesiredTasks() {
+		return false
+	}
+	removedCompletionCount := previous.CompletedTasks - min(previous.CompletedTasks, job.CompletedTasks)
+	if hasActiveRollout(previous) {
+		// An update of the constraints itself removes replicas, but none that it has updated.
+		return job.UpdatedTasks+job.CompletedTasks+removedCompletionCount < previous.UpdatedTasks+previous.CompletedTasks
+	}
+	return previous.DesiredTasks-job.DesiredTasks > removedCompletionCount
 }

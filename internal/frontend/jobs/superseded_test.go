@@ -34,3 +34,29 @@ func TestNewRegistryCredentialsDoNotSupersedeARollout(t *testing.T) {
 	require.True(t, HasSameTasks(buildService(2, true), buildService(1, true)))
 	require.False(t, HasSameTasks(buildService(2, false), buildService(1, false)))
 }
+
+func TestGlobalJobFailsIfAnUnfinishedReplicaLosesItsWorker(t *testing.T) {
+	const updating = api.RolloutState_ROLLOUT_STATE_UPDATING
+	for name, test := range map[string]struct {
+		before, after *api.ServiceInfo
+		expected      State
+	}{
+		"drain": {&api.ServiceInfo{DesiredTasks: 2, RunningTasks: 2}, &api.ServiceInfo{DesiredTasks: 1, CompletedTasks: 1}, StateFailed},
+		"drain during an update": {
+			&api.ServiceInfo{DesiredTasks: 2, UpdatedTasks: 2, RolloutState: updating}, &api.ServiceInfo{DesiredTasks: 1, UpdatedTasks: 1}, StateFailed,
+		},
+		"removal of a worker that has completed": {
+			&api.ServiceInfo{DesiredTasks: 2, RunningTasks: 1, CompletedTasks: 1}, &api.ServiceInfo{DesiredTasks: 1, RunningTasks: 1}, StateRunning,
+		},
+		"update to narrower constraints": {
+			&api.ServiceInfo{DesiredTasks: 2, RolloutState: updating}, &api.ServiceInfo{DesiredTasks: 1, RunningTasks: 1}, StateRunning,
+		},
+	} {
+		var tracker Tracker
+		test.before.Spec, test.after.Spec = &api.ServiceSpec{Global: true}, &api.ServiceSpec{Global: true}
+		_, err := tracker.UpdateState(time.Time{}, test.before)
+		require.NoError(t, err, name)
+		state, _ := tracker.UpdateState(time.Time{}, test.after)
+		require.Equal(t, test.expected, state, name)
+	}
+}

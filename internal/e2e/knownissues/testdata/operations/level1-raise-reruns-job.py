@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """TOOL-8: the raise from level 1 marks completed replicas of a job as failed, and the next secret update runs them again.
 
-Under 0.1.0, one of 20 replicas fails once and succeeds at its retry, so that all 20 have completed. OLD_BIN_DIR must hold release 0.1.0.
-CONTROL=1 omits that failure.
+Under 0.1.0, each of 20 replicas fails once, and completes at its last attempt. OLD_BIN_DIR must hold release 0.1.0.
+CONTROL=1 omits those failures.
 """
 import sys
 sys.dont_write_bytecode = True
@@ -17,12 +17,11 @@ def check_fault(cluster):
     cluster.start_workers(1)
     assert "Feature level: 1" in cluster.run_cli("feature-level").stdout, "OLD_BIN_DIR does not hold release 0.1.0"
     write_file("completions", "")
-    if IS_CONTROL:
-        os.mkdir("has-failed")
-    script = f"cd {os.getcwd()}; mkdir has-failed && exit 1; echo $QUORATE_TASK_SLOT >> completions"
+    failure = "" if IS_CONTROL else "mkdir has-failed-$QUORATE_TASK_SLOT && exit 1;"
+    script = f"cd {os.getcwd()}; {failure} echo $QUORATE_TASK_SLOT >> completions"
     cluster.run_cli("secret", "create", "password", "-", standard_input="old")
     cluster.run_cli("service", "create", "--detach", "--name", "job", "--replicas", REPLICA_COUNT, "--secret", "password",
-                    "--restart-condition", "on-failure", "--restart-delay", "1s", "image", "sh", "-c", script)
+                    "--restart-condition", "on-failure", "--restart-max-attempts", 1, "--restart-delay", "1s", "image", "sh", "-c", script)
     assert wait_until(lambda: len(read_file("completions").split()) == REPLICA_COUNT, 30), "the job did not complete"
     time.sleep(2)
 
@@ -32,8 +31,7 @@ def check_fault(cluster):
         cluster.start_manager(name)
     cluster.wait_for_managers(*cluster.managers)
     cluster.start_worker("w1")
-    # The present command line refuses this raise.
-    assert wait_until(lambda: cluster.run_cli("feature-level", 3, check=False, binary=cluster.old_binary).returncode == 0, 15), "cannot raise the feature level"
+    assert wait_until(lambda: cluster.run_cli("feature-level", 4, check=False).returncode == 0, 15), "cannot raise the feature level"
     print(cluster.run_cli("service", "ls").stdout)
     cluster.run_cli("secret", "update", "--detach", "password", "-", standard_input="new")
     time.sleep(15)

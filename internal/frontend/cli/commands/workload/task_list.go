@@ -153,11 +153,46 @@ func listTasksWithHistory(
 	})
 	defer timer.Stop()
 	historyErr := historyRead.Wait()
+	if historyErr == nil && query.Service != "" {
+		historyErr = readStatesOfRemovedTasks(historyCtx, conn, past.GetTasks())
+	}
 	// Feature level 1 has no task history, and rejects the query as invalid.
 	if historyErr != nil && client.GetResultCode(historyErr) != api.ResultCode_RESULT_CODE_INVALID {
 		onHistoryError(historyErr)
 	}
 	return mergePastTasks(current.Tasks, past.GetTasks()), nil
+}
+
+// readStatesOfRemovedTasks corrects the states of the tasks in past that are still stopping after the removal of their service.
+// A query by name finds only a new service of that name, so it reads the tasks of their workers.
+func readStatesOfRemovedTasks(ctx context.Context, conn *app.Connection, past []*api.TaskInfo) error {
+	tasksByWorker := map[string]map[uint64]*api.TaskInfo{}
+	for _, task := range past {
+		if task.GetEnd().GetReason() == api.EndReason_END_REASON_SERVICE_REMOVED {
+			if tasksByWorker[task.Worker] == nil {
+				tasksByWorker[task.Worker] = map[uint64]*api.TaskInfo{}
+			}
+			tasksByWorker[task.Worker][task.Id] = task
+		}
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxConcurrentListReads)
+	for worker, tasksByID := range tasksByWorker {
+		reads.Go(func() error {
+			result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Worker: worker})
+			for _, live := range result.GetTasks() {
+				if task := tasksByID[live.Id]; task != nil && !live.Assigned {
+					task.State = live.State
+				}
+			}
+			if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND {
+				// The worker has been removed too.
+				return nil
+			}
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 // mergePastTasks lists each task once. One that is still stopping keeps that state, and gets its cause and replacement.

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+)
+
+func TestOnlyALastingJumpOfTheManagersClocksDatesACommand(t *testing.T) {
+	for jumpDuration, isFollowed := range map[time.Duration]bool{time.Second: false, time.Hour: true} {
+		runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+			correctedAt := time.Now().Add(jumpDuration)
+			f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
+				if response.Readiness != nil && time.Now().Before(correctedAt) {
+					response.Readiness.ClockMs += 8 * time.Hour.Milliseconds()
+				}
+				return true
+			}, 0, 1, 2, 3)
+			c := f.dial()
+			expectStatus(t, c.ScaleService(t.Context(), "first", 1), StatusApplied)
+			startedAt := time.Now()
+			expectStatus(t, c.ScaleService(t.Context(), "second", 1), StatusApplied)
+			require.Zero(t, time.Since(startedAt))
+			f.update(func() {
+				assert.Equal(t, isFollowed, f.executed[0].DeadlineAtMs > time.Now().Add(time.Hour).UnixMilli())
+			})
+		})
+	}
+}
+
+func TestJoinReturnsToItsProofAfterARaiseOfTheFeatureLevel(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
+			if response.Receipts == nil {
+				return true
+			}
+			result := &api.Result{}
+			assert.NoError(t, result.UnmarshalVT(response.Receipts.Receipts[0].Result))
+			switch result.Height {
+			case 2:
+				result.Code, result.Message = api.ResultCode_RESULT_CODE_INVALID, "unknown field at feature level 3"
+			case 3:
+				result.Code, result.Message = api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "no proof, which feature level 4 requires"
+			}
+			response.Receipts = newReceiptBatch(f.epoch, result, 0, 1, 2)
+			return true
+		}, 0, 1, 2, 3)
+		expectStatus(t, f.dial().executeJoin(t.Context(), &api.WorkerSpec{}, []byte("proof")), StatusApplied)
+		f.update(func() { assert.NotEmpty(t, f.executed[2].Operations[0].GetJoinWorker().PossessionProof) })
+	})
+}
+
+func TestAppliedCommandHasAReceiptAfterAllManagersHaveLostTheirs(t *testing.T) {
+	var violation error
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
+			if response.Receipts != nil && len(f.executed) == 1 {
+				id, _ := findCommandID(response.Receipts.Receipts[0])
+				response.Receipts, response.ExecutedCommands = nil, [][]byte{id[:]}
+			}
+			return true
+		}, 0, 1, 2, 3)
+		if outcome := f.dial().ScaleService(t.Context(), "web", 1); outcome.Status == StatusApplied && outcome.Receipt == nil {
+			violation = errors.New("the outcome is applied, and has no receipt")
+		}
+	})
+	knownissue.ExpectFailure(t, "CLIENT-21", violation)
+}
