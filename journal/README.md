@@ -317,6 +317,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-26-preconditions-under-contention](client-26-preconditions-under-contention.md): simultaneous commands exhausted their attempts.
 - [client-27-stopped-job-exits-zero](client-27-stopped-job-exits-zero.md): a job that was stopped before it completed exited with 0.
 - [client-28-superseded-placement](client-28-superseded-placement.md): a superseded update of the placement exited with 0.
+- [client-29-interrupted-global-job](client-29-interrupted-global-job.md): a global job whose task was stopped counted as complete.
+- [client-30-short-clock-jump](client-30-short-clock-jump.md): a short clock jump blocked a gateway's commands.
+- [client-31-live-task-shown-as-shutdown](client-31-live-task-shown-as-shutdown.md): `service ps` showed a live task as `shutdown`.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
 - [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down.
@@ -340,6 +343,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-21-killed-init](tool-21-killed-init.md): a killed `quorate init` did not resume.
 - [tool-22-silent-refusal-of-succession](tool-22-silent-refusal-of-succession.md): workers refused a succession without a message.
 - [tool-23-salvage-with-client-in-next-epoch](tool-23-salvage-with-client-in-next-epoch.md): a salvage was refused if only the client had stored a reconfiguration.
+- [tool-24-join-during-raise](tool-24-join-during-raise.md): a worker that joined during the raise to level 4 was told to upgrade.
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.

@@ -67,7 +67,7 @@ var knownIssues = []knownIssue{
 	{id: "SEC-14", test: "internal/state/event_budget_issue_test.go:TestDeployerNeedsADayToFillTheStreamOfScaleDowns"},
 	{id: "SEC-15", test: "internal/worker/guard/replacement_test.go:TestWorkerThatMissesAReplacementActsOnNoOrderOfTheOldSet"},
 	{id: "CLIENT-19", scripts: []script{{path: "operations/verify-accepts-moved-events.py"}}},
-	{id: "CLIENT-21", noScriptReason: "it showed in 6 of 182,000 commands of a randomized run"},
+	{id: "CLIENT-21", test: "client/late_outcomes_test.go:TestAppliedCommandHasAReceiptAfterAllManagersHaveLostTheirs"},
 	{id: "TASK-26", test: "internal/state/orchestrator/exclusion_causes_test.go:TestHistoryNamesEachLabelCommandAfterADeferredReconciliation"},
 	{id: "TEST-5", noScriptReason: gapInTests},
 	{id: "TEST-3", noScriptReason: gapInTests},
