@@ -78,6 +78,8 @@ type invariantChecker struct {
 	commanded *api.ServiceInfo
 	// hasDeploy and hasUpdateFailure describe the current block.
 	hasDeploy, hasUpdateFailure bool
+	// downPredecessors holds the tasks whose worker was down when their replacement exited in the current block.
+	downPredecessors map[uint64]*process
 	// violations holds the first violation of each invariant.
 	violations map[invariant]string
 }
@@ -86,6 +88,7 @@ func newInvariantChecker(s *simulation, web *api.ServiceSpec) *invariantChecker 
 	return &invariantChecker{
 		simulation: s, spec: web, down: map[string]bool{}, draining: map[string]bool{}, webCommands: map[certificate.Hash]bool{},
 		failedImages: map[string]bool{}, workingImages: map[string]bool{}, completedJobSlots: map[uint32]bool{}, violations: map[invariant]string{},
+		downPredecessors: map[uint64]*process{},
 	}
 }
 
@@ -158,6 +161,11 @@ func (c *invariantChecker) recordStatusUpdate(p *process, statusUpdate *statepb.
 		return
 	}
 	c.processes = slices.DeleteFunc(c.processes, func(other *process) bool { return other == p })
+	for _, other := range c.processes {
+		if p.assigned && other.precedes(p) && c.down[other.worker] {
+			c.downPredecessors[other.id] = other
+		}
+	}
 	if p.assigned && p.service == "job" && !p.isReplaced {
 		c.completedJobSlots[p.slot] = true
 	}
@@ -168,6 +176,13 @@ func (c *invariantChecker) recordStatusUpdate(p *process, statusUpdate *statepb.
 // checkBlock checks the block that the simulation has just committed.
 func (c *invariantChecker) checkBlock(effects Effects) {
 	web, tasks := queryWeb(c.simulation.fleet), c.simulation.listTasks("")
+	for _, change := range effects.TaskChanges {
+		// This task was stopped while its worker was down, so it has not served even if the worker returned later in the block.
+		if stopped := c.downPredecessors[change.TaskID]; stopped != nil && change.Cause.GetKind() == api.CauseKind_CAUSE_KIND_TASK_EXIT {
+			stopped.assigned = false
+		}
+	}
+	clear(c.downPredecessors)
 	servingBefore, earlierCount := c.countWebSlots(c.isServing), len(c.processes)
 	for _, change := range effects.TaskChanges {
 		if change.Start {

@@ -331,3 +331,11 @@ func TestUpdateReplacesThePredecessorOfAVacantSlot(t *testing.T) {
 	h.run()
 	h.require(len(h.checker.violations) == 0, "the history violates %v", h.checker.violations)
 }
+
+// In block 153 of this history, the last attempt of a replacement exits, which stops its predecessor on an evicted
+// worker, and then that worker returns. At feature level 4 the history differs from block 127 on.
+func TestTaskThatStopsBeforeItsWorkerReturnsWasNotServing(t *testing.T) {
+	h := newHistory(level3Reporter{t}, 78007106)
+	h.run()
+	h.require(len(h.checker.violations) == 0, "the history violates %v", h.checker.violations)
+}

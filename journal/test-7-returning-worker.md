@@ -1,0 +1,17 @@
+# TEST-7: the operator histories raised a false alarm, and the fault matrix is old (partly fixed)
+
+**Found by** an independent reviewer (a model).
+
+**How it showed.** Seed 78007106, block 153: "a needed ready task stopped outside a stop-first rollout".
+
+**Cause.** The check was wrong. The last attempt of a replacement exited, which stopped its predecessor on an evicted worker. That worker returned later
+in the same block. The check combined the tasks from before the block with the workers from after it, and so counted a task that had not been serving.
+The seed had come to pass only by chance: at feature level 4 its rollout resumes in block 127 ([TASK-9](task-9-update-during-eviction.md)), and the
+history differs from there on. At level 3 it still failed.
+
+**Fix.** The check does not count a task as having served if the exit of its replacement stopped it while its own worker was down.
+
+**Test.** `TestTaskThatStopsBeforeItsWorkerReturnsWasNotServing` runs that seed at level 3.
+
+**Not fixed.** The [published fault matrix](runs-of-release-0.2.0.md) is that of 0.2.0, and the hour-long run has no verdict. Both need new runs on an
+idle machine, so no test shows this.
