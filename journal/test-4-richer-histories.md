@@ -10,4 +10,8 @@
 [data histories](../docs/internals/volume-claims.md) have several services.
 
 **Tests.** `TestRichHistoriesContinueFromSnapshots` raises levels 2 and 3 to 4, and `TestLevel3MatchesThePreviousRelease` compares rich histories with
-release 0.3.0. One longer run passed 120 and 60 seeds. The generator has no operations of level 4 yet, except by mutation.
+release 0.3.0. One longer run passed 120 and 60 seeds.
+
+**Level 4.** Seeds from 1,000,000 on also have releases of secrets, current and outdated preconditions, joins with a valid proof of possession, and
+problems that block stand-ins or secret files. `TestLevel4HistoriesContinueFromSnapshots` fails unless a release and a join apply, and preconditions
+both hold and fail. `TestOtherBuildsComputeTheSameHashes` runs such histories too.

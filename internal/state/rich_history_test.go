@@ -76,6 +76,8 @@ func (g *historyGenerator) drawRichOperation(service, worker string) *api.Operat
 		return &api.Operation{Kind: &api.Operation_UpdateNetwork{UpdateNetwork: update}}
 	case choice == 5 && g.drawOneIn(2):
 		return &api.Operation{Kind: &api.Operation_DryRun{DryRun: &api.DryRun{}}}
+	case choice >= 24 && g.hasLevel4Inputs():
+		return g.drawLevel4Operation()
 	}
 	return nil
 }
@@ -104,6 +106,9 @@ func (g *historyGenerator) enrichCondition(condition *statepb.WorkerCondition) {
 	}
 	if g.drawOneIn(6) {
 		condition.Problem = &api.WorkerProblem{Scope: api.ProblemScope(g.random.IntN(5)), Message: drawElement(g.random, "", "disk")}
+		if g.hasLevel4Inputs() {
+			condition.Problem.BlocksStandIns, condition.Problem.BlocksSecretFiles = g.drawOneIn(2), g.drawOneIn(2)
+		}
 	}
 }
 
