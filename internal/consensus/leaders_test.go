@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -187,11 +191,19 @@ var stallProfiles = []stallProfile{
 }
 
 // runWithStalls runs two minutes of load, in which the faulty manager also delays every message by extraDelay. It
-// returns the fraction of the time for which each manager led, and the number of changes of the view.
-func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration) (shares [certificate.ManagerCount]float64, termCount int) {
+// returns the fraction of the time for which each manager led, the number of changes of the view, and the fraction of
+// the views with a proposal that ended before their leader's last block.
+func runWithStalls(
+	t *testing.T, profile stallProfile, extraDelay time.Duration,
+) (shares [certificate.ManagerCount]float64, termCount int, deposedFraction float64) {
 	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
 	var stalledUntil [certificate.ManagerCount]time.Time
+	hasLastBlock := map[uint64]bool{}
 	c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
+		if message.Block != nil {
+			header := lo.Must(certificate.DecodeHeader(message.Block.Header.Header))
+			hasLastBlock[header.View] = hasLastBlock[header.View] || !header.IsOpen
+		}
 		delay := max(0, stalledUntil[from].Sub(c.GetTime()))
 		if from == faulty {
 			delay += extraDelay
@@ -216,14 +228,16 @@ func runWithStalls(t *testing.T, profile stallProfile, extraDelay time.Duration)
 	}
 	c.requireNoHonestSuspect()
 	t.Logf("%d terms in %d views, shares of the time %.3f", termCount, c.members[0].View(), shares)
-	return shares, termCount
+	ended := lo.OmitBy(hasLastBlock, func(view uint64, _ bool) bool { return view >= c.members[0].View() })
+	require.NotEmpty(t, ended)
+	return shares, termCount, float64(lo.Count(lo.Values(ended), false)) / float64(len(ended))
 }
 
 func TestHonestLeadersThatAllStallAreNotAccusedAndStillRotate(t *testing.T) {
 	for _, profile := range stallProfiles {
 		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
 			t.Parallel()
-			shares, termCount := runWithStalls(t, profile, 0)
+			shares, termCount, _ := runWithStalls(t, profile, 0)
 			// A stall above the timeout cannot be told from a crash. But failed terms raise the timeout, so each full term
 			// allows one failed term, and one short term of the most distant manager.
 			if plannedCount := int(2 * time.Minute / leadership.FullTerm); termCount > 3*plannedCount {
@@ -236,11 +250,21 @@ func TestHonestLeadersThatAllStallAreNotAccusedAndStillRotate(t *testing.T) {
 	}
 }
 
+func TestHonestLeadersThatAllStallKeepTheirViews(t *testing.T) {
+	t.Parallel()
+	const maxDeposedFraction = 0.08
+	_, _, controlFraction := runWithStalls(t, stallProfile{stallProfiles[0].meanInterval, tick}, 0)
+	require.Zero(t, controlFraction, "leaders were deposed with stalls below %v", tick)
+	_, _, fraction := runWithStalls(t, stallProfiles[0], 0)
+	knownissue.ExpectFailure(t, "TEST-5", lo.Validate(fraction <= maxDeposedFraction,
+		"honest leaders lost %.0f%% of their views, expected at most %.0f%%", 100*fraction, 100*maxDeposedFraction))
+}
+
 func TestSlowLeaderLeadsLittleAmongLeadersThatStall(t *testing.T) {
 	for _, profile := range stallProfiles {
 		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
 			t.Parallel()
-			shares, _ := runWithStalls(t, profile, 70*time.Millisecond)
+			shares, _, _ := runWithStalls(t, profile, 70*time.Millisecond)
 			if share := shares[faulty]; share > 0.15/certificate.ManagerCount {
 				t.Errorf("the slow manager led for %.1f%% of the time, expected at most 15%% of its quarter", 100*share)
 			}
