@@ -69,9 +69,8 @@ var knownIssues = []knownIssue{
 	{id: "CLIENT-19", scripts: []script{{path: "operations/verify-accepts-moved-events.py"}}},
 	{id: "CLIENT-21", test: "client/late_outcomes_test.go:TestAppliedCommandHasAReceiptAfterAllManagersHaveLostTheirs"},
 	{id: "TASK-26", test: "internal/state/orchestrator/exclusion_causes_test.go:TestHistoryNamesEachLabelCommandAfterADeferredReconciliation"},
-	{id: "TEST-5", noScriptReason: gapInTests},
+	{id: "TEST-5", test: "internal/consensus/leaders_test.go:TestHonestLeadersThatAllStallKeepTheirViews"},
 	{id: "TEST-3", noScriptReason: gapInTests},
-	{id: "TEST-4", noScriptReason: gapInTests},
 	{id: "TEST-6", noScriptReason: gapInTests},
 	{id: "TEST-7", noScriptReason: gapInTests},
 }
