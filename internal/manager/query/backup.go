@@ -14,10 +14,9 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
-// backupStream serves the snapshot of one key's newest backup request. It encodes each chunk on demand from the
+// backupStream serves the snapshot of one backup. It encodes each chunk on demand from the
 // immutable state, so a backup needs no disk space.
 type backupStream struct {
-	mutex sync.Mutex
 	// state is nil while the stream is closed.
 	state *state.State
 	// source is the request without its offset.
@@ -32,20 +31,55 @@ type backupStream struct {
 	offset uint64
 }
 
-// closeIfIdle closes the stream if no request has used it for idleTimeout. It does not wait for a running request.
-func (b *backupStream) closeIfIdle(idleTimeout time.Duration) {
-	if !b.mutex.TryLock() {
+// keyBackups holds the streams of one key.
+type keyBackups struct {
+	mutex   sync.Mutex
+	streams [maxKeyBackups]backupStream
+}
+
+// closeIfIdle closes the streams that no request has used for idleTimeout. It does not wait for a running request.
+func (k *keyBackups) closeIfIdle(idleTimeout time.Duration) {
+	if !k.mutex.TryLock() {
 		return
 	}
-	defer b.mutex.Unlock()
-	if time.Since(b.usedAt) >= idleTimeout {
-		b.close()
+	defer k.mutex.Unlock()
+	for index := range k.streams {
+		if stream := &k.streams[index]; time.Since(stream.usedAt) >= idleTimeout {
+			stream.close()
+		}
 	}
+}
+
+// selectStream returns the stream of source that is closest before the offset of request, or else the least recently used one.
+func (k *keyBackups) selectStream(source, request *api.BackupRequest) (selected *backupStream, isOpen bool) {
+	oldest := &k.streams[0]
+	for index := range k.streams {
+		stream := &k.streams[index]
+		canServe := stream.state != nil && stream.source.EqualVT(source) && (request.DigestOnly || stream.offset <= request.Offset)
+		if canServe && (selected == nil || stream.offset > selected.offset) {
+			selected = stream
+		}
+		if stream.usedAt.Before(oldest.usedAt) {
+			oldest = stream
+		}
+	}
+	return cmp.Or(selected, oldest), selected != nil
+}
+
+// copyStream returns a new stream at the start of the snapshot of source, if one is open.
+func (k *keyBackups) copyStream(source *api.BackupRequest) (backupStream, bool) {
+	for _, stream := range k.streams {
+		if stream.state != nil && stream.source.EqualVT(source) {
+			// The copy has cost no digest, so discarding it is not charged.
+			return backupStream{state: stream.state, source: source, size: stream.size, digest: stream.digest, readBytes: stream.size}, true
+		}
+	}
+	return backupStream{}, false
 }
 
 func (b *backupStream) close() {
 	b.stopEncoder()
-	b.state, b.size, b.readBytes = nil, 0, 0
+	b.state, b.size, b.readBytes, b.offset = nil, 0, 0, 0
 }
 
 func (b *backupStream) stopEncoder() {
@@ -86,7 +120,7 @@ type Salvager interface {
 }
 
 // ServeBackup returns a chunk of the snapshot that request names, or the latest certificate and votes if it names none.
-// Each key has its own stream, so no key can interrupt the backup of another.
+// Each key has its own streams, so no key can interrupt the backup of another.
 func (s *Server) ServeBackup(
 	ctx context.Context, key certificate.PublicKey, request *api.BackupRequest, salvager Salvager,
 ) (reply *api.BackupReply, err error) {
@@ -95,16 +129,22 @@ func (s *Server) ServeBackup(
 		return &api.BackupReply{Certificate: s.config.States.GetLatest().Certificate, Votes: votes}, err
 	}
 	source := &api.BackupRequest{Height: request.Height, SalvagedBlocks: request.SalvagedBlocks}
-	stored, _ := s.backups.LoadOrStore(key, &backupStream{})
-	backup := stored.(*backupStream)
+	stored, _ := s.backups.LoadOrStore(key, &keyBackups{})
+	backups := stored.(*keyBackups)
 	rateError := s.backupBytes.Run(ctx, key, func() float64 {
-		backup.mutex.Lock()
-		defer backup.mutex.Unlock()
+		backups.mutex.Lock()
+		defer backups.mutex.Unlock()
 		var discardedBytes, skippedBytes uint64
-		if backup.state == nil || !backup.source.EqualVT(source) {
+		backup, isOpen := backups.selectStream(source, request)
+		if !isOpen {
 			// A key that keeps changing the height pays for the snapshots that it has not read.
 			discardedBytes = backup.size - min(backup.readBytes, backup.size)
-			err = s.writeBackup(ctx, key, source, salvager, backup)
+			if copied, found := backups.copyStream(source); found {
+				backup.close()
+				*backup = copied
+			} else {
+				err = s.writeBackup(ctx, key, source, salvager, backup)
+			}
 		}
 		if err == nil {
 			reply, skippedBytes, err = backup.readChunk(request)
@@ -143,7 +183,7 @@ func (b *backupStream) readChunk(request *api.BackupRequest) (reply *api.BackupR
 	if request.Offset > b.size {
 		return nil, 0, fmt.Errorf("offset %d is beyond the snapshot's %d bytes", request.Offset, b.size)
 	}
-	if b.reader == nil || request.Offset < b.offset {
+	if b.reader == nil {
 		b.restartEncoder()
 	}
 	reply.Chunk, skippedBytes = make([]byte, min(backupChunkBytes, b.size-request.Offset)), request.Offset-b.offset
@@ -161,7 +201,7 @@ func (b *backupStream) readChunk(request *api.BackupRequest) (reply *api.BackupR
 
 func (s *Server) closeIdleBackups(idleTimeout time.Duration) {
 	for _, backup := range s.backups.Range {
-		backup.(*backupStream).closeIfIdle(idleTimeout)
+		backup.(*keyBackups).closeIfIdle(idleTimeout)
 	}
 }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"os"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/statestore"
+	"github.com/quorate/quorate/internal/state"
 )
 
 func TestBackupServesAnyOffsetWithoutAWritableDirectory(t *testing.T) {
@@ -33,4 +35,28 @@ func TestBackupServesAnyOffsetWithoutAWritableDirectory(t *testing.T) {
 	}
 	_, err := s.ServeBackup(t.Context(), certificate.PublicKey{}, &api.BackupRequest{Height: 1, Offset: size + 1}, nil)
 	require.ErrorContains(t, err, "is beyond")
+}
+
+// countingSalvager counts the states that it has provided.
+type countingSalvager struct {
+	Salvager
+	state     *state.State
+	openCount int
+}
+
+func (s *countingSalvager) SalvageState(context.Context, []*api.VotedBlock) (*state.State, error) {
+	s.openCount++
+	return s.state, nil
+}
+
+func TestOverlappingBackupsOfOneKeyOpenEachSnapshotOnce(t *testing.T) {
+	const backupCount = 3
+	s, salvager := NewServer(Config{States: statestore.New()}), &countingSalvager{state: managertest.NewChain(t).State}
+	defer s.Close()
+	for index := range uint64(2 * backupCount) {
+		request := &api.BackupRequest{SalvagedBlocks: []*api.VotedBlock{{Height: index % backupCount}}, DigestOnly: index < backupCount}
+		_, err := s.ServeBackup(t.Context(), certificate.PublicKey{}, request, salvager)
+		require.NoError(t, err)
+	}
+	require.Equal(t, backupCount, salvager.openCount)
 }

@@ -19,6 +19,8 @@ const (
 
 	// backupChunkBytes is the size of one BackupReply.
 	backupChunkBytes = 1 << 20
+	// maxKeyBackups is the number of one key's backups that proceed without displacing each other.
+	maxKeyBackups = 8
 	// backupDuration is how long the file of a backup outlives the last request for it.
 	backupDuration = time.Minute
 )
