@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func TestLeaderThatFillsItsBlocksIsTimedForACensoredCommand(t *testing.T) {
@@ -28,4 +29,19 @@ func TestLeaderThatFillsItsBlocksIsTimedForACensoredCommand(t *testing.T) {
 		violation = fmt.Errorf("full blocks have excused the omission of a signer's only command for %v", excused)
 	}
 	knownissue.ExpectFailure(t, "HALT-23", violation)
+}
+
+// OverrideCharge stands for release 0.3.0.
+func TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers(t *testing.T) {
+	chain := newMixedChain(t, 3, 3, 3, 3)
+	for signer := range chain.ManagerKeys {
+		chain.Execute(state.Block{Reports: []state.Report{{Signer: signer, Body: &statepb.Report{Sequence: 3, FeatureLevel: 4}}}})
+	}
+	command := signLevel3Command(chain, 1)
+	replayed, _ := chain.State.Execute(state.Block{Height: chain.State.Height() + 1, Commands: []*state.Command{chain.State.OverrideCharge(command, 3)}})
+	var violation error
+	if chain.Execute(state.Block{Commands: []*state.Command{command}}); chain.State.Hash() != replayed.Hash() {
+		violation = fmt.Errorf("release 0.3.0 replays height %d to another state hash", replayed.Height())
+	}
+	knownissue.ExpectFailure(t, "TOOL-25", violation)
 }
