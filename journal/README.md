@@ -225,6 +225,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (open).
 - [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (partly fixed).
 - [halt-25-shared-volumes-delay-restarts](halt-25-shared-volumes-delay-restarts.md): services that share volumes delay the restarts of other services.
+- [halt-26-overlapping-backups](halt-26-overlapping-backups.md): two overlapping backups of one key stalled each other.
 - [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
 - [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
 - [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
@@ -344,6 +345,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-22-silent-refusal-of-succession](tool-22-silent-refusal-of-succession.md): workers refused a succession without a message.
 - [tool-23-salvage-with-client-in-next-epoch](tool-23-salvage-with-client-in-next-epoch.md): a salvage was refused if only the client had stored a reconfiguration.
 - [tool-24-join-during-raise](tool-24-join-during-raise.md): a worker that joined during the raise to level 4 was told to upgrade.
+- [tool-25-return-to-the-third-release](tool-25-return-to-the-third-release.md): at level 2, one rejected command keeps a manager from returning to 0.3.0 (open).
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.

@@ -50,6 +50,7 @@ var knownIssues = []knownIssue{
 	{id: "HALT-24", noScriptReason: "measured once, and no script was written"},
 	{id: "HALT-17", noScriptReason: "recorded earlier, and not tried again"},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
+	{id: "TOOL-25", test: "internal/manager/known_issues_test.go:TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
 	{id: "TASK-38", test: "internal/state/orchestrator/volume_known_issues_test.go:TestGlobalSlotKeepsItsMemoryInTheRestartDelay"},
