@@ -16,5 +16,10 @@ reboot.
 **Cost and limits:** The first start after a move or a change of the host name takes 3 s longer. A copy still wins while the original is cut off,
 since that looks like a move, and the race remains for a copy on a machine with the same name and ID.
 
-**What remains:** A displaced agent gets no certificate that would let it stop its tasks. Serving it one is a change of the protocol, which was not attempted.
+**Second fix:** If the copy wins, the original no longer leaves its replaced tasks running. A manager that is current sends the certified assignment with its refusal,
+at up to 64 KiB/s for a key. Before it exits, the agent verifies those of three managers, and stops the tasks that the newest omits. Stopping all tasks would act
+without a certificate, and a copy on the same machine would stop the original's containers. `TestDisplacedAgentStopsOnlyTheTasksThatACurrentCertificateOmits` shows it.
+
+**What remains:** The managers cannot tell a copy from a move, so the original's tasks run beside their replacements until 15 s after it reaches three managers again. If
+it reaches only two, or a task is still assigned then, the agent exits and that task runs on.
 `TestAgentThatACopyHasDisplacedLeavesNoTaskRunning` is expected to fail.

@@ -103,6 +103,8 @@ type Agent struct {
 	streams    [certificate.ManagerCount]*managerStream
 	dialErrors [certificate.ManagerCount]error
 	peers      [certificate.ManagerCount]peer
+	// refusals holds each manager's last refusal of the agent as a duplicate that had an assignment update.
+	refusals [certificate.ManagerCount]guard.Refusal
 
 	heartbeatTimer    *time.Timer
 	heartbeatInterval time.Duration
@@ -166,8 +168,9 @@ func New(config Config) (*Agent, error) {
 
 // Run adopts the driver's tasks and follows the assignment until ctx ends. It then returns nil and leaves the tasks
 // running. It returns earlier with ErrRemoved or ErrDuplicateAgent. It may be called once.
-func (a *Agent) Run(ctx context.Context) error {
-	ctx, a.endRun = context.WithCancelCause(ctx)
+func (a *Agent) Run(parent context.Context) error {
+	var ctx context.Context
+	ctx, a.endRun = context.WithCancelCause(parent)
 	defer a.endRun(nil)
 	mark, err := a.openMark()
 	if err != nil {
@@ -204,6 +207,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		OnError: a.recordDialError,
 	})
 
+	endedAt := time.Now()
 	a.mutex.Lock()
 	a.running = false
 	a.heartbeatTimer.Stop()
@@ -213,11 +217,10 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.background.Wait()
 	a.mutex.Lock()
 	a.discardFetches(nil)
-	if errors.Is(context.Cause(ctx), ErrDuplicateAgent) && len(a.tasks) > 0 {
-		a.config.Logger.Error("no certificate allows this agent to stop its tasks, so they keep running until this machine "+
-			"joins under another name, or an agent with --stop-tasks-on-exit has run", "task_count", len(a.tasks))
-	}
 	a.mutex.Unlock()
+	if errors.Is(context.Cause(ctx), ErrDuplicateAgent) {
+		a.stopReplacedTasks(parent, endedAt)
+	}
 	a.saveMark()
 	if cause := context.Cause(ctx); errors.Is(cause, ErrRemoved) || errors.Is(cause, ErrDuplicateAgent) {
 		return cause

@@ -59,3 +59,39 @@ func TestAgentThatACopyHasDisplacedLeavesNoTaskRunning(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "LOSS-21", violation)
 }
+
+func TestDisplacedAgentStopsOnlyTheTasksThatACurrentCertificateOmits(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The first senderCount managers send an assignment that has only task 2 with their refusal.
+		senderCount int
+		cluster     string
+		height      uint64
+		expected    []uint64
+	}{
+		"three managers":        {3, "main", 9, []uint64{2}},
+		"two managers":          {2, "main", 9, []uint64{1, 2}},
+		"managers of 0.3.0":     {0, "main", 9, []uint64{1, 2}},
+		"an earlier assignment": {4, "main", 1, []uint64{1, 2}},
+		"other signers":         {4, "other", 9, []uint64{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+				displacedAt, update := time.Now().Add(time.Minute), newAuthority(test.cluster).createAssignmentUpdate(test.height, 2)
+				for index, manager := range c.managers {
+					manager.tamper = func(response *workerpb.WorkerResponse) bool {
+						if response.IsDuplicateAgent = time.Now().After(displacedAt); response.IsDuplicateAgent {
+							response.AssignmentUpdate = lo.Ternary(index < test.senderCount, update, nil)
+						}
+						return true
+					}
+				}
+				c.expectedRunError = ErrDuplicateAgent
+				c.startAgent()
+				c.commit(1, 2)
+				advanceClock(3 * time.Minute)
+				require.Error(t, c.agent.CheckReady())
+				c.expectRunning(test.expected...)
+			})
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/guard"
 )
 
 // This file handles what ends an agent's right to its key, and the tasks that an earlier user of the key has started.
@@ -54,10 +55,13 @@ func describeAgent(config *Config) (*workerpb.AgentDescription, error) {
 
 // recordDuplicateRefusal ends the agent once two managers, and so an honest one, have kept refusing it for longer than
 // the agent before a reboot can explain.
-func (a *Agent) recordDuplicateRefusal(index int) {
+func (a *Agent) recordDuplicateRefusal(index int, refusal guard.Refusal) {
 	a.recordDialError(index, ErrDuplicateAgent)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if refusal.Update != nil {
+		a.refusals[index] = refusal
+	}
 	now, refusing := time.Now(), &a.peers[index]
 	if now.Sub(refusing.lastRefusalAt) > streampb.LeaseDuration {
 		refusing.firstRefusalAt = now

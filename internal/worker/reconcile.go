@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -116,7 +117,44 @@ func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 	return a.startAssignedTasks(assignment, occupiedSlots)
 }
 
-// callDriver is the only path to a call that prepares, starts, stops or removes a task. It runs call, without the mutex,
+// stopReplacedTasks stops the tasks of a displaced agent that the worker's assignment omits, and waits for their exits
+// until ctx ends. The agent has closed its streams at endedAt.
+func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) {
+	var replaced []*task
+	remainingCount := 0
+	a.mutex.Lock()
+	assignment, err := a.guard.AuthorizeFinalStops(a.refusals, endedAt)
+	for _, known := range a.tasks {
+		if known.phase != phaseLaunched || known.Status.Exited {
+			continue
+		}
+		isKept := true
+		if err == nil {
+			_, isKept = isAssigned(assignment, known.Identity)
+		}
+		if isKept {
+			remainingCount++
+		} else {
+			replaced = append(replaced, known)
+		}
+	}
+	a.mutex.Unlock()
+	if remainingCount > 0 {
+		a.config.Logger.Error("no certificate allows this agent to stop its tasks, so they keep running until this machine "+
+			"joins under another name, or an agent with --stop-tasks-on-exit has run", "task_count", remainingCount)
+	}
+	for _, known := range replaced {
+		a.config.Logger.Warn("stopping a task that was replaced after another agent took over", "task", known.ID, "service", known.Service)
+		a.config.Driver.Stop(known.ID)
+	}
+	_ = wait.Until(ctx, minRetryInterval, func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return !slices.ContainsFunc(replaced, func(known *task) bool { return !known.Status.Exited })
+	})
+}
+
+// callDriver is a running agent's only path to a call that prepares, starts, stops or removes a task. It runs call, without the mutex,
 // only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new
 // pass.
 func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Driver)) bool {

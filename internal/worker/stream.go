@@ -61,6 +61,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		return
 	}
 	s := &managerStream{index: index, stream: stream}
+	openedAt := time.Now()
 	a.openStream(s)
 	defer a.closeStream(s)
 	ctx, cancel := context.WithCancel(ctx)
@@ -75,7 +76,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 			return
 		}
 		if response.IsDuplicateAgent {
-			a.recordDuplicateRefusal(index)
+			a.recordDuplicateRefusal(index, guard.Refusal{Update: response.AssignmentUpdate, RequestedAt: openedAt})
 			return
 		}
 		isExpected := true

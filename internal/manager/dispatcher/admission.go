@@ -66,9 +66,22 @@ func (d *Dispatcher) admitAgent(ctx context.Context, worker *workerStream, recei
 	}
 	if errors.Is(err, witness.ErrDuplicateAgent) {
 		d.config.Metrics.DuplicateAgents.Inc()
-		worker.stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true})
+		worker.stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true, AssignmentUpdate: d.buildRefusalUpdate(worker)})
 	}
 	return request, err
+}
+
+// buildRefusalUpdate returns the assignment with which a displaced agent stops its replaced tasks. It is nil if the manager
+// would confirm no lease, or the key has exceeded its rate.
+func (d *Dispatcher) buildRefusalUpdate(worker *workerStream) *workerpb.AssignmentUpdate {
+	key, committed := worker.stream.PeerKey(), d.config.States.GetLatest()
+	if !d.config.Freshness.IsCurrent(worker.epoch) || !worker.canReceiveAssignment(committed) || d.resources.refusalBytes.GetDelay(key, time.Now()) > 0 {
+		return nil
+	}
+	update := &workerpb.AssignmentUpdate{Certificate: committed.Certificate}
+	update.Assignment, update.Path = committed.State.Fleet().EncodeAssignment(worker.index, func(*workerpb.Assignment) {})
+	d.resources.refusalBytes.Charge(key, float64(update.SizeVT()), time.Now())
+	return update
 }
 
 var errStreamOutdated = errors.New("the key was revoked or the epoch changed while the stream opened")

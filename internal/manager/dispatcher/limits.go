@@ -86,6 +86,7 @@ var (
 	processingTimeLimits = fairshare.RateLimits{KeyPerSecond: float64(10 * time.Millisecond), KeyBurst: float64(100 * time.Millisecond)}
 	// These three stay below the rates at which a worker reads its stream and serves logs. The pacer bounds the total.
 	responseByteLimits   = fairshare.RateLimits{KeyPerSecond: 4 << 20, KeyBurst: 8 << 20}
+	refusalByteLimits    = fairshare.RateLimits{TotalPerSecond: 1 << 20, KeyPerSecond: 64 << 10, KeyBurst: 64 << 10}
 	relayRequestLimits   = fairshare.RateLimits{KeyPerSecond: 45, KeyBurst: 40}
 	relayReplyByteLimits = fairshare.RateLimits{KeyPerSecond: 2 << 20, KeyBurst: 12 << 20}
 )

@@ -19,6 +19,8 @@ type resources struct {
 	processingTime *fairshare.Rate[certificate.PublicKey]
 	// responseBytes counts the assignments and secrets that a worker has requested, and large pushes.
 	responseBytes *fairshare.Rate[certificate.PublicKey]
+	// refusalBytes counts the assignments that go to duplicate agents.
+	refusalBytes *fairshare.Rate[certificate.PublicKey]
 	// largeSecretSlot admits one large secret at a time to the queue of the pacer.
 	largeSecretSlot *fairshare.Semaphore[certificate.PublicKey]
 
@@ -39,6 +41,7 @@ func newResources(monitor *fairshare.Monitor) resources {
 		streams:         fairshare.NewQuota[key](monitor.NewResource("worker_streams"), streamLimits),
 		processingTime:  fairshare.NewRate[key](monitor.NewResource("worker_time"), processingTimeLimits),
 		responseBytes:   fairshare.NewRate[key](monitor.NewResource("worker_response_bytes"), responseByteLimits),
+		refusalBytes:    fairshare.NewRate[key](fairshare.Resource{}, refusalByteLimits),
 		largeSecretSlot: fairshare.NewSemaphore[key](monitor.NewResource("large_secret_slot"), 1),
 
 		directoryBytes:     fairshare.NewRate[key](monitor.NewResource("directory_bytes"), getDirectoryKeyLimits(directoryBytesPerSecond)),

@@ -7,6 +7,8 @@
 //   - Three managers have confirmed the epoch within the lease duration.
 //   - Since that lease began, three managers have responded to a read of the assignment.
 //   - Three managers have recently named no newer assignment.
+//
+// refusal.go has the one other rule, by which an agent that another has displaced stops tasks.
 package guard
 
 import (
@@ -112,7 +114,8 @@ func (g *Guard) SetManagers(managers *certificate.Managers) {
 	}
 }
 
-// AuthorizeAction returns the assignment that the worker may act on at now. Every call of the driver depends on it.
+// AuthorizeAction returns the assignment that the worker may act on at now. Every call of a running agent to the
+// driver depends on it.
 // Managers renew a lease while a newer assignment update waits for their link, so the lease alone does not bound an
 // assignment update's age.
 func (g *Guard) AuthorizeAction(now time.Time) (*workerpb.Assignment, error) {
