@@ -29,7 +29,8 @@ var ErrAmbiguousVolume = errors.New("ambiguous volume")
 // mount. The engine would give each task an empty one, and managers cannot see those paths. It needs feature level 3,
 // and follows PinImage. current is the service's spec until now, or nil.
 //
-// It asks the registry only if the image has changed or a mount was removed, so it never restarts an unchanged task.
+// It asks the registry only if the image has changed or a mount was removed or made anonymous,
+// so it never restarts an unchanged task.
 // It returns a notice for each volume that current lacks. An error is ErrAmbiguousVolume, or that of the registry.
 func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.ServiceSpec) (notices []string, _ error) {
 	if service.Job {
@@ -132,8 +133,11 @@ func listGeneratedTargets(service *api.ServiceSpec) (targets []string) {
 }
 
 func mayHaveNewVolumes(service, current *api.ServiceSpec) bool {
-	isRemoved := func(mount *api.Mount) bool { return findMount(service, mount.Target) == nil }
-	return service.Task.Image != current.GetTask().GetImage() || slices.ContainsFunc(listMounts(current), isRemoved)
+	isRemoved := func(mount *api.Mount) bool {
+		next := findMount(service, mount.Target)
+		return next == nil || next.Source == "" && (mount.Source != "" || next.Type != mount.Type || next.Scope != mount.Scope || next.ReadOnly != mount.ReadOnly)
+	}
+	return current.GetJob() || service.Task.Image != current.GetTask().GetImage() || slices.ContainsFunc(listMounts(current), isRemoved)
 }
 
 // addVolume mounts a named volume at target and returns true, unless service already says what is there.

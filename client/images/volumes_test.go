@@ -48,17 +48,22 @@ func TestVolumesOfAnImageAreProtected(t *testing.T) {
 	const (
 		generated  = `task {container {mounts {source: "GENERATED" target: "/data"}}} `
 		named      = `task {container {mounts {source: "rows" target: "/data"}}} `
+		anonymous  = `task {container {mounts {target: "/data"}}} `
 		disposable = `task {container {mounts {target: "/data" scope: MOUNT_SCOPE_DISPOSABLE}}} `
 	)
 	for name, test := range map[string]struct{ currentImage, current, requested, expected string }{
 		"no mount":             {expected: generated},
-		"anonymous volume":     {requested: `task {container {mounts {target: "/data"}}}`, expected: generated},
+		"anonymous volume":     {requested: anonymous, expected: generated},
 		"disposable":           {requested: disposable, expected: disposable},
 		"job":                  {requested: "job: true", expected: "job: true"},
 		"redeploy":             {image, generated, "", generated},
 		"redeploy from before": {image, "", "", ""},
 		"update from before":   {oldImage, "", "", generated},
 		"removed mount":        {image, named, "", generated},
+		"no longer disposable": {image, disposable, anonymous, generated},
+		"no longer named":      {image, named, anonymous, generated},
+		"no longer a job":      {image, "job: true", "", generated},
+		"still anonymous":      {image, anonymous, anonymous, anonymous},
 		"named volume":         {requested: named, expected: named},
 	} {
 		var current *api.ServiceSpec
