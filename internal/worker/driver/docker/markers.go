@@ -94,7 +94,8 @@ func (d *Driver) removeOrphanedMarkers() {
 	}
 	entries, _ := os.ReadDir(d.getMarkerDirectory())
 	for _, entry := range entries {
-		if containerID, _, _ := strings.Cut(entry.Name(), "."); !isInUse[containerID] {
+		// A concurrent saveRecord has a temporary file, whose name has a leading dot.
+		if containerID, _, _ := strings.Cut(strings.TrimPrefix(entry.Name(), "."), "."); !isInUse[containerID] {
 			_ = os.Remove(filepath.Join(d.getMarkerDirectory(), entry.Name()))
 		}
 	}
