@@ -15,8 +15,9 @@ not mounted.
 `TestDriverGetsTheVolumeMasksOfTheAssignment`.
 
 **Second fix:** `docker system prune --volumes` removes the exited container first, and a stopped service has none. But the engine skips every volume
-that has a driver option. The driver therefore creates a volume with `size=0`, which sets no quota, unless the volume is disposable. A running container
-for each volume would also hold it, but would need an image, and block `docker volume rm`. `TestDockerPruneDeletesOnlyDisposableVolumes` shows the fix on
+that has a driver option. The driver therefore creates a volume with `size=0`, which sets no quota, unless its name is that of one task.
+Disposable volumes were exempt at first, but an independent tester of containers (a model) lost one whose scope had become `local`. A running container
+for each volume would also hold it, but would need an image, and block `docker volume rm`. `TestDockerPruneDeletesOnlyPerTaskVolumes` shows the fix on
 a real engine, also after its restart.
 
 **A regression of that fix,** found by a reviewer (a model): an agent of 0.3.0 refuses a volume with the option, and advises removing it, but a worker may
@@ -27,5 +28,5 @@ return to 0.3.0 until level 4 is active. Heartbeat replies now carry the level, 
 `docker volume rm` can report a volume as in use for 5 minutes after a crash.
 
 **What remains:** The engine cannot add an option to an existing volume. Creating it again around its data would need writes in the engine's own directory,
-where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, those created by hand or as disposable, but the task does not start
+where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, those created by hand, but the task does not start
 empty. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.

@@ -120,6 +120,11 @@ func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (dri
 			return request, errors.New("the spec has a field of a later release; upgrade this worker")
 		}
 	}
+	for index, mount := range request.Spec.GetContainer().GetMounts() {
+		if (&api.Mount{Source: mount.Source}).ResolveScope() == api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+			request.PerTaskVolumeMask |= 1 << index
+		}
+	}
 	request.Spec = taskspec.ExpandPlaceholders(request.Spec, taskspec.Identity{
 		Service: identity.Service, Worker: a.config.Name, TaskID: identity.ID, Slot: identity.Slot,
 	})

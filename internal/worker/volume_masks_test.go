@@ -51,6 +51,18 @@ func TestDriverGetsTheFeatureLevelThatTwoManagersReport(t *testing.T) {
 	}
 }
 
+func TestDriverLearnsWhichVolumeNamesAreUniqueToTheTask(t *testing.T) {
+	agent := &Agent{launcher: launcher{traits: driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER}}}
+	request, err := agent.createRequest(driver.Identity{ID: 1}, api.Encode(&api.TaskSpec{
+		Runtime: api.Runtime_RUNTIME_CONTAINER.Enum(),
+		Container: &api.ContainerSpec{Mounts: []*api.Mount{
+			{Source: "cache-{{.Task.Slot}}", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE}, {Source: "scratch-{{.Task.ID}}"},
+		}},
+	}))
+	require.NoError(t, err)
+	require.EqualValues(t, 0b10, request.PerTaskVolumeMask)
+}
+
 func TestDriverGetsTheVolumeMasksOfTheAssignment(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		observed := c.startObservedAgent()

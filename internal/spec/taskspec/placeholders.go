@@ -91,12 +91,6 @@ func ExpandPlaceholders(spec *api.TaskSpec, identity Identity) *api.TaskSpec {
 		return spec
 	}
 	spec = spec.CloneVT()
-	for _, mount := range spec.GetContainer().GetMounts() {
-		// The expanded name no longer shows that the volume belongs to one task.
-		if scope := mount.ResolveScope(); scope == api.MountScope_MOUNT_SCOPE_DISPOSABLE && strings.Contains(mount.Source, "{{") {
-			mount.Scope = scope
-		}
-	}
 	for _, field := range ListTemplates(spec) {
 		if expanded, err := ExpandText(*field, identity); err == nil {
 			*field = expanded

@@ -37,14 +37,18 @@ func (f *fixture) pruneVolumes() (deletedNames []string) {
 	return lo.Must(shared.engine.VolumePrune(f.t.Context(), options)).Report.VolumesDeleted
 }
 
-func TestDockerPruneDeletesOnlyDisposableVolumes(t *testing.T) {
+func TestDockerPruneDeletesOnlyPerTaskVolumes(t *testing.T) {
 	f := newDockerFixture(t)
 	name := filepath.Base(f.secretsDirectory)
 	data := &api.Mount{Source: name, Target: "/data"}
 	f.writeAndStop(1, data)
-	f.writeAndStop(2, &api.Mount{Source: name + "-{{.Task.ID}}", Target: "/data"})
 	f.writeAndStop(3, &api.Mount{Source: name + "-cache", Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})
-	require.Subset(t, f.pruneVolumes(), []string{name + "-2", name + "-cache"})
+	f.perTaskVolumeMask = 1
+	f.writeAndStop(2, &api.Mount{Source: name + "-{{.Task.ID}}", Target: "/data"})
+	f.perTaskVolumeMask = 0
+	deletedNames := f.pruneVolumes()
+	require.Contains(t, deletedNames, name+"-2")
+	require.NotContains(t, deletedNames, name+"-cache")
 	require.NoError(t, shared.engine.Stop())
 	require.NoError(t, shared.engine.Start())
 	f.pruneVolumes()

@@ -81,6 +81,8 @@ type Task struct {
 	Address uint32
 	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
 	RequiredVolumeMask, AdoptedVolumeMask uint64
+	// PerTaskVolumeMask has the bit of each volume whose name is unique to this task.
+	PerTaskVolumeMask uint64
 	// FeatureLevel is a lower bound of the cluster's feature level. What the driver creates for the task must stay usable
 	// by the release of that level, to which the worker may return.
 	FeatureLevel uint32

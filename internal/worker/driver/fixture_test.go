@@ -56,8 +56,9 @@ type fixture struct {
 	// programPath and secretsPath are as a task sees them.
 	programPath, secretsPath    string
 	directory, secretsDirectory string
-	// featureLevel is that of the tasks of launchTask.
-	featureLevel uint32
+	// These two are those of the tasks of launchTask.
+	featureLevel      uint32
+	perTaskVolumeMask uint64
 
 	mutex    sync.Mutex
 	statuses map[uint64]driver.Status
@@ -174,7 +175,7 @@ func createTask(taskID uint64, spec *api.TaskSpec, secrets ...string) driver.Tas
 // launchTask prepares and starts a task as the agent does.
 func (f *fixture) launchTask(taskID uint64, spec *api.TaskSpec, secrets ...string) driver.Status {
 	task := createTask(taskID, spec, secrets...)
-	task.FeatureLevel = f.featureLevel
+	task.FeatureLevel, task.PerTaskVolumeMask = f.featureLevel, f.perTaskVolumeMask
 	if err := f.Prepare(f.t.Context(), task); err != nil {
 		f.recordStatus(driver.NewFailedStatus(taskID, err))
 	} else {

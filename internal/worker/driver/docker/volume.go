@@ -58,7 +58,8 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 			request.Service, request.Slot)
 	}
 	if errdefs.IsNotFound(err) {
-		needsOption := volumeDriver == "local" && len(options) == 0 && mount.ResolveScope() != api.MountScope_MOUNT_SCOPE_DISPOSABLE
+		// A later spec can give a disposable volume another scope.
+		needsOption := volumeDriver == "local" && len(options) == 0 && request.PerTaskVolumeMask>>index&1 == 0
 		if needsOption && request.FeatureLevel >= sizeOptionFeatureLevel {
 			options[sizeOption] = unlimitedSize
 		}
