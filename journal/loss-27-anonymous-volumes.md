@@ -20,7 +20,10 @@ its name. A restart loop would fill the disk, so from the fourth volume of a slo
 task was rejected: nothing pins the slot, so old data could return after two moves, and a job would find the files of its last run.
 `TestDockerKeepsTheDataAtAVolumePathOfTheImage` shows it on a real engine. The kept volumes use disk space until someone prunes them.
 
-**What remains:** The next task still starts empty, also after a client of 0.3.0 has deployed the stack again, which drops the generated mount.
+**Third fix:** That tester deployed an unchanged stack with a client of 0.3.0, which dropped the generated mount. From level 4, the managers reject that while the image's
+tag stays (`TestDeployOfTheSameTagKeepsItsGeneratedVolume`). With another tag they cannot know whether the path is still declared.
+
+**What remains:** Without a generated mount, the next task still starts empty.
 A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
 slot. An existing service gets its volume with its next image, because adding a mount replaces the task, and would itself lose the data.
 `TestVolumesOfAnUnresolvedImageAreProtected` is expected to fail.

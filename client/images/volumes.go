@@ -3,7 +3,6 @@ package images
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -58,7 +57,7 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 	for _, target := range targets {
 		if !api.IsTemporaryPath(target) && addVolume(service, target) {
 			notices = append(notices, fmt.Sprintf("each replica keeps %q in the volume %s, and stays on its worker; "+
-				"if that data may be lost, mount the path with the scope disposable", target, formatVolumeName(service.Name, target)))
+				"if that data may be lost, mount the path with the scope disposable", target, api.FormatImageVolumeName(service.Name, target)))
 		}
 	}
 	return notices, nil
@@ -73,7 +72,7 @@ func checkGeneratedMounts(service, current *api.ServiceSpec, imageTargets []stri
 			return fmt.Errorf("%w: the image declares VOLUME %q, so the path needs a mount; if its data may be lost, "+
 				"mount it with the scope disposable", ErrAmbiguousVolume, target)
 		}
-		isImplicit := mount.GetSource() == formatVolumeName(service.Name, target) && mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO
+		isImplicit := mount.GetSource() == api.FormatImageVolumeName(service.Name, target) && mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO
 		if isImplicit && !isDeclared && service.Task.Image != current.Task.Image {
 			return fmt.Errorf("%w: the new image does not declare VOLUME %q, whose data is in %s; to keep the data, mount the path "+
 				"with the scope local; to run without it, use `service update --mount-rm PATH --image IMAGE`", ErrAmbiguousVolume, target, mount.Source)
@@ -89,10 +88,10 @@ func CheckRename(removed, created *api.ServiceSpec) error {
 		source := findMount(created, target).GetSource()
 		// A deploy without the registry generates no mount.
 		isUnprotected := source == "" && !created.Job && trimDigest(created.GetTask().GetImage()) == trimDigest(removed.Task.Image)
-		if isUnprotected || source == formatVolumeName(created.Name, target) {
+		if isUnprotected || source == api.FormatImageVolumeName(created.Name, target) {
 			return fmt.Errorf("%w: the new service %q would start without the data that %q has at %q; to keep the data, mount the volume "+
 				"with the name %s there; to start empty, remove %[3]q first", ErrAmbiguousVolume, created.Name, removed.Name, target,
-				formatVolumeName(removed.Name, target))
+				api.FormatImageVolumeName(removed.Name, target))
 		}
 	}
 	return nil
@@ -116,16 +115,10 @@ func findMount(service *api.ServiceSpec, target string) *api.Mount {
 	return nil
 }
 
-// formatVolumeName starts with serviceName, so that a key's prefix covers it.
-func formatVolumeName(serviceName, target string) string {
-	hash := sha256.Sum256([]byte(path.Clean(target)))
-	return fmt.Sprintf("%s.{{.Task.Slot}}.%x", serviceName, hash[:6])
-}
-
 // listGeneratedTargets returns the paths at which addVolume has mounted a volume in service, which may be nil.
 func listGeneratedTargets(service *api.ServiceSpec) (targets []string) {
 	for _, mount := range listMounts(service) {
-		if mount.Source == formatVolumeName(service.Name, mount.Target) {
+		if mount.Source == api.FormatImageVolumeName(service.Name, mount.Target) {
 			targets = append(targets, path.Clean(mount.Target))
 		}
 	}
@@ -153,7 +146,7 @@ func addVolume(service *api.ServiceSpec, target string) bool {
 	if !isAnonymous || !mayBeLocal || mount.ReadOnly {
 		return false
 	}
-	mount.Source = formatVolumeName(service.Name, target)
+	mount.Source = api.FormatImageVolumeName(service.Name, target)
 	return true
 }
 

@@ -26,7 +26,7 @@ func buildDatabaseImage(version string) v1.Image {
 // parseService returns the service db with image. In text, GENERATED is the name of the volume for /data.
 func parseService(image, text string) *api.ServiceSpec {
 	service := &api.ServiceSpec{}
-	lo.Must0(prototext.Unmarshal([]byte(strings.ReplaceAll(text, "GENERATED", formatVolumeName("db", "/data"))), service))
+	lo.Must0(prototext.Unmarshal([]byte(strings.ReplaceAll(text, "GENERATED", api.FormatImageVolumeName("db", "/data"))), service))
 	service.Name, service.Task = "db", cmp.Or(service.Task, &api.TaskSpec{})
 	service.Task.Image = image
 	return service
@@ -116,9 +116,9 @@ func TestRenameDoesNotAbandonAGeneratedVolume(t *testing.T) {
 		image, source string
 		expected      error
 	}{
-		{"db:2", formatVolumeName("database", "/data"), ErrAmbiguousVolume},
+		{"db:2", api.FormatImageVolumeName("database", "/data"), ErrAmbiguousVolume},
 		{"db:1", "", ErrAmbiguousVolume},
-		{"db:1", formatVolumeName("db", "/data"), nil},
+		{"db:1", api.FormatImageVolumeName("db", "/data"), nil},
 		{"db:1", "rows", nil},
 		{"web:1", "", nil},
 	} {

@@ -42,6 +42,15 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
+	if !o.store.IsBelowLevel4() {
+		var previous *api.ServiceSpec
+		if existing != nil {
+			previous = existing.Config.Spec
+		}
+		if err := spec.CheckVolumeChanges(previous, next); err != nil {
+			return 0, rejection.WrapInvalid(err)
+		}
+	}
 
 	cause := o.acceptCommand(commandID)
 	if existing == nil {

@@ -1,0 +1,41 @@
+package spec
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+)
+
+// CheckVolumeChanges holds the rules of feature level 4 for the volumes of next. previous is the service's spec until now,
+// or nil.
+func CheckVolumeChanges(previous, next *api.ServiceSpec) error {
+	if !next.GetTask().IsContainer() {
+		return nil
+	}
+	mounts := next.Task.GetContainer().GetMounts()
+	for _, mount := range mounts {
+		if mount.Type == api.MountType_MOUNT_TYPE_VOLUME && len(mount.Source) == 1 && !mount.External && !mount.UsesPlugin() {
+			return fmt.Errorf("volume name %s has 1 character, and the engine needs at least 2", Quote(mount.Source))
+		}
+	}
+	previousTag, _, _ := strings.Cut(previous.GetTask().GetImage(), "@")
+	if nextTag, _, _ := strings.Cut(next.Task.Image, "@"); nextTag != previousTag || next.Job {
+		return nil
+	}
+	// A client of 0.3.0 omits the mounts that a later one has generated.
+	for _, generated := range previous.GetTask().GetContainer().GetMounts() {
+		isReplacement := func(mount *api.Mount) bool {
+			isPlainAnonymous := mount.EqualVT(&api.Mount{Target: mount.Target})
+			return path.Clean(mount.Target) == path.Clean(generated.Target) && !isPlainAnonymous
+		}
+		if generated.Scope == api.MountScope_MOUNT_SCOPE_AUTO && generated.Source == api.FormatImageVolumeName(next.Name, generated.Target) &&
+			!slices.ContainsFunc(mounts, isReplacement) {
+			return fmt.Errorf("the spec lacks the volume with the data at %s; upgrade this client, or mount the path with the scope disposable",
+				Quote(generated.Target))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package spec
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+)
+
+func createMountingService(image string, mounts ...*api.Mount) *api.ServiceSpec {
+	task := &api.TaskSpec{Image: image, Runtime: api.Runtime_RUNTIME_CONTAINER.Enum(), Container: &api.ContainerSpec{Mounts: mounts}}
+	return &api.ServiceSpec{Name: "db", Task: task}
+}
+
+func TestDeployOfTheSameTagKeepsItsGeneratedVolume(t *testing.T) {
+	previous := createMountingService("db:1@sha256:1", &api.Mount{Source: api.FormatImageVolumeName("db", "/data"), Target: "/data"})
+	for _, next := range []*api.ServiceSpec{createMountingService("db:1@sha256:2"), createMountingService("db:1", &api.Mount{Target: "/data"})} {
+		require.ErrorContains(t, CheckVolumeChanges(previous, next), "lacks the volume")
+	}
+	disposable := createMountingService("db:1", &api.Mount{Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})
+	for _, next := range []*api.ServiceSpec{previous, disposable, createMountingService("db:2")} {
+		require.NoError(t, CheckVolumeChanges(previous, next))
+	}
+}
+
+func TestVolumeNameNeedsTwoCharacters(t *testing.T) {
+	require.ErrorContains(t, CheckVolumeChanges(nil, createMountingService("db:1", &api.Mount{Source: "a"})), "at least 2")
+	require.NoError(t, CheckVolumeChanges(nil, createMountingService("db:1", &api.Mount{Source: "ab"})))
+}
