@@ -264,6 +264,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-37-exchange-with-replicas](task-37-exchange-with-replicas.md): an exchange of volumes stalls with several replicas each.
 - [task-38-global-slot-reservation](task-38-global-slot-reservation.md): a global or renamed database loses its memory to a pending replica (open).
 - [task-39-moved-task-starts-after-recovery](task-39-moved-task-starts-after-recovery.md): a job ran twice after its worker's disk was frozen.
+- [task-40-adoption-deletes-record](task-40-adoption-deletes-record.md): a starting agent deleted the task records that it was writing.
+- [task-41-one-character-volume-name](task-41-one-character-volume-name.md): a volume name of one character was accepted.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
