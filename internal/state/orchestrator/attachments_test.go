@@ -62,3 +62,24 @@ func TestStoppingTaskKeepsItsNamesAfterTheUpdateHasCompleted(t *testing.T) {
 	o.store.PublishService(service)
 	s.require(o.store.Trees.Directory.FindNested("backend").Len() == 2, "the stopping task has lost its name or its alias")
 }
+
+func TestTaskWhoseReplacementHasFailedKeepsItsNamesAndPorts(t *testing.T) {
+	s, second := newContainerSimulation(t, 1), makeNetworkedSpec("web", "missing", 2, 8081)
+	second.Task.Networks[0].Name, second.Update = "public", &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_CONTINUE}
+	s.deployService(makeNetworkedSpec("web", "v1", 2, 8080))
+	s.runUntilSettled()
+	s.deployService(second)
+	for range 100 {
+		s.runStep(250)
+		s.requireDirectoryOfServingTasks()
+	}
+	s.require(s.getService("web").RolloutState == api.RolloutState_ROLLOUT_STATE_COMPLETED, "the service is %v", s.getService("web"))
+	s.require(len(s.listServingAddresses("v1")) == 2, "an old task has stopped")
+	s.runBlock(func(o *Orchestrator) {
+		_, err := o.DeployService(s.nextCommandID(), &api.DeployService{Spec: makeNetworkedSpec("other", "v1", 1, 8080)}, s.resolveSecret)
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `ingress port 8080/tcp of service "web"`)
+	})
+	s.deployService(makeNetworkedSpec("web", "v3", 2, 8081))
+	s.runUntilSettled()
+	s.deployService(makeNetworkedSpec("other", "v1", 1, 8080))
+}

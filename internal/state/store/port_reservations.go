@@ -5,8 +5,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/rejection"
-	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 // A service reserves the published ports of each spec that it may run without a further command, whether or not it has
@@ -24,14 +24,19 @@ func (p publishedPort) isHostMode() bool { return p&portFlagHostMode != 0 }
 
 // describe returns, for example, "ingress port 80/tcp".
 func (p publishedPort) describe() string {
-	mode, protocol := "ingress", "tcp"
 	if p.isHostMode() {
-		mode = "host"
+		return "host port " + p.formatName()
 	}
+	return "ingress port " + p.formatName()
+}
+
+// formatName returns, for example, "80/tcp".
+func (p publishedPort) formatName() string {
+	port := &api.Port{Ingress: uint32(uint16(p))}
 	if p&portFlagUDP != 0 {
-		protocol = "udp"
+		port.Protocol = "udp"
 	}
-	return stable.Sprintf("%s port %d/%s", mode, uint16(p), protocol)
+	return directory.FormatIngressName(port)
 }
 
 // listPublishedPorts returns the sorted and distinct ports of specs.
@@ -88,6 +93,15 @@ func (st *Store) findPortOwner(port publishedPort, excluded *Service) *Service {
 		}
 		if index := GetServiceIndex(key); excluded == nil || index != excluded.GetIndex() {
 			return st.Services.Get(index)
+		}
+	}
+	if port.isHostMode() {
+		return nil
+	}
+	// A task whose replacement has failed keeps its ingress ports after the end of the rollout.
+	for leaf := range st.Trees.Directory.FindNested(directory.IngressScope).FindNested(port.formatName()).ListLeaves() {
+		if owner := st.FindService(directory.DecodePortOwnerID(leaf.Key)); owner != nil && !owner.Removed && (excluded == nil || owner.ID != excluded.ID) {
+			return owner
 		}
 	}
 	return nil

@@ -104,8 +104,9 @@ func (st *Store) listDirectoryEntries(s *Service) (entries []directoryEntry) {
 	return entries
 }
 
-// listCandidateNames returns the sorted names of the revisions that slots of s may have. On a network that none of those
-// has, it adds the names of the stopping tasks that are not lost, which can outlast their rollout.
+// listCandidateNames returns the sorted names of the revisions that slots of s may have. For an attachment that none of those
+// has, it adds the names of the tasks that have outlasted their rollout: those whose replacement has failed and, on
+// networks, the stopping ones that are not lost.
 func (st *Store) listCandidateNames(s *Service) []directory.Selection {
 	names, abandoned := s.Config.Template.names, []directory.Selection(nil)
 	for _, set := range s.publication.endpoints {
@@ -118,10 +119,17 @@ func (st *Store) listCandidateNames(s *Service) []directory.Selection {
 			names = sortSelections(slices.Concat(names, r.Template.names))
 		}
 	}
-	if !slices.ContainsFunc(abandoned, directory.Selection.IsNetwork) {
+	if len(abandoned) == 0 {
 		return names
 	}
 	names, abandoned = slices.Clone(names), sortSelections(abandoned)
+	for _, use := range s.Uses {
+		for _, name := range use.Template.names {
+			if containsSelection(abandoned, getAttachment(name)) {
+				names = append(names, name)
+			}
+		}
+	}
 	isListed := map[*Template]bool{}
 	for taskID := range s.StoppingTasks.Ascend(0) {
 		t := st.FindTask(taskID)

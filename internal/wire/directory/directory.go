@@ -99,6 +99,9 @@ func EncodeGroupKey(serviceID uint64, class byte) string {
 // decodes to more than any ID, so workers prefer a service that has the port in its current spec.
 func EncodeRetainedPortKey(serviceID uint64) string { return EncodeID(serviceID | 1<<63) }
 
+// DecodePortOwnerID returns the ID of the service with key under an ingress port, retained or not.
+func DecodePortOwnerID(key string) uint64 { return DecodeID(key) &^ (1 << 63) }
+
 // DecodeServiceID returns HostsID, or the ID of the service to which a leaf with key under a name belongs.
 func DecodeServiceID(key string) uint64 { return DecodeID(strings.TrimPrefix(key, EncodeID(HostsID))) }
 

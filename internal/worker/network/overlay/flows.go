@@ -52,19 +52,23 @@ func (c *flowCleaner) setServedPorts(ports map[Port]bool) {
 
 func (c *flowCleaner) run(ctx context.Context) {
 	for c.requested.Wait(ctx) {
-		c.mutex.Lock()
-		addresses, servedPorts := c.addresses, c.servedPorts
-		c.addresses, c.servedPorts = map[netip.Addr]bool{}, nil
-		c.mutex.Unlock()
-		if len(addresses) > 0 {
-			c.deleteFlows(c.site.router, func(flow *netlink.ConntrackFlow) bool {
-				return addresses[convertIP(flow.Reverse.SrcIP)] || addresses[convertIP(flow.Forward.SrcIP)]
-			})
-		}
-		if servedPorts != nil {
-			c.deleteFlows(c.site.host, c.selectHostFlows(servedPorts))
-		}
+		c.deleteRequestedFlows()
 		_ = wait.Sleep(ctx, checkInterval)
+	}
+}
+
+func (c *flowCleaner) deleteRequestedFlows() {
+	c.mutex.Lock()
+	addresses, servedPorts := c.addresses, c.servedPorts
+	c.addresses, c.servedPorts = map[netip.Addr]bool{}, nil
+	c.mutex.Unlock()
+	if len(addresses) > 0 {
+		c.deleteFlows(c.site.router, func(flow *netlink.ConntrackFlow) bool {
+			return addresses[convertIP(flow.Reverse.SrcIP)] || addresses[convertIP(flow.Forward.SrcIP)]
+		})
+	}
+	if servedPorts != nil {
+		c.deleteFlows(c.site.host, c.selectHostFlows(servedPorts))
 	}
 }
 

@@ -2,7 +2,12 @@ package overlay
 
 import (
 	"errors"
+	"net"
 	"testing"
+	"time"
+
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/knownissue"
@@ -23,4 +28,56 @@ func TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL(t *testing.T) {
 		violation = errors.New("a task on another network has responded")
 	}
 	knownissue.ExpectFailure(t, "NET-3", violation)
+}
+
+func TestNewTaskReachesAWorkerThatKnowsOnlyThePreviousRange(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	address := getTaskAddress(1, 9)
+	routers := openRouters(t, setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: address}))
+	startServer(t, startTask(t, routers[1], uint64(address), address, "red"))
+	oldClient := startTask(t, routers[0], 1, getTaskAddress(0, 2), "red")
+	changeAddressRange(t, routers[0])
+	require.NoError(t, sendRequest(oldClient, "tcp4", "10.0.0.1:80", 0))
+	newClient := startTask(t, routers[0], 2, routers[0].path.peers.own.Subnet+3, "red")
+	knownissue.ExpectFailure(t, "NET-31", dockertest.RunInNetworkNamespace(newClient, func() error {
+		connection, err := net.DialTimeout("tcp4", "10.0.0.1:80", 2*time.Second)
+		if err != nil {
+			return err
+		}
+		return connection.Close()
+	}))
+}
+
+func TestStoppingTaskCanRespondToAnAcceptedDatagram(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	endpoint := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 9)}
+	router := openRouters(t, setService(nil, "red", 1, endpoint))[0]
+	var server net.PacketConn
+	require.NoError(t, dockertest.RunInNetworkNamespace(startTask(t, router, uint64(endpoint.Address), endpoint.Address, "red"), func() (err error) {
+		server, err = net.ListenPacket("udp4", ":80")
+		return err
+	}))
+	defer server.Close()
+	var client net.Conn
+	require.NoError(t, dockertest.RunInNetworkNamespace(startTask(t, router, 1, getTaskAddress(0, 2), "red"), func() (err error) {
+		client, err = net.Dial("udp4", "10.64.0.1:80")
+		return err
+	}))
+	defer client.Close()
+	payload := []byte{0}
+	lo.Must(client.Write(payload))
+	require.NoError(t, server.SetDeadline(time.Now().Add(time.Minute)))
+	_, sender := lo.Must2(server.ReadFrom(payload))
+
+	successor := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 10)}
+	startTask(t, router, uint64(successor.Address), successor.Address, "red")
+	endpoint.IsFallback, endpoint.IsLeaving = true, true
+	router.ApplyView(getWorkerKey(0), setService(router.view, "red", 1, endpoint, successor))
+	require.NoError(t, router.update(t.Context(), false))
+	router.path.flows.deleteRequestedFlows()
+
+	lo.Must(server.WriteTo(payload, sender))
+	require.NoError(t, client.SetDeadline(time.Now().Add(2*time.Second)))
+	_, err := client.Read(payload)
+	knownissue.ExpectFailure(t, "NET-28", err)
 }
