@@ -113,9 +113,7 @@ func (p *planner) setTasks(changes map[uint64]*localTask) {
 
 func (p *planner) reportTasks() (report taskReport) {
 	for _, taskID := range slices.Sorted(maps.Keys(p.tasks)) {
-		if task := p.tasks[taskID]; !task.hasExited {
-			report = report.add(task.Address)
-		}
+		report = report.add(p.tasks[taskID].Address)
 	}
 	return report
 }

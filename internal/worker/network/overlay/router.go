@@ -55,8 +55,6 @@ type localTask struct {
 	process *taskProcess
 	// isAdopted is set if an earlier agent has started the task.
 	isAdopted bool
-	// hasExited is set once process is gone. The driver removes the task only when the engine confirms that.
-	hasExited bool
 	// refreshes holds what the task waits for before it is connected.
 	refreshes []discovery.Refresh
 }
@@ -180,9 +178,6 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 		r.mutex.Unlock()
 		return errors.New("the worker has not read its directory")
 	}
-	if isCheck {
-		r.markExitedTasks()
-	}
 	pending, version := r.pending, r.version
 	r.pending.tasks, r.pending.view = map[uint64]*localTask{}, nil
 	r.mutex.Unlock()
@@ -196,17 +191,6 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 		r.writtenVersion = version
 	}
 	return err
-}
-
-// markExitedTasks sets hasExited of the tasks whose process is gone. The caller holds the mutex.
-func (r *Router) markExitedTasks() {
-	for taskID, task := range r.tasks {
-		if !task.hasExited && task.process.hasExited() {
-			exited := *task
-			exited.hasExited = true
-			r.setTask(taskID, &exited)
-		}
-	}
 }
 
 // waitForVersion returns when the kernel reflects the changes up to version.
@@ -275,7 +259,6 @@ func (r *Router) AdoptTask(taskID uint64, attachment *Attachment, pid int) error
 		// The task keeps the interface that it has.
 		process = &taskProcess{}
 	}
-	process.isMain = process.isMain && isInitProcess(pid)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.setTask(taskID, &localTask{Attachment: attachment, process: process, isAdopted: true})

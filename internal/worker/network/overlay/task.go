@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"maps"
 	"net/netip"
-	"os"
-	"regexp"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -26,13 +24,6 @@ type taskProcess struct {
 	pid int
 	// namespaceID shows whether pid has passed to another process.
 	namespaceID uint64
-	// isMain is set if the task ends with the process.
-	isMain bool
-}
-
-// hasExited reports whether the task is known to have ended. p may be nil.
-func (p *taskProcess) hasExited() bool {
-	return p != nil && p.isMain && errors.Is(unix.Kill(p.pid, 0), unix.ESRCH)
 }
 
 var errProcessExited = errors.New("the container's process has exited")
@@ -60,15 +51,7 @@ func (s *site) findProcess(pid int) (*taskProcess, error) {
 	if id == s.hostID || id == s.routerID {
 		return nil, fmt.Errorf("process %d has no network namespace of its own", pid)
 	}
-	return &taskProcess{pid: pid, namespaceID: id, isMain: true}, nil
-}
-
-var initStatusPattern = regexp.MustCompile(`(?m)^NSpid:.*\t1$`)
-
-// isInitProcess reports whether pid is the first process of its PID namespace.
-func isInitProcess(pid int) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	return initStatusPattern.Match(status)
+	return &taskProcess{pid, id}, nil
 }
 
 // getLinkName returns the name of the router's end of a task's veth pair.
