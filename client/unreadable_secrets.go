@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,28 @@ import (
 // CheckSecretWrite fails with ErrUnreadableSecret if one command that writes secretNames would replace running tasks by ones that
 // cannot start, because another of their secrets has no shares, as after a restore with a new recovery key.
 func (c *Client) CheckSecretWrite(ctx context.Context, secretNames ...string) error {
+	return c.checkSecretConsumers(ctx, secretNames, nil)
+}
+
+// CheckSecretOperations is CheckSecretWrite for a command that may also deploy or remove the services that use its secrets.
+func (c *Client) CheckSecretOperations(ctx context.Context, operations ...*api.Operation) error {
+	var secretNames []string
+	nextSpecs := map[string]*api.ServiceSpec{}
+	for _, operation := range operations {
+		switch kind := operation.Kind.(type) {
+		case *api.Operation_PutSecret:
+			secretNames = append(secretNames, kind.PutSecret.GetName())
+		case *api.Operation_DeployService:
+			nextSpecs[kind.DeployService.GetSpec().GetName()] = kind.DeployService.GetSpec()
+		case *api.Operation_RemoveService:
+			nextSpecs[kind.RemoveService.GetName()] = nil
+		}
+	}
+	return c.checkSecretConsumers(ctx, secretNames, nextSpecs)
+}
+
+// checkSecretConsumers prefers the specs in nextSpecs, by service name, to the current ones.
+func (c *Client) checkSecretConsumers(ctx context.Context, secretNames []string, nextSpecs map[string]*api.ServiceSpec) error {
 	var consumers []*api.ServiceInfo
 	for _, name := range secretNames {
 		result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Secret: name})
@@ -19,6 +42,11 @@ func (c *Client) CheckSecretWrite(ctx context.Context, secretNames ...string) er
 			return err
 		}
 		consumers = append(consumers, result.Services...)
+	}
+	for _, service := range consumers {
+		if next, isChanged := nextSpecs[service.Spec.GetName()]; isChanged {
+			service.Spec = next
+		}
 	}
 	consumers = slices.DeleteFunc(consumers, func(service *api.ServiceInfo) bool {
 		return service.RunningTasks+service.LostTasks == 0 || len(service.Spec.GetTask().GetSecrets()) < 2
@@ -42,8 +70,10 @@ func checkSecretReferences(consumers []*api.ServiceInfo, secrets []*api.SecretIn
 	var serviceNames, unreadableNames []string
 	for _, service := range consumers {
 		for _, reference := range service.Spec.Task.Secrets {
-			isUnreadable := slices.ContainsFunc(versionsByName[reference.Name], func(version *api.SecretVersionInfo) bool {
-				return version.Version == reference.Version && !version.IsReadable()
+			// A reference without a version gets the newest.
+			versions := versionsByName[reference.Name]
+			isUnreadable := slices.ContainsFunc(versions, func(version *api.SecretVersionInfo) bool {
+				return version.Version == cmp.Or(reference.Version, versions[len(versions)-1].Version) && !version.IsReadable()
 			})
 			if isUnreadable && !slices.Contains(secretNames, reference.Name) {
 				serviceNames, unreadableNames = append(serviceNames, service.Spec.Name), append(unreadableNames, reference.Name)

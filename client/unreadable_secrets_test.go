@@ -31,6 +31,12 @@ func TestSecretUpdateMustCoverEveryUnreadableSecretOfARunningService(t *testing.
 		require.False(t, IsTransient(outcome.Err))
 		require.Zero(t, f.countRequests(hasCommands))
 		require.NoError(t, c.CheckSecretWrite(t.Context(), "password", "certificate"))
+		put := &api.Operation{Kind: &api.Operation_PutSecret{PutSecret: &api.PutSecret{Name: "password"}}}
+		next := &api.ServiceSpec{Name: "db", Task: &api.TaskSpec{Secrets: []*api.SecretReference{{Name: "password"}, {Name: "certificate"}}}}
+		deploy := &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: next}}}
+		require.ErrorIs(t, c.CheckSecretOperations(t.Context(), put, deploy), ErrUnreadableSecret)
+		next.Task.Secrets = next.Task.Secrets[:1]
+		require.NoError(t, c.CheckSecretOperations(t.Context(), put, deploy))
 		f.update(func() { otherVersion.ManagerSetHashes = [][]byte{{1}} })
 		expectStatus(t, c.PutSecret(t.Context(), "password", []byte("value"), api.WriteMode_WRITE_MODE_UPSERT, nil), StatusApplied)
 	})

@@ -13,3 +13,6 @@ resharing, and would not work in a cluster restored at an earlier level. `Client
 **Test.** `TestSecretUpdateMustCoverEveryUnreadableSecretOfARunningService`, `TestSecretUpdateWritesSeveralSecretsInOneCommand`.
 
 **Cost.** Up to four more reads before each update.
+
+**Stacks.** A tester of this fix (a model) found the same outage after `stack deploy`, for a service with one secret from a file and one external secret. It now
+makes that check on the specs of its own command, with `Client.CheckSecretOperations`.

@@ -100,7 +100,7 @@ func (w *secretWrite) execute(ctx context.Context, conn *app.Connection) (client
 		}
 	}
 	if w.mode == api.WriteMode_WRITE_MODE_UPDATE {
-		if err := checkSecretWrite(ctx, conn, w.names); err != nil {
+		if err := runSecretCheck(ctx, conn, conn.Client.CheckSecretWrite, w.names); err != nil {
 			return client.Outcome{}, err
 		}
 	}
@@ -137,11 +137,11 @@ func listConsumers(ctx context.Context, conn *app.Connection, secretNames []stri
 	return consumers, nil
 }
 
-// checkSecretWrite reports client.ErrUnreadableSecret as a conflict, because the exit code of a refusal suggests an outage.
-func checkSecretWrite(ctx context.Context, conn *app.Connection, secretNames []string) error {
+// runSecretCheck reports client.ErrUnreadableSecret as a conflict, because the exit code of a refusal suggests an outage.
+func runSecretCheck[T any](ctx context.Context, conn *app.Connection, check func(context.Context, ...T) error, arguments []T) error {
 	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
 	defer cancel()
-	err := conn.Client.CheckSecretWrite(ctx, secretNames...)
+	err := check(ctx, arguments...)
 	if errors.Is(err, client.ErrUnreadableSecret) {
 		return &client.RejectedError{Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: err.Error()}
 	}

@@ -166,6 +166,11 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err := plan.RestrictToCluster(current.Cluster); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(current.Secrets, hasUnreadableVersion) {
+		if err := runSecretCheck(ctx, conn, conn.Client.CheckSecretOperations, plan.Operations); err != nil {
+			return err
+		}
+	}
 	if options.dryRun {
 		return dryRunPlan(ctx, conn, stack, plan, current.Cluster)
 	}
@@ -189,6 +194,10 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		return err
 	}
 	return printStackChanges(conn.App, app.DescribeOutcome(outcome), stack, plan, false)
+}
+
+func hasUnreadableVersion(info *api.SecretInfo) bool {
+	return slices.ContainsFunc(info.Versions, func(version *api.SecretVersionInfo) bool { return !version.IsReadable() })
 }
 
 // checkExternalNetworks reads all services only if those in known, which are the stack's own, lack an external network.
