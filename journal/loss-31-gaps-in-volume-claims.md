@@ -9,7 +9,7 @@ Found by an independent tester of the volumes (a model). The tests are in `inter
 | A rename to a name that had more replicas | Its lowest claim was deleted | That claim stays |
 | A rename to a name with another copy | The old claim decided alone | It waits for a selection |
 | A rename adds a volume on another worker | The host path yielded | It binds for the same program |
-| A backup is deployed with a constrained database | The backup was placed first | Writers are placed first |
+| A backup is deployed with a constrained database | The backup was placed first | The more constrained service is placed first |
 | A backup precedes its constrained database | It kept its empty volume | The first writer restarts it on its own worker |
 | The scope becomes shared after a forced removal | Local mounts had no fence | All writable mounts get one |
 | The constraint of a global writer changes | Global tasks never waited for each other | The only task moves stop-first |

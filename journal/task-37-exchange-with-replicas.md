@@ -1,4 +1,4 @@
-# TASK-37: an exchange of volumes stalls with several replicas each
+# TASK-37: an exchange of volumes stalls with several replicas each (partly fixed)
 
 Found by an independent tester of the volumes (a model).
 
@@ -13,3 +13,7 @@ Found by an independent tester of the volumes (a model).
 **Cost.** Such an update exceeds its parallelism: no order of stops keeps both services available with one writing service for each volume.
 
 **Test.** `TestServicesWithSeveralReplicasExchangeTheirVolumes`.
+
+**Still open.** An independent tester of the volumes (a model) showed that a mistyped image then stopped all replicas, so the fix applies only while the
+images stay the same. `TestExchangeOfVolumesWithANewImage` is expected to fail; it needs a pull before the slot may start. The same tester saw
+`stack deploy` exit with 6 before a successful exchange had finished.

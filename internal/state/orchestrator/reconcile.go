@@ -49,7 +49,7 @@ func (o *Orchestrator) updateBusyPeriod() bool {
 // commands finish first whatever their position in the block. A service that is behind gets only the short turns:
 // otherwise each drain of one of its workers would spend the whole foreground budget on its earlier work.
 func (o *Orchestrator) reconcileForeground(limit int) {
-	remaining := o.orderWritersFirst(o.work.foregroundServices)
+	remaining := o.orderByVolumeConstraints(o.work.foregroundServices)
 	for quantum := o.work.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
 		for _, changed := range remaining {

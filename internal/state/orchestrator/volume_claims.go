@@ -75,7 +75,10 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32, mount *store.VolumeMount, w *store.Worker) (hasData bool) {
 	template := r.Template
 	var obsolete []*store.Claim
-	hasTakeover := false
+	hasTakeover, sequence := false, uint64(store.TakeoverOfExistingService)
+	if r.Spec.GetJob() || c.store.FindClaim(mount.GetID(number), template.GetOwner(), number).IsTakenOverByJob(template.ServiceID) {
+		sequence = store.TakeoverByJob
+	}
 	for _, claim := range c.store.ListCounterparts(template, number, mount) {
 		if !c.store.IsIdle(claim) || (claim.IsWriter && !mount.IsWritable) {
 			continue
@@ -91,8 +94,8 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 			maySucceed := mount.IsWritable && (claim.HasProgramOf(template) || !c.store.AdmitsClaim(r, claim))
 			next.IsContested = claim.IsContested || maySucceed
 		case c.store.HasService(claim.ServiceId):
-			next.TakeoverSequence, hasData = store.TakeoverOfExistingService, true
-		case claim.TakeoverSequence == 0 || claim.TakeoverSequence == store.TakeoverOfExistingService:
+			next.TakeoverSequence, hasData = max(claim.TakeoverSequence, sequence), true
+		case claim.TakeoverSequence == 0 || claim.TakeoverSequence >= store.TakeoverByJob:
 			next.TakeoverSequence, hasTakeover, hasData = c.store.ServiceSequence, true, true
 		case claim.IsReleased && claim.FenceClockMs == 0 && (claim.IsJob || len(next.ProgramHash) == 0) && !c.store.HasHigherClaimedSlot(claim):
 			// Without its lower claims, a service that returns under this name would start in a higher slot.

@@ -39,10 +39,15 @@ func (c *rolloutController) findBatchBlocker(s *store.Service) *store.Task {
 		if number := store.GetSlotNumber(key); s.Rollout.WaitsFor(s.GetSlot(number)) {
 			checkedCount++
 			affinity := c.scheduler.FindAffinity(s.Config.ParsedRevision, number)
-			if t := affinity.Blocker; t != nil && affinity.AwaitsOthers() && !t.IsStopping() {
+			if t := affinity.Blocker; t != nil && affinity.AwaitsOthers() && !t.IsStopping() && c.keepsImage(t) {
 				return t
 			}
 		}
 	}
 	return nil
+}
+
+// keepsImage reports whether the successor of t has its image. With another one, a failed pull would leave no replica running.
+func (c *rolloutController) keepsImage(t *store.Task) bool {
+	return t.Template.Spec.GetImage() == c.store.FindService(t.Template.ServiceID).Config.Template.Spec.GetImage()
 }

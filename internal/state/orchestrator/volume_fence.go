@@ -16,11 +16,11 @@ func (c *taskController) fenceVolumesIndefinitely(t *store.Task) {
 		mount := &t.Template.Data.Mounts[index]
 		volume := mount.GetID(t.Slot)
 		// The tasks of a global service share their volume on purpose, and none replaces another.
-		if !mount.IsShared || t.Held || (t.Template.Global && c.store.FindOnlyWriter(volume, t.Template.ServiceID) == nil) {
+		if !mount.IsWritable || t.Held || (t.Template.Global && c.store.FindOnlyWriter(volume, t.Template.ServiceID) == nil) {
 			continue
 		}
-		if claim := c.store.FindClaim(volume, t.Template.GetOwner(), t.Slot); claim == nil || claim.IsOn(w) {
-			c.store.FenceVolume(t.Template, t.Slot, mount, w, store.IndefiniteFenceClockMs)
+		if claim := c.store.FindClaim(volume, t.Template.GetOwner(), t.Slot); (claim == nil && mount.IsShared) || (claim != nil && claim.IsOn(w)) {
+			c.store.FenceVolume(t.Template, t.Slot, mount, w, store.IndefiniteFenceClockMs+spec.GetMaxStopMs(t.Template.Spec))
 		}
 	}
 }
@@ -43,11 +43,8 @@ func (o *Orchestrator) ReleaseRemovedWorker(operation *api.RemoveWorker) bool {
 // scheduleFenceExpiry ends the indefinite fences of workerName once its new agent has had the time to stop the remaining tasks.
 func (o *Orchestrator) scheduleFenceExpiry(workerName string) {
 	for _, claim := range o.store.ListIndefiniteFences(workerName) {
-		next, taskSpec := claim.Clone(), new(api.TaskSpec)
-		if s := o.store.FindService(claim.ServiceId); s != nil {
-			taskSpec = s.Config.Template.Spec
-		}
-		next.FenceClockMs = o.store.ClockMs + spec.GetMaxStopMs(taskSpec) + removalMarginMs
+		next := claim.Clone()
+		next.FenceClockMs = o.store.ClockMs + (claim.FenceClockMs - store.IndefiniteFenceClockMs) + removalMarginMs
 		o.store.WriteClaim(next)
 	}
 }

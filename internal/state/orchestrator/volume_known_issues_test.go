@@ -41,3 +41,8 @@ func TestBackupWithASecondVolumeThatPrecedesItsDatabase(t *testing.T) {
 	tasks := s.listAssignedTasks("backup")
 	knownissue.ExpectFailure(t, "LOSS-31", s.checkTasks(len(tasks) == 0 || tasks[0].GetWorker() == "worker-2", "backup pending or on worker-2"))
 }
+
+func TestExchangeOfVolumesWithANewImage(t *testing.T) {
+	s, db := exchangeVolumesAndImages(t, "v2")
+	knownissue.ExpectFailure(t, "TASK-37", s.checkTasks(db.GetUpdatedTasks() == 3, "three updated tasks of db"))
+}

@@ -7,24 +7,32 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// orderWritersFirst returns services with the jobs and readers of named local volumes last. Those follow the claim of a writer,
-// whose constraints may exclude the worker that they would choose by themselves.
-func (o *Orchestrator) orderWritersFirst(services []foregroundService) []foregroundService {
+// orderByVolumeConstraints returns services with the users of named local volumes reordered among themselves: those that admit
+// the fewest workers first, and among equals the writers. The first one chooses the worker, and the others follow its claim.
+func (o *Orchestrator) orderByVolumeConstraints(services []foregroundService) []foregroundService {
 	if o.store.IsBelowLevel4() {
 		return services
 	}
-	var others, followers []foregroundService
-	for _, changed := range services {
-		config := o.store.Services.Get(changed.index).Config
-		if slices.ContainsFunc(config.Template.Data.Mounts, func(mount store.VolumeMount) bool {
-			return !mount.IsShared && !mount.IsBind && (!mount.IsWritable || config.Spec.GetJob())
-		}) {
-			followers = append(followers, changed)
-		} else {
-			others = append(others, changed)
+	var users []foregroundService
+	var positions []int
+	ranks := map[uint32]int{}
+	for position, changed := range services {
+		config, isUser, isWriter := o.store.Services.Get(changed.index).Config, false, false
+		for _, mount := range config.Template.Data.Mounts {
+			if !mount.IsShared && !mount.IsBind {
+				isUser, isWriter = true, isWriter || (mount.IsWritable && !config.Spec.GetJob())
+			}
+		}
+		if isUser {
+			users, positions = append(users, changed), append(positions, position)
+			ranks[changed.index] = 2*o.scheduler.CountAdmittedWorkers(config.ParsedRevision) + store.CountIf(!isWriter)
 		}
 	}
-	return append(others, followers...)
+	slices.SortStableFunc(users, func(left, right foregroundService) int { return ranks[left.index] - ranks[right.index] })
+	for index, position := range positions {
+		services[position] = users[index]
+	}
+	return services
 }
 
 // relocateReaders restarts the readers of a named local volume on the worker of t, its first writer. Each of them has only created

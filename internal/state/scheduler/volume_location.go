@@ -69,7 +69,7 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	hasSameProgram := func(claim *store.Claim) bool { return claim.HasProgramOf(template) }
 	if len(copies) == 0 {
 		copies = readers
-	} else if own != nil || !mount.IsBind || slices.ContainsFunc(copies, hasSameProgram) {
+	} else if own != nil || !mount.IsBind || (slices.ContainsFunc(copies, hasSameProgram) && !sc.hasOwnVolume(template, number)) {
 		return copies, true
 	}
 	isElsewhere := func(claim *store.Claim) bool {
@@ -81,10 +81,22 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	return copies, false
 }
 
+// hasOwnVolume reports whether the slot with number has written one of the named local volumes of template under its own
+// service name, and no other service since. It is then no other service under a new name.
+func (sc *Scheduler) hasOwnVolume(template *store.Template, number uint32) bool {
+	return slices.ContainsFunc(template.Data.Mounts, func(mount store.VolumeMount) bool {
+		if mount.IsBind || mount.IsShared {
+			return false
+		}
+		claim := sc.store.FindClaim(mount.GetID(number), template.GetOwner(), number)
+		return claim != nil && claim.IsWriter && !claim.IsSuperseded()
+	})
+}
+
 // listRenamedCopies returns the alternatives to own, if an earlier service of the same name has left that claim. The service of r
 // may be that one again, or another one with its program under a new name, unless that other one has been created again too.
 func (sc *Scheduler) listRenamedCopies(r *store.ParsedRevision, mount *store.VolumeMount, own *store.Claim) []*store.Claim {
-	if own.ServiceId == r.Template.ServiceID {
+	if own.ServiceId == r.Template.ServiceID || (mount.IsBind && sc.hasOwnVolume(r.Template, own.Slot)) {
 		return nil
 	}
 	return slices.DeleteFunc(sc.store.ListCounterparts(r.Template, own.Slot, mount), func(claim *store.Claim) bool {

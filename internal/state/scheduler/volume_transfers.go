@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/store"
@@ -37,7 +38,9 @@ func (u *volumeUse) explainTransfer() string {
 		return ""
 	}
 	name := u.mount.GetName(u.number)
-	for _, claim := range u.store.ListActiveWriterClaims(u.volume, u.number) {
+	// No service waits for a slot without a claim, so that slot can also wait for one that has yet to take its volume back.
+	includesTakenOver := u.own == nil && !u.mount.IsShared && !isPassedOn
+	for _, claim := range u.store.ListActiveWriterClaims(u.volume, u.number, includesTakenOver) {
 		switch other := u.store.FindService(claim.ServiceId); {
 		case other.ID == u.service.ID:
 		case isPassedOn && u.mayUseCopyOf(claim):
@@ -58,11 +61,11 @@ func (u *volumeUse) explainTransfer() string {
 // continue with. A new service joins a shared volume, as a canary does.
 func (u *volumeUse) mayBeRenamed() bool {
 	switch {
-	case u.revision.Spec.GetJob():
+	case u.revision.Spec.GetJob() || (u.own.IsTakenOverByJob(u.service.ID) && !u.own.IsContested):
 		return false
 	case u.mount.IsShared:
 		return (u.returnsToSharedVolume() || u.own == nil || u.own.ServiceId != u.service.ID || u.own.IsReleased) && !u.sharesVolume()
-	case u.mount.IsBind && u.service.IsGlobal():
+	case u.mount.IsBind && (u.service.IsGlobal() || (u.own == nil && u.scheduler.hasOwnVolume(u.revision.Template, u.number))):
 		return false
 	case u.own != nil && !u.own.IsSuperseded():
 		return false
@@ -71,17 +74,37 @@ func (u *volumeUse) mayBeRenamed() bool {
 }
 
 // duplicatesService reports whether the slot runs the program of other, and may be meant to get the data of its claim.
-// Services that one deploy creates on a new volume have no data to transfer.
+// Services that one deploy creates do not replace each other.
 func (u *volumeUse) duplicatesService(other *store.Service, claim *store.Claim) bool {
-	isOfSameDeploy := u.isCreatedWith(other) && (claim.ProvisionalTaskId != 0 || (!u.mount.IsShared && u.worker == nil))
-	return !claim.IsJob && !isOfSameDeploy && claim.HasProgramOf(u.revision.Template) && u.mayReplace(other, claim)
+	if own := u.revision.Template; u.mount.IsBind && writesOtherVolume(own, other.Config.Template) && writesOtherVolume(other.Config.Template, own) {
+		// Each has its data elsewhere, and unrelated services use the same host paths.
+		return false
+	}
+	return !claim.IsJob && !u.isCreatedWith(other) && claim.HasProgramOf(u.revision.Template) && u.mayReplace(other, claim)
+}
+
+// writesOtherVolume reports whether template writes a volume that other does not mount.
+func writesOtherVolume(template, other *store.Template) bool {
+	return slices.ContainsFunc(template.Data.Mounts, func(mount store.VolumeMount) bool {
+		return mount.IsWritable && other.Data.FindMount(mount.GetID(1), 1) == nil
+	})
 }
 
 func (u *volumeUse) mayReplace(other *store.Service, claim *store.Claim) bool {
 	if u.mount.IsShared {
 		return u.returnsToSharedVolume() || other.ID == u.service.PredecessorServiceID || other.PredecessorServiceID == u.service.ID
 	}
-	return u.store.AdmitsClaim(u.revision, claim)
+	return u.store.AdmitsClaim(u.revision, claim) && !u.replacesRemovedService()
+}
+
+// replacesRemovedService reports whether a removed service with the slot's program has left a copy that no service has taken
+// over. The slot is then that service under a new name, and the running writers have shared the volume with it.
+func (u *volumeUse) replacesRemovedService() bool {
+	copies, _ := u.scheduler.ListCopies(u.revision, u.number, u.mount)
+	return u.own == nil && slices.ContainsFunc(copies, func(c *store.Claim) bool {
+		return c.IsWriter && !c.IsJob && c.HasProgramOf(u.revision.Template) && !u.store.HasService(c.ServiceId) &&
+			!c.IsSuperseded() && !u.store.FindFirstClaim(c.Volume, c.Owner).IsSuperseded()
+	})
 }
 
 func (u *volumeUse) returnsToSharedVolume() bool {
@@ -102,7 +125,12 @@ func (u *volumeUse) mayMissCopy(other *store.Service, claim *store.Claim) bool {
 	if _, isBinding := u.scheduler.ListCopies(u.revision, u.number, u.mount); isBinding {
 		return false
 	}
-	return u.store.WorkerSets.FilterByConstraints(new(bitmap.Arena), u.store.WorkerSets.All, u.revision).Count() > 1
+	return u.scheduler.CountAdmittedWorkers(u.revision) > 1
+}
+
+// CountAdmittedWorkers returns the number of workers that satisfy the constraints of r, whatever their status.
+func (sc *Scheduler) CountAdmittedWorkers(r *store.ParsedRevision) int {
+	return sc.store.WorkerSets.FilterByConstraints(new(bitmap.Arena), sc.store.WorkerSets.All, r).Count()
 }
 
 func (u *volumeUse) isCreatedWith(other *store.Service) bool {

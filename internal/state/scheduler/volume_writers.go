@@ -75,7 +75,7 @@ func (u *volumeUse) explainDelay() string {
 }
 
 func (u *volumeUse) explainFenceEnd(claim *store.Claim) string {
-	if claim.FenceClockMs == store.IndefiniteFenceClockMs {
+	if claim.FenceClockMs >= store.IndefiniteFenceClockMs {
 		return fmt.Sprintf("join it again or, if that machine is off, 'node rm %s' without --force releases the volume", claim.WorkerName)
 	}
 	return "the wait ends in " + u.formatRemainingTime(claim.FenceClockMs)

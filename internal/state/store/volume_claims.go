@@ -80,7 +80,7 @@ func (c *Claim) SetWorker(w *Worker) {
 	if !c.IsOn(w) && !c.IsShared() {
 		c.IsConfirmed, c.IsAdopted = false, false
 	}
-	if !c.IsOn(w) && c.FenceClockMs == IndefiniteFenceClockMs {
+	if !c.IsOn(w) && c.FenceClockMs >= IndefiniteFenceClockMs {
 		// Only an operator's move changes the worker of such a claim, and no command could name the removed one afterwards.
 		c.FenceClockMs = 0
 	}
@@ -110,6 +110,14 @@ func (c *Claim) HasProgramOf(template *Template) bool {
 // TakeoverOfExistingService is the TakeoverSequence of a claim whose service still existed. That service may yet be renamed, so
 // the claim attracts all later ones.
 const TakeoverOfExistingService = math.MaxUint64
+
+// TakeoverByJob replaces TakeoverOfExistingService if only a job has used the volume, and the services that have returned after it.
+const TakeoverByJob = TakeoverOfExistingService - 1
+
+// IsTakenOverByJob reports whether c, which may be nil, is a claim of the service with serviceID and has TakeoverByJob.
+func (c *Claim) IsTakenOverByJob(serviceID uint64) bool {
+	return c != nil && c.ServiceId == serviceID && c.TakeoverSequence == TakeoverByJob
+}
 
 type claimMap = table.Map[string, *Claim]
 
@@ -212,12 +220,12 @@ func (st *Store) HasHigherClaimedSlot(c *Claim) bool {
 	return seekClaim(&st.Volumes.claims.bySlot, c.Owner.makeKey(), c.Owner.makeSlotKey(c.Slot+1)) != nil
 }
 
-// ListActiveWriterClaims returns the claims whose slots are meant to write volume and are not taken over. Of each service it reads
+// ListActiveWriterClaims returns the claims whose slots are meant to write volume. Of each service it reads
 // the claim of the slot with number, and the first.
-func (st *Store) ListActiveWriterClaims(volume VolumeID, number uint32) (active []*Claim) {
+func (st *Store) ListActiveWriterClaims(volume VolumeID, number uint32, includesTakenOver bool) (active []*Claim) {
 	for first := range listFirstClaims(&st.Volumes.claims.byVolume, volume) {
 		for _, c := range [...]*Claim{st.FindClaim(volume, first.Owner, number), first} {
-			if c != nil && c.IsWriter && c.TakeoverSequence == 0 && !st.IsIdle(c) {
+			if c != nil && c.IsWriter && (c.TakeoverSequence == 0 || includesTakenOver) && !st.IsIdle(c) {
 				active = append(active, c)
 			}
 		}
@@ -465,13 +473,13 @@ func (st *Store) FenceVolume(template *Template, number uint32, mount *VolumeMou
 	st.WriteClaim(next)
 }
 
-// IndefiniteFenceClockMs is the FenceClockMs of a fence that time does not end.
-const IndefiniteFenceClockMs = math.MaxInt64
+// IndefiniteFenceClockMs plus the stop time of its task is the FenceClockMs of a fence that time does not end.
+const IndefiniteFenceClockMs int64 = 1 << 62
 
-// ListIndefiniteFences returns the claims that have IndefiniteFenceClockMs because of the removed worker with workerName.
+// ListIndefiniteFences returns the claims that have such a fence because of the removed worker with workerName.
 func (st *Store) ListIndefiniteFences(workerName string) []*Claim {
 	return slices.DeleteFunc(listClaims(&st.Volumes.claims.fenced, ""), func(c *Claim) bool {
-		return c.FenceClockMs != IndefiniteFenceClockMs || c.WorkerName != workerName
+		return c.FenceClockMs < IndefiniteFenceClockMs || c.WorkerName != workerName
 	})
 }
 

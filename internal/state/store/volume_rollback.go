@@ -19,7 +19,8 @@ func (st *Store) CheckVolumeTransfers(s *Service, fallback *api.ServiceSpec) err
 		return nil
 	}
 	for _, other := range st.Services.Ascend(0) {
-		if other.ID == s.ID || other.Removed || (other.Replicas == 0 && other.Slots.Len() == 0 && other.Scan.Cause == nil) {
+		startsNoTask := int(other.PhaseCounts[PhaseFinished]) == other.Slots.Len() && other.GetMissingCount() == 0 && other.Scan.Cause == nil
+		if other.ID == s.ID || other.Removed || startsNoTask {
 			continue
 		}
 		for _, mount := range other.Config.Template.Data.Mounts {

@@ -1,0 +1,16 @@
+# TASK-42: the rules of volume transfers blocked services that share a volume on purpose
+
+Found by an independent tester of the volumes (a model), in the unreleased fixes of LOSS-24, LOSS-25, LOSS-28 and LOSS-31. The tests are in
+`internal/state/orchestrator/volume_sharing_test.go`.
+
+| Effect | Cause | Fix |
+| --- | --- | --- |
+| A constrained backup or job was separated from the database of its deploy | Writers were always placed first | The service that admits fewer workers goes first |
+| A second database waited because of a common host path | Each mount was judged alone | Services that each write another volume are unrelated, and a slot with its own named volume is no rename |
+| The host path of a removed service kept a database pending | Its program made the path binding | It yields to the slot's own named volume |
+| One of two sharing services stayed pending after a job | The job's use counted as a takeover | It has a marker of its own, `TakeoverByJob` |
+| One of two sharing services stayed pending after its rename | It waited for its sibling | It succeeds the removed service |
+| A completed job made a rollback impossible | It counted as waiting for the volume | A service with only finished slots does not count |
+| The fence of a lost worker ended early after a rename, or was missing after a change of scope | It used the current spec, and only shared mounts | It stores the task's stop time, for each writable mount |
+
+**Cost.** A second service with the same program still needs a constraint or a move if a common host path is the only writable mount of either.
