@@ -9,7 +9,8 @@ service.
 rule.
 
 **Fix:** A used token moves no worker. A succession leaves a file for the old cluster, whose unused tokens and trust files are then ignored with a
-warning. A reviewer (a model) found that a move to a restored cluster with `--trust` or a new token left no such file, and it now does.
+warning. A reviewer (a model) found that a move to a restored cluster with `--trust` or a new token left no such file, and it now does,
+also for a join with a new key, which an independent tester (a model) found missing.
 
 **Test:** `TestUsedTokenDoesNotMoveAWorkerBack`, `TestSuccessionIsFinal` and `TestManualMoveIsFinalOnlyToARestoredCluster`.
 

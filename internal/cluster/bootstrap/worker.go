@@ -88,6 +88,9 @@ func beginJoin(directory string, identity worker.Identity) error {
 	if err := storage.WriteFile(vfs.Default, filepath.Join(directory, joiningFile), nil); err != nil {
 		return err
 	}
+	if err := recordMove(directory, identity.Trust); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return worker.SaveIdentity(directory, identity)
 }
 

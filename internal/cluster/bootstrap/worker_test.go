@@ -54,11 +54,22 @@ func TestSuccessionIsFinal(t *testing.T) {
 	require.Equal(t, restored.ClusterID(), lo.Must(LoadWorker(directory)).Trust.ClusterID())
 }
 
+func createRestoredTrust(t *testing.T) *certificate.Trust {
+	genesis := linktest.NewEpoch(t).Trust.Genesis().CloneVT()
+	genesis.RestoredSnapshotDigest = make([]byte, len(certificate.Hash{}))
+	return lo.Must(certificate.NewTrust(api.Encode(genesis)))
+}
+
+func TestJoinOfARestoredClusterWithANewKeyIsFinal(t *testing.T) {
+	old := linktest.NewEpoch(t).Trust
+	directory := enrolWithTokens(t, createJoiner(old))
+	require.NoError(t, beginJoin(directory, worker.Identity{Name: "worker", Key: certificate.GenerateKey(), Trust: createRestoredTrust(t)}))
+	require.ErrorIs(t, PinWorkerTrust(directory, old), worker.ErrClusterSucceeded)
+}
+
 func TestManualMoveIsFinalOnlyToARestoredCluster(t *testing.T) {
 	old, unrelated := linktest.NewEpoch(t).Trust, linktest.NewEpoch(t).Trust
-	genesis := unrelated.Genesis().CloneVT()
-	genesis.RestoredSnapshotDigest = make([]byte, len(certificate.Hash{}))
-	restored := lo.Must(certificate.NewTrust(api.Encode(genesis)))
+	restored := createRestoredTrust(t)
 	directory := enrolWithTokens(t, createJoiner(old))
 	for _, trust := range []*certificate.Trust{unrelated, old, restored, restored} {
 		require.NoError(t, PinWorkerTrust(directory, trust))
