@@ -54,10 +54,12 @@ func countDownWorkers(cluster *testcluster.Cluster) (count uint64) {
 // idle timeout of a stream and the heartbeat timeout.
 func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	t.Parallel()
-	runVirtualSubtest(t, "virtual time", checkLargeDeployOnSlowLinks)
+	runVirtualSubtest(t, "scale", func(t *testing.T, start testcluster.StartFunc) { checkLargeDeployOnSlowLinks(t, start, true) })
+	runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) { checkLargeDeployOnSlowLinks(t, start, false) })
 }
 
-func checkLargeDeployOnSlowLinks(t *testing.T, start testcluster.StartFunc) {
+// With commitsSpecFirst, the blocks stay small and only assignment updates load the limited links.
+func checkLargeDeployOnSlowLinks(t *testing.T, start testcluster.StartFunc, commitsSpecFirst bool) {
 	const workerCount, specBytes, linkBytesPerSecond = 96, 64 << 10, 384 << 10
 	var uplinks [certificate.ManagerCount]netem.Uplink
 	var lostLeaseCount atomic.Int64
@@ -70,10 +72,11 @@ func checkLargeDeployOnSlowLinks(t *testing.T, start testcluster.StartFunc) {
 		},
 		WrapDial: func(index int, dial transport.DialFunc) transport.DialFunc { return uplinks[index].WrapDial(dial) },
 	})
-	// The spec commits first, so that the blocks stay small and only assignment updates load the links.
 	operation := newDeployOperation(0)
 	operation.GetDeployService().Spec.Task.Env = []string{"DATA=" + strings.Repeat("x", specBytes)}
-	cluster.Apply(operation)
+	if commitsSpecFirst {
+		cluster.Apply(operation)
+	}
 	waitForLeases(cluster)
 	// A worker logs the loss of a lease only after a heartbeat at which it held one.
 	time.Sleep(streampb.HeartbeatInterval)
@@ -81,7 +84,12 @@ func checkLargeDeployOnSlowLinks(t *testing.T, start testcluster.StartFunc) {
 		uplinks[index].SetRate(linkBytesPerSecond)
 	}
 
-	require.NoError(t, cluster.Client.ScaleService(t.Context(), "web", workerCount).Err)
+	if commitsSpecFirst {
+		require.NoError(t, cluster.Client.ScaleService(t.Context(), "web", workerCount).Err)
+	} else {
+		operation.GetDeployService().Spec.Replicas = new(uint32(workerCount))
+		require.NoError(t, cluster.Client.Execute(t.Context(), operation).Err)
+	}
 	deployedAt, maxDownCount := time.Now(), uint64(0)
 	cluster.WaitUntil(func(context.Context) error {
 		maxDownCount = max(maxDownCount, countDownWorkers(cluster))

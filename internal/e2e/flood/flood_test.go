@@ -291,6 +291,9 @@ func runScenario(t *testing.T, flood func(*observer, *rand.Rand)) {
 		require.NoError(t, o.readCluster(ctx))
 	})
 	require.Equal(t, panicCount, panics.GetCount(), "recovered panics")
+	if excused := o.excusedViolation.Load(); excused != nil {
+		t.Skipf("inconclusive, because timers were delayed: %s", *excused)
+	}
 }
 
 // floodChannel sends the requests of the key with keyName.

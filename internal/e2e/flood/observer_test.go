@@ -7,13 +7,16 @@ import (
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -39,6 +42,8 @@ type observer struct {
 	*fixture
 	// episode names the flood that is running.
 	episode atomic.Pointer[string]
+	// excusedViolation describes the last operation that was no violation only because of schedulingDelay.
+	excusedViolation atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// schedulingDelay is the longest delay of a timer, and halves every five seconds.
@@ -112,13 +117,26 @@ func (o *observer) repeatOperation(name string, operation func(context.Context) 
 		o.mutex.Lock()
 		o.worstLatencies[name] = max(o.worstLatencies[name], latency)
 		o.mutex.Unlock()
-		limit := o.getLatencyLimit()
-		// The product's own timeouts can expire on a machine that is this slow.
-		isFailure := err != nil && limit < maxLimitForErrors
-		if isFailure || latency > limit {
+		if limit := o.getLatencyLimit(); isViolation(latency, limit, err) {
 			o.reportViolation(name, "took %v, limit %v, with error %v", latency, limit.Round(time.Millisecond), err)
+		} else if isViolation(latency, baseLatencyLimit, err) {
+			o.excusedViolation.Store(new(fmt.Sprintf("%s: %s took %v, with error %v", *o.episode.Load(), name, latency, err)))
 		}
 	}
+}
+
+// isViolation judges an honest operation that has returned err after latency.
+func isViolation(latency, limit time.Duration, err error) bool {
+	// The product's own timeouts can expire on a machine that is so slow that limit reaches maxLimitForErrors.
+	return latency > limit || err != nil && limit < maxLimitForErrors
+}
+
+// A flood that exhausts the CPU time of the process delays its timers, as a busy machine does.
+func TestDelayedTimersExcuseNoSlowOperation(t *testing.T) {
+	const latency = 2 * baseLatencyLimit
+	require.True(t, isViolation(latency, (&observer{}).getLatencyLimit(), nil))
+	limit := (&observer{schedulingDelay: 200 * time.Millisecond}).getLatencyLimit()
+	knownissue.ExpectFailure(t, "TEST-6", lo.Validate(isViolation(latency, limit, nil), "the limit is %v, expected %v", limit, baseLatencyLimit))
 }
 
 func (o *observer) executeCommand(ctx context.Context) error {

@@ -94,6 +94,16 @@ func TestRoundHasEachDocumentedBehavior(t *testing.T) {
 		actual[drawn.behavior] = true
 	}
 	require.Equal(t, expected, actual)
+	require.ElementsMatch(t, slices.Collect(maps.Keys(expected)), append((&record{}).listInactiveBehaviors(), "", "strategy"))
+}
+
+func TestBehaviorIsInactiveWithoutItsOwnAction(t *testing.T) {
+	inactive := (&record{Faults: []fault{
+		{Step: "slow", Action: actionByzantine, ByzantineActions: []string{"false round trips", "withheld votes"}},
+		{Step: "wipe+censor", Action: actionByzantine, ByzantineActions: []string{"censored commands"}},
+	}}).listInactiveBehaviors()
+	require.Subset(t, inactive, []string{"slow", behaviorCensorLarge})
+	require.NotContains(t, inactive, behaviorCensor)
 }
 
 // corruption changes a valid record, so that check must report a message that contains expected.

@@ -20,6 +20,8 @@ const (
 	outageDuration     = 1500 * time.Millisecond
 	// maxBehaviorExtension is how much longer a behavior may last so that an honest manager can finish its rejoin.
 	maxBehaviorExtension = 3 * time.Second
+	// maxActionAttempts is how often the honest managers restart for a behavior that has not acted.
+	maxActionAttempts = 3
 )
 
 // injector runs the steps of the schedule, one at a time, and records their faults.
@@ -35,6 +37,8 @@ type injector struct {
 	// faulty is the manager that misbehaves in the current step, if it has a behavior.
 	faulty *manager
 	step   step
+	// requiresActions is that of runOptions.
+	requiresActions bool
 }
 
 // runStep returns when all four managers vote again and each session has a new result.
@@ -51,7 +55,12 @@ func (i *injector) runStep(ctx context.Context, next step) error {
 	i.faulty = faulty
 	byzantine := fault{Action: actionByzantine, Manager: index, StartAt: i.recorder.getTime()}
 	i.cluster.stopManager(faulty)
+	i.recorder.sendsLargeCommands.Store(next.behavior == behaviorCensorLarge)
 	err := i.runFaulty(ctx)
+	if err == nil && i.requiresActions {
+		err = i.waitForAction(ctx)
+	}
+	i.recorder.sendsLargeCommands.Store(false)
 	i.cluster.stopManager(faulty)
 	if err == nil && faulty == i.cluster.managers[index] {
 		err = i.cluster.startManager(faulty)
@@ -72,7 +81,7 @@ func (i *injector) runFaulty(ctx context.Context) error {
 	if i.step.fault == "" {
 		sleepFor(ctx, behaviorDuration)
 		if i.step.behavior == behaviorCensor {
-			if err := waitUntil(ctx, i.checkCensoring); err != nil {
+			if err := waitUntil(ctx, i.checkAction); err != nil {
 				return err
 			}
 		}
@@ -88,13 +97,31 @@ func (i *injector) runFaulty(ctx context.Context) error {
 	return i.recorder.waitForReceipts(ctx)
 }
 
-// checkCensoring fails until the faulty manager has dropped a command, so that the target's next result is evidence.
-func (i *injector) checkCensoring() error {
+// checkAction fails until the faulty manager has counted the required action, so that later results are evidence.
+func (i *injector) checkAction() error {
 	actions, err := i.cluster.listByzantineActions()
-	if err == nil && !slices.ContainsFunc(actions, func(action string) bool { return strings.HasPrefix(action, "censored commands") }) {
-		return fmt.Errorf("the faulty manager has counted %q, expected censored commands", actions)
+	if expected := requiredActions[i.step.behavior]; err == nil && !slices.Contains(actions, expected) {
+		return fmt.Errorf("the faulty manager has counted %q, expected %q", actions, expected)
 	}
 	return err
+}
+
+// waitForAction returns when the behavior has acted, has continued for behaviorDuration, and each session has a new result.
+func (i *injector) waitForAction(ctx context.Context) error {
+	err := i.checkAction()
+	for attempt := 0; err != nil && ctx.Err() == nil && attempt < maxActionAttempts; attempt++ {
+		// The faulty manager's own restart can exclude it from leading for a minute. The others forget that in theirs.
+		honest := slices.DeleteFunc(i.random.Perm(certificate.ManagerCount), func(index int) bool { return index == i.faultyIndex })
+		if err := i.killManagers(honest, func() error { return nil }); err != nil {
+			return err
+		}
+		err = waitUntil(ctx, i.checkAction)
+	}
+	if err != nil {
+		return err
+	}
+	sleepFor(ctx, behaviorDuration)
+	return i.recorder.waitForReceipts(ctx)
 }
 
 // injectRejoin makes an honest manager rejoin during a behavior. A faulty manager that signs outside its log can

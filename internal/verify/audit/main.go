@@ -87,13 +87,27 @@ func findBinaries(ctx context.Context, directory, outputDirectory string) (found
 	return binaries{quorate: filepath.Join(directory, "quorate"), lab: filepath.Join(directory, "quorate-lab")}, errors.Join(err, pathErr)
 }
 
+// auditPromises checks one run. Without a filter, it then checks each behavior that has not acted in that run.
 func auditPromises(ctx context.Context, options runOptions) error {
+	observed, err := recordAndCheckRun(ctx, options)
+	if err != nil || options.filter.String() != "" {
+		return err
+	}
+	for _, behavior := range observed.listInactiveBehaviors() {
+		if err := auditBehavior(ctx, options, behavior); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func recordAndCheckRun(ctx context.Context, options runOptions) (*record, error) {
 	observed, err := recordRun(ctx, options)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := observed.save(filepath.Join(options.directory, "record.json")); err != nil {
-		return err
+		return nil, err
 	}
-	return printVerdict(os.Stdout, observed)
+	return observed, printVerdict(os.Stdout, observed)
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -22,6 +23,9 @@ const (
 
 // recorder runs the clients, and writes what they send and get to the record.
 type recorder struct {
+	// sendsLargeCommands makes the sessions enlarge one command in largeCommandInterval.
+	sendsLargeCommands atomic.Bool
+
 	// waits counts the commands without a final outcome.
 	waits  sync.WaitGroup
 	mutex  sync.Mutex
@@ -83,7 +87,11 @@ func (r *recorder) runSession(ctx context.Context, name string, session *client.
 	for count := 0; sleepFor(ctx, time.Duration(random.ExpFloat64()*float64(70*time.Millisecond))); {
 		for range 1 + random.IntN(maxBurstSize) {
 			count++
-			sent, pending := r.submitCommand(name, session, drawOperations(random, fmt.Sprintf("%s-%d", name, count), r.getVersion))
+			operations := drawOperations(random, fmt.Sprintf("%s-%d", name, count), r.getVersion)
+			if count%largeCommandInterval == 0 && r.sendsLargeCommands.Load() {
+				operations = slices.Repeat(operations, largeCommandOperations/len(operations))
+			}
+			sent, pending := r.submitCommand(name, session, operations)
 			r.waits.Go(func() {
 				outcome := waitForOutcome(pending, clientTimeout)
 				r.storeOutcome(sent, outcome)

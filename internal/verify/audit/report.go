@@ -35,13 +35,7 @@ func printSummary(output io.Writer, observed *record) {
 	}
 	successful := slices.DeleteFunc(slices.Clone(observed.Reads), func(r *read) bool { return r.Error != "" })
 	fmt.Fprintf(output, "\n%d reads, %d refused\n%d task processes\n", len(observed.Reads), len(observed.Reads)-len(successful), len(observed.Processes))
-	actions := map[string][]string{}
-	for _, f := range observed.Faults {
-		if f.Action == actionByzantine {
-			behavior := f.Step[strings.Index(f.Step, "+")+1:]
-			actions[behavior] = slices.Compact(slices.Sorted(slices.Values(append(actions[behavior], f.ByzantineActions...))))
-		}
-	}
+	actions := observed.listActionsByBehavior()
 	for _, behavior := range slices.Sorted(maps.Keys(actions)) {
 		fmt.Fprintf(output, "actions counted under %s: %s\n", behavior, strings.Join(actions[behavior], ", "))
 	}

@@ -41,6 +41,8 @@ type runOptions struct {
 	maxRoundTrip time.Duration
 	filter       *regexp.Regexp
 	progress     io.Writer
+	// requiresActions extends each behavior until it has taken its action of requiredActions.
+	requiresActions bool
 }
 
 // run is one recording.
@@ -214,6 +216,7 @@ func (r *run) runLoad(ctx context.Context) error {
 func (r *run) runSchedule(ctx context.Context, random *rand.Rand) {
 	faults := &injector{
 		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, censoredKey: r.censoredKey, faultyIndex: random.IntN(certificate.ManagerCount),
+		requiresActions: r.requiresActions,
 	}
 	deadline := time.Now().Add(r.duration)
 	for isFirst := true; isFirst || time.Now().Before(deadline); isFirst = false {

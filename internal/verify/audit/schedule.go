@@ -17,7 +17,7 @@ var behaviors = []string{
 // what they serve.
 var resourceSteps = []step{
 	{behavior: "flood-all"},
-	{behavior: "censor-large"},
+	{behavior: behaviorCensorLarge},
 	{behavior: "fill-sync-queue", fault: "rollback"},
 	{behavior: "slow-serving", fault: "wipe"},
 	{behavior: "forge-serving", fault: "wipe"},
@@ -34,9 +34,10 @@ var resourceSteps = []step{
 var unloggedBehaviors = []string{"equivocate", "view-change-flood", "frame-peers", "forge-commands"}
 
 const (
-	behaviorCensor  = "censor"
-	faultReplace    = "replace"
-	faultLongOutage = "long-outage"
+	behaviorCensor      = "censor"
+	behaviorCensorLarge = "censor-large"
+	faultReplace        = "replace"
+	faultLongOutage     = "long-outage"
 )
 
 // repeatableFaults lists the faults that injector.injectFault can repeat in one run.

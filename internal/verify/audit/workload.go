@@ -23,6 +23,9 @@ const (
 	sharedServiceCount = 6
 	firstRelease       = "first"
 	maxReplicas        = 6
+	// largeCommandOperations deploys exceed the 8 KiB from which censor-large drops a command.
+	largeCommandOperations = 128
+	largeCommandInterval   = 50
 )
 
 func getSharedService(index int) string { return fmt.Sprintf("shared-%d", index) }

@@ -23,6 +23,9 @@ func (o omissionFault) sendConsensus(to int, message *peerpb.PeerMessage) {
 		if action := o.classifyTransmission(sent); action != "" {
 			o.faulty.countAction(action, 1)
 		}
+		if sent.Kind == adversary.KindBlock && sent.Delay < 0 {
+			o.faulty.countAction(WithheldProposals, 1)
+		}
 		if sent.Delay == 0 {
 			o.epoch.sendToPeer(to, sent.Message)
 		} else if sent.Delay > 0 {
