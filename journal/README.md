@@ -377,7 +377,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.
 - [test-5-unready-tasks-first](test-5-unready-tasks-first.md): the check of "unready tasks first" had been loosened.
 - [test-5-stalls-depose-leaders](test-5-stalls-depose-leaders.md): short stalls depose honest leaders (open).
-- [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (open).
+- [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (partly fixed).
 - [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
 - [test-7-returning-worker](test-7-returning-worker.md): the operator histories raised a false alarm, and the fault matrix is old (partly fixed).
 - [test-8-forger-equivocates](test-8-forger-equivocates.md): the takeover test's attacker equivocated by accident.
