@@ -241,6 +241,7 @@ func TestExampleStackFailsNoRequestThroughUpdatesAndFaults(t *testing.T) {
 			t.Errorf("expected that only the API reaches %s", outside)
 		}
 		runIP(t, "route add %s via %s", database.address, machines[0].address)
+		t.Cleanup(func() { runIP(t, "route del %s", database.address) })
 		if canConnect("/proc/1/ns/net", database.address+":6379") {
 			t.Error("a machine that is no worker reaches the database")
 		}
