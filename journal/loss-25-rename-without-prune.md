@@ -19,3 +19,5 @@ because two commands can share a block.
 
 **Still open.** With another program and a bind mount, the commands equal those that add an unrelated service with the same host path, which must
 not wait ([TASK-33](task-33-removed-service-blocks-host-path.md)). `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.
+By reading, a service with another program also joins the running writer without a wait if a job has written the same copy. A volume that was
+generated for an image's `VOLUME` has the service's name, so a renamed service gets a new one; an independent tester of the volumes (a model) saw that.

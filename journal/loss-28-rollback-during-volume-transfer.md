@@ -16,7 +16,8 @@ stopped service with its program as its predecessor, and the two wait for each o
 
 **Cost.** Of two such services with a shared volume only one runs, until the waiting one is created again while the other runs.
 
-**Limits.** A scale-up adds a second user, as any deploy does, if the programs differ or the old service has never written the shared volume.
+**Limits.** A scale-up adds a second user, as any deploy does, if the programs differ. For a shared volume it also does if the environments differ, or the
+old service has never written it.
 
 **Tests.** `TestManualRollbackDoesNotUndoAVolumeTransfer`, `TestRollbackBeforeTheReceiverOfPerSlotVolumesHasSlots`, `TestScaleUpDoesNotUndoAVolumeTransfer`,
 `TestScaleUpBeforeTheTakeoverOfASharedVolume` and `TestRandomHistoriesWithTransfersKeepEachVolume`.

@@ -12,5 +12,8 @@ Found by an independent tester of the volumes (a model), in the unreleased fixes
 | One of two sharing services stayed pending after its rename | It waited for its sibling | It succeeds the removed service |
 | A completed job made a rollback impossible | It counted as waiting for the volume | A service with only finished slots does not count |
 | The fence of a lost worker ended early after a rename, or was missing after a change of scope | It used the current spec, and only shared mounts | It stores the task's stop time, for each writable mount |
+| A backup drew a renamed database to the running one's copy | A slot on that worker did not wait | Only constraints or a writer's claim exempt it |
+| A new writer moved the reader of a global service | That service's claims were not read | Any writer's claim prevents the move |
+| A sibling on a shared volume never scaled up from 0 | It counted as replaced | The environments must be equal too |
 
 **Cost.** A second service with the same program still needs a constraint or a move if a common host path is the only writable mount of either.

@@ -42,11 +42,11 @@ func (c *taskController) relocateReaders(s *store.Service, t *store.Task, mount 
 		return
 	}
 	w, claims := c.store.GetWorkerOf(t.ID), c.store.ListCounterparts(t.Template, t.Slot, mount)
-	if slices.ContainsFunc(claims, func(claim *store.Claim) bool { return claim.IsWriter }) {
+	if c.store.HasOtherWriterClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot) {
 		return
 	}
 	for _, claim := range claims {
-		if claim.IsOn(w) || claim.IsAdopted || claim.Owner.IsGlobal || claim.ServiceId == s.ID || c.store.IsIdle(claim) {
+		if claim.IsWriter || claim.IsOn(w) || claim.IsAdopted || claim.Owner.IsGlobal || claim.ServiceId == s.ID || c.store.IsIdle(claim) {
 			continue
 		}
 		reader := c.store.FindService(claim.ServiceId)

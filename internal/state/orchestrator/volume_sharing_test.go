@@ -120,3 +120,28 @@ func TestExchangeWithAnUnpulledImageStopsOnlyItsBatch(t *testing.T) {
 		s.require(s.getService(name).GetRunningTasks() >= 2, "%s has the tasks %v, expected two running ones", name, s.listTasks(name))
 	}
 }
+
+func TestSharingWithABackupDoesNotEndTheWaitOfARename(t *testing.T) {
+	s := newDatabaseSimulation(t, localMount)
+	s.deployAndSettle(makeNamedSpec("backup", readOnlyMount))
+	s.deployAndSettle(makeNamedSpec("postgres", localMount))
+	s.requirePending("postgres", "another service writes volume data")
+}
+
+func TestSharingReaderOfAGlobalWriterStaysWithItsCopy(t *testing.T) {
+	s, agent := newContainerSimulation(t, 3), makeGlobalSpec("agent", "", localMount)
+	agent.Placement = nil
+	s.deployAndSettle(agent)
+	s.deployAndSettle(makeNamedSpec("reader", readOnlyMount))
+	s.deployAndSettle(constrainSpec(makeNamedSpec("writer", localMount), "worker-2"))
+	s.requireWorker("reader", "worker-0")
+}
+
+func TestSharingServiceWithAnotherEnvironmentScalesUpAgain(t *testing.T) {
+	s, sibling := newDatabaseSimulation(t, sharedMount), makeRenamedSpec("sibling", sharedMount)
+	sibling.Task.Env = []string{"QUEUE=mail"}
+	s.scaleService("db", 0)
+	s.deployAndSettle(sibling)
+	s.scaleService("db", 1)
+	s.requireWorker("db", "worker-1")
+}

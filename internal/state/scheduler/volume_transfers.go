@@ -92,7 +92,9 @@ func writesOtherVolume(template, other *store.Template) bool {
 
 func (u *volumeUse) mayReplace(other *store.Service, claim *store.Claim) bool {
 	if u.mount.IsShared {
-		return u.returnsToSharedVolume() || other.ID == u.service.PredecessorServiceID || other.PredecessorServiceID == u.service.ID
+		// Services that share a volume on purpose often differ only in their environment.
+		return slices.Equal(u.revision.Template.Spec.GetEnv(), other.Config.Template.Spec.GetEnv()) &&
+			(u.returnsToSharedVolume() || other.ID == u.service.PredecessorServiceID || other.PredecessorServiceID == u.service.ID)
 	}
 	return u.store.AdmitsClaim(u.revision, claim) && !u.replacesRemovedService()
 }
@@ -115,7 +117,7 @@ func (u *volumeUse) returnsToSharedVolume() bool {
 // nothing in its spec says so. The slot's service may be the older service other, renamed and with another image or command.
 func (u *volumeUse) mayMissCopy(other *store.Service, claim *store.Claim) bool {
 	switch {
-	case u.mount.IsShared || u.mount.IsBind || u.own != nil || u.service.IsGlobal() || (u.worker != nil && claim.IsOn(u.worker)):
+	case u.mount.IsShared || u.mount.IsBind || u.own != nil || u.service.IsGlobal():
 		return false
 	case claim.IsJob || other.ID > u.service.ID || u.isCreatedWith(other) || (other.IsGlobal() && other.Slots.Len() > 1):
 		return false

@@ -256,6 +256,17 @@ func (st *Store) FindPredecessorService(template *Template) (serviceID uint64) {
 	return serviceID
 }
 
+// HasOtherWriterClaim reports whether a slot other than that of owner with number has written volume. It reads the first claim of
+// each owner.
+func (st *Store) HasOtherWriterClaim(volume VolumeID, owner Owner, number uint32) bool {
+	for c := range listFirstClaims(&st.Volumes.claims.byVolume, volume) {
+		if c.IsWriter && (c.Owner != owner || c.Slot != number) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListSlotClaims returns the claims of a slot on all volumes.
 func (st *Store) ListSlotClaims(owner Owner, number uint32) []*Claim {
 	return listClaims(&st.Volumes.claims.bySlot, owner.makeSlotKey(number))
