@@ -1,0 +1,15 @@
+# What the fixes of feature level 4 cost at peak load
+
+`scripts/measure peak` ran three times on each commit, alternately, on an otherwise idle machine with 32 AMD EPYC vCPUs. Every run applied all 24,000
+commands. Each cell is the range of the three runs.
+
+| figure | 0.3.0 (5f91c20) | 9e44d46e |
+| --- | --- | --- |
+| Effect latency, p50 (ms) | 50.2 to 50.4 | 50.2 to 50.4 |
+| Effect latency, p99 (ms) | 66.9 to 67.2 | 67.0 to 67.3 |
+| Read latency, p99 (ms) | 87.4 to 87.5 | 87.3 to 87.5 |
+| Longest commit gap (ms) | 35 to 37 | 37 to 45 |
+| Cores of the busiest manager | 1.10 to 1.15 | 1.09 to 1.17 |
+| Resident memory of a manager (MiB) | 275 to 283 | 284 to 294 |
+
+No scenario with faults or volumes was part of these runs.
