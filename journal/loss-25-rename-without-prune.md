@@ -21,3 +21,4 @@ because two commands can share a block.
 not wait ([TASK-33](task-33-removed-service-blocks-host-path.md)). `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.
 By reading, a service with another program also joins the running writer without a wait if a job has written the same copy. A volume that was
 generated for an image's `VOLUME` has the service's name, so a renamed service gets a new one; an independent tester of the volumes (a model) saw that.
+A renamed global service with a bind mount runs beside its old name: `TestRenameOfAGlobalServiceWithAHostPathAndWithoutRemoval`.

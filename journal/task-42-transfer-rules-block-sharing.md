@@ -1,4 +1,4 @@
-# TASK-42: the rules of volume transfers blocked services that share a volume on purpose
+# TASK-42: the rules of volume transfers blocked services that share a volume on purpose (partly fixed)
 
 Found by an independent tester of the volumes (a model), in the unreleased fixes of LOSS-24, LOSS-25, LOSS-28 and LOSS-31. The tests are in
 `internal/state/orchestrator/volume_sharing_test.go`.
@@ -17,3 +17,6 @@ Found by an independent tester of the volumes (a model), in the unreleased fixes
 | A sibling on a shared volume never scaled up from 0 | It counted as replaced | The environments must be equal too |
 
 **Cost.** A second service with the same program still needs a constraint or a move if a common host path is the only writable mount of either.
+
+**Still open.** A new service waits for a move if a removed one with its program has written the same host path on a removed worker: it may be that
+service renamed. `TestHostPathOnARemovedWorkerBlocksNoSecondDatabase` is expected to fail.

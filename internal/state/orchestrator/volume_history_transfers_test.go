@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"slices"
+	"testing"
 
 	"github.com/quorate/quorate/api"
 )
@@ -64,5 +65,16 @@ func (h *volumeHistory) finishTransfer(o *Orchestrator) {
 	if h.previousDatabase != nil {
 		h.requireNoError(o.RemoveService(h.nextCommandID(), &api.RemoveService{Name: h.previousDatabase.Name}))
 		h.previousDatabase = nil
+	}
+}
+
+// These seeds are beyond the default count. Each renames a database with a host path without removing it.
+func TestRecordedHistoriesWithTransfersKeepEachVolume(t *testing.T) {
+	for _, seed := range []uint64{21754, 73359} {
+		h := newVolumeHistory(t, seed)
+		h.hasTransfers = true
+		if h.run(); len(h.oracle.violations) > 0 {
+			t.Errorf("seed %d violates %v", seed, h.oracle.violations)
+		}
 	}
 }

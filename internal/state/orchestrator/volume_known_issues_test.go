@@ -46,3 +46,19 @@ func TestExchangeOfVolumesWithANewImage(t *testing.T) {
 	s, db := exchangeVolumesAndImages(t, "v2")
 	knownissue.ExpectFailure(t, "TASK-37", s.checkTasks(db.GetUpdatedTasks() == 3, "three updated tasks of db"))
 }
+
+func TestRenameOfAGlobalServiceWithAHostPathAndWithoutRemoval(t *testing.T) {
+	s, service := newContainerSimulation(t, 1), makeGlobalSpec("agent", "worker-0", bindMount)
+	s.deployAndSettle(service)
+	service.Name = "renamed"
+	s.deployAndSettle(service)
+	knownissue.ExpectFailure(t, "LOSS-25", s.checkTasks(len(s.listAssignedTasks("renamed")) == 0, "no task of renamed"))
+}
+
+func TestHostPathOnARemovedWorkerBlocksNoSecondDatabase(t *testing.T) {
+	s := newDatabaseSimulation(t, &api.Mount{Source: "first", Target: "/first"}, bindMount)
+	s.removeServiceAndSettle("db")
+	s.removeWorker("worker-0")
+	s.deployAndSettle(makeRenamedSpec("db2", secondMount, bindMount))
+	knownissue.ExpectFailure(t, "TASK-42", s.checkTasks(len(s.listAssignedTasks("db2")) == 1, "a task of db2"))
+}

@@ -414,7 +414,7 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 		for other := range listFirstClaims(index, mount.patternID) {
 			c := seekClaim(index, prefix+other.Owner.makeKey(), prefix+other.Owner.makeSlotKey(first))
 			isInherited := c != nil && !c.Owner.IsGlobal && !c.IsJob && (c.IsWriter || !mount.IsWritable) &&
-				c.Attracts(template) && (st.IsIdle(c) || (mount.IsPerSlot && !mount.IsShared && c.HasProgramOf(template)))
+				c.Attracts(template) && (st.IsIdle(c) || ((mount.IsPerSlot || own != nil) && !mount.IsShared && c.HasProgramOf(template)))
 			if isInherited && (own == nil || mount.IsPerSlot || own.IsSuperseded() || st.hasPassedOn(c.Owner, own)) {
 				candidates = append(candidates, c)
 			}
