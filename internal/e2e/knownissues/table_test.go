@@ -53,6 +53,7 @@ var knownIssues = []knownIssue{
 	{id: "TOOL-25", test: "internal/manager/known_issues_test.go:TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
+	{id: "TASK-42", test: "internal/state/orchestrator/volume_known_issues_test.go:TestHostPathOnARemovedWorkerBlocksNoSecondDatabase"},
 	{id: "TASK-37", test: "internal/state/orchestrator/volume_known_issues_test.go:TestExchangeOfVolumesWithANewImage"},
 	{id: "TASK-38", test: "internal/state/orchestrator/volume_known_issues_test.go:TestGlobalSlotKeepsItsMemoryInTheRestartDelay"},
 	{id: "TASK-15", test: "internal/worker/driver/docker/known_issues_test.go:TestCompletionWithoutAnAgentOutlastsARestartOfTheEngine"},
