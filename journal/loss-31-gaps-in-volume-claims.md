@@ -18,6 +18,3 @@ Found by an independent tester of the volumes (a model). The tests are in `inter
 
 **Still open.** Such a backup stays where it is if it has a second local volume or the volume is external, because either may hold its own data.
 `TestBackupWithASecondVolumeThatPrecedesItsDatabase` is expected to fail.
-
-Of the first 100,000 seeds of `TestRandomHistoriesWithTransfersKeepEachVolume`, 8323, 46337 and 60448 fail the final check of the slot number. In each,
-the old service ran slot 1 during the transfer, and its receiver kept slot 2 with that slot's data.
