@@ -201,6 +201,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-34-rename-abandons-image-volume](loss-34-rename-abandons-image-volume.md): a rename abandoned the volume that was generated for an image.
 - [loss-35-generated-mount-outlasts-image](loss-35-generated-mount-outlasts-image.md): a generated mount could not be removed, and hid other files.
 - [loss-36-wipe-check-before-catch-up](loss-36-wipe-check-before-catch-up.md): a manager without data passed the check before a wipe.
+- [loss-37-slot-number-after-transfer](loss-37-slot-number-after-transfer.md): the only replica keeps a higher slot after a transfer (open).
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
