@@ -137,6 +137,8 @@ const (
 	logMergeTimeout       = time.Minute
 	logFollowMergeTimeout = 10 * time.Second
 	minLogMergeTimeout    = time.Second
+	// maxLogMergeRefund bounds the extension of those timeouts in one poll, during which no new task is listed.
+	maxLogMergeRefund = time.Minute
 	// logTimeoutCheckInterval is the resolution of those timeouts.
 	logTimeoutCheckInterval = 100 * time.Millisecond
 	// logPendingTimeout is how long one poll repeats requests while a worker is still collecting a task's output.

@@ -131,6 +131,8 @@ type loggedWorker struct {
 	// mergeTimeout is how much longer the worker's requests may take before it is late. Other workers do not wait for a late one.
 	mergeTimeout time.Duration
 	isLate       bool
+	// refundableTime is what the current call of readOutput has subtracted from mergeTimeout.
+	refundableTime time.Duration
 }
 
 // logReply is the outcome of one request. It has an error, or a chunk for each task.
@@ -217,6 +219,7 @@ func (r *logReader) startRequest(ctx context.Context, worker *loggedWorker) bool
 func applyReply(reply logReply) {
 	worker := reply.worker
 	worker.requestedAt, worker.mergeTimeout = time.Time{}, worker.mergeTimeout-reply.duration
+	worker.refundableTime += reply.duration
 	for index, task := range reply.tasks {
 		switch {
 		case reply.err != nil:

@@ -163,3 +163,22 @@ func TestSlowWorkerLosesNoLinesAndIsMergedUntilItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+// Reading either backlog takes over 30 s.
+func TestFollowedBacklogsOfEquallyFastWorkersAreMerged(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		startedAt := time.Now().Add(-time.Hour)
+		f.serveLogs([4]time.Duration{},
+			&fakeLogWorker{startedAt: startedAt, lineInterval: time.Millisecond, lineCount: 8000, replyDelay: time.Second},
+			&fakeLogWorker{startedAt: startedAt, lineInterval: time.Millisecond, lineCount: 8000, replyDelay: 1100 * time.Millisecond})
+		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+		defer cancel()
+		var times []time.Time
+		require.ErrorIs(t, f.dial().ReadLogs(ctx, "web", LogOptions{Follow: true}, func(line LogLine) error {
+			times = append(times, line.Time)
+			return line.Err
+		}), context.DeadlineExceeded)
+		require.Len(t, times, 16000)
+		require.True(t, slices.IsSortedFunc(times, time.Time.Compare))
+	})
+}

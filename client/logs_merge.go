@@ -40,6 +40,7 @@ func (r *logReader) readOutput(ctx context.Context) error {
 	workers, nextPollAt := r.startPoll(), time.Now().Add(logPollInterval)
 	ticker := time.NewTicker(logTimeoutCheckInterval)
 	defer ticker.Stop()
+	refundLimit := maxLogMergeRefund
 	for {
 		for len(r.replies) > 0 {
 			applyReply(<-r.replies)
@@ -48,6 +49,7 @@ func (r *logReader) readOutput(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		refundLimit -= refundCommonRequestTime(workers, refundLimit)
 		for _, line := range mergeWorkerLines(workers) {
 			if err := r.handle(line.LogLine); err != nil {
 				return err
@@ -87,6 +89,7 @@ func (r *logReader) startPoll() (workers []*loggedWorker) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.workers)) {
 		worker := r.workers[name]
+		worker.refundableTime = 0
 		if !worker.hasUnreadOutput() {
 			worker.tasks, worker.isLate, worker.mergeTimeout = tasksByWorker[name], false, max(worker.mergeTimeout, minLogMergeTimeout)
 			for _, task := range worker.tasks {
@@ -117,6 +120,23 @@ func (r *logReader) startRequests(ctx context.Context, workers []*loggedWorker) 
 			requestCounts[worker.isLate]++
 		}
 	}
+}
+
+// refundCommonRequestTime adds to each mergeTimeout the request time that all workers have used, because it has delayed none
+// of them. It returns that time, which is at most limit. A single worker gets no refund, because it has nothing to be merged with.
+func refundCommonRequestTime(workers []*loggedWorker, limit time.Duration) time.Duration {
+	if len(workers) < 2 {
+		return 0
+	}
+	refund := limit
+	for _, worker := range workers {
+		refund = min(refund, worker.refundableTime)
+	}
+	for _, worker := range workers {
+		worker.refundableTime -= refund
+		worker.mergeTimeout += refund
+	}
+	return refund
 }
 
 // mergeWorkerLines updates isLate, and dequeues the lines that are ready. It merges the tasks of a late worker only with each other.

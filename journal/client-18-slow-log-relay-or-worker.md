@@ -14,3 +14,7 @@ or 10 s with `--follow`, the others no longer wait for it. Pending time adds up 
 
 **Cost.** The lines of a worker beyond that timeout are out of time order with those of other workers. Where every relay takes more than 50 ms, a silent
 manager is tried again every 48 s, which takes 3 s.
+
+**Regression.** A tester of this fix (a model) followed a backlog of 55 MB on two equally fast workers. Both exceeded the timeout, and 38,000 of 240,000 lines were
+out of order. The request time that all workers have in common no longer counts, up to a minute in each poll (`TestFollowedBacklogsOfEquallyFastWorkersAreMerged`).
+A worker with little output still ends the wait for the others after 10 s, because its own new lines could be lost meanwhile.
