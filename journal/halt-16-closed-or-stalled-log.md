@@ -14,3 +14,6 @@ logged when the reader returns. A reviewer (a model) found that the error at the
 **Test:** `TestClosedLogDoesNotEndADaemon`, `TestStalledLogDelaysADaemonOnlyOnce` and `TestStalledLogBlocksNeitherARecoveredPanicNorTheExit`.
 
 **Cost and limits:** Lines that are queued at the exit are lost. A daemon that fails waits up to 5 s for each line of its error.
+
+**The gateway and the dashboard.** A tester of this fix (a model) found that a gateway that started with a full pipe ignored SIGTERM. Both servers now use the queue
+(`TestStalledOutputDoesNotBlockALocalServer`). They wait up to 5 s for each line of their address and token, and no longer fail if that write does.

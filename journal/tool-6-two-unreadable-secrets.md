@@ -16,3 +16,7 @@ resharing, and would not work in a cluster restored at an earlier level. `Client
 
 **Stacks.** A tester of this fix (a model) found the same outage after `stack deploy`, for a service with one secret from a file and one external secret. It now
 makes that check on the specs of its own command, with `Client.CheckSecretOperations`.
+
+**Registry credentials.** The same tester suspected `service update --with-registry-auth`, which now makes the check too
+(`TestRegistryCredentialsDoNotRollAServiceWithAnUnreadableSecret`). That command also printed its notices again after each conflict
+(`TestRetriedCommandPrintsEachNoticeOnce`).

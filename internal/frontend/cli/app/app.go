@@ -22,8 +22,8 @@ type App struct {
 	// started is set once the command line has been accepted. Earlier errors are usage errors.
 	started bool
 	// Printed is set once the JSON document of this invocation has been written.
-	Printed          bool
-	hasPrintedNotice bool
+	Printed        bool
+	printedNotices []string
 	// Applied is the newest command of this invocation that the cluster has applied.
 	Applied *client.Outcome
 }

@@ -4,19 +4,22 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
-// PrintNotices prints lines to standard error, as one block for the whole invocation.
+// PrintNotices prints lines to standard error, as one block for the whole invocation. It omits those of earlier calls, which a
+// retried command repeats.
 func (a *App) PrintNotices(lines []string) {
-	for _, line := range lines {
+	for _, line := range lo.Without(lines, a.printedNotices...) {
 		label := "Notice:"
-		if a.hasPrintedNotice {
+		if len(a.printedNotices) > 0 {
 			label = ""
 		}
-		a.hasPrintedNotice = true
+		a.printedNotices = append(a.printedNotices, line)
 		output.PrintLine(a.Stderr, "%-7s %s", label, line)
 	}
 }

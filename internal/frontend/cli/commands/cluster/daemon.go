@@ -54,7 +54,7 @@ func openDaemon(a *app.App, options *daemonOptions) (*daemon, error) {
 	if options.enablePprof && options.metricsAddress == "" {
 		return nil, app.NewUsageError("--pprof needs --metrics-address")
 	}
-	d := &daemon{logger: newDaemonLogger(a, options.logLevel), registry: prometheus.NewRegistry(), options: options}
+	d := &daemon{logger: a.NewDaemonLogger(options.logLevel), registry: prometheus.NewRegistry(), options: options}
 	if memlock.CanSwap() {
 		if err := memlock.LockProcess(); err != nil {
 			d.logger.Warn("cannot lock memory, so keys and secrets can reach swap", "error", err)

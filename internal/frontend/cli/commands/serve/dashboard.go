@@ -3,7 +3,6 @@ package serve
 import (
 	"context"
 	"fmt"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -47,10 +46,11 @@ func NewDashboardCommand(a *app.App) *cobra.Command {
 			}
 			url += "#token=" + newToken // A browser sends the fragment to no server.
 		}
-		if err := a.PrintLines(output.Object{"url": url}, "Dashboard: "+url); err != nil {
+		logger, err := announceServer(a, output.Object{"url": url}, "Dashboard: "+url)
+		if err != nil {
 			return err
 		}
-		return localhttp.Serve(ctx, listener, dashboard.New(streams), slog.New(slog.NewTextHandler(a.Stderr, nil)))
+		return localhttp.Serve(ctx, listener, dashboard.New(streams), logger)
 	})
 	return command
 }

@@ -53,6 +53,13 @@ func (o *localServerOptions) protectHandler(handler http.Handler) (http.Handler,
 	}
 }
 
+// announceServer prints document or lines, and returns the server's logger. Neither blocks on a stalled output. It must follow
+// App.RestrictOutputFile, which needs the original stream.
+func announceServer(a *app.App, document output.Object, lines ...string) (*slog.Logger, error) {
+	logger := a.NewDaemonLogger(slog.LevelInfo)
+	return logger, a.PrintLines(document, lines...)
+}
+
 // NewGatewayCommand returns `quorate gateway`.
 func NewGatewayCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{
@@ -84,10 +91,11 @@ func NewGatewayCommand(a *app.App) *cobra.Command {
 			}
 			document["token"], lines = newToken, append(lines, "Token: "+newToken)
 		}
-		if err := a.PrintLines(document, lines...); err != nil {
+		logger, err := announceServer(a, document, lines...)
+		if err != nil {
 			return err
 		}
-		return localhttp.Serve(ctx, listener, handler, slog.New(slog.NewTextHandler(a.Stderr, nil)))
+		return localhttp.Serve(ctx, listener, handler, logger)
 	}, client.WithSessionLifetime(client.DefaultSessionLifetime))
 	return command
 }

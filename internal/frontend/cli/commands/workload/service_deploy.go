@@ -207,6 +207,9 @@ func updateService(
 		if slices.ContainsFunc(before.Spec.Task.GetSecrets(), func(used *api.SecretReference) bool { return used.Name == operations[0].GetPutSecret().GetName() }) {
 			slices.Reverse(operations)
 		}
+		if err := runSecretCheck(ctx, conn, conn.Client.CheckSecretOperations, operations); err != nil {
+			return err
+		}
 		outcome, err = conn.ExecuteIf(ctx, preconditions, operations...)
 		if outcome.Result.GetCode() != api.ResultCode_RESULT_CODE_CONFLICT || expectedVersion != 0 || client.IsPreconditionFailure(err) {
 			return err

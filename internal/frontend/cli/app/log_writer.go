@@ -1,4 +1,4 @@
-package cluster
+package app
 
 import (
 	"bytes"
@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/internal/async/panics"
-	"github.com/quorate/quorate/internal/frontend/cli/app"
 )
 
 const (
@@ -97,9 +96,9 @@ func (w *logWriter) flushQueue(flushed chan<- struct{}) {
 	}
 }
 
-// newDaemonLogger returns a logger that neither a stalled nor a closed output stops. It gives the same protection
+// NewDaemonLogger returns a logger that neither a stalled nor a closed output stops. It gives the same protection
 // to the log of recovered panics, and to the streams of a, which get the daemon's error.
-func newDaemonLogger(a *app.App, level slog.Level) *slog.Logger {
+func (a *App) NewDaemonLogger(level slog.Level) *slog.Logger {
 	// Without a handler, a write to a closed standard error ends the process.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	writer, options := &logWriter{output: a.Stderr}, &slog.HandlerOptions{Level: level}

@@ -1,4 +1,4 @@
-package cluster
+package app
 
 import (
 	"bytes"
@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/async/panics"
-	"github.com/quorate/quorate/internal/frontend/cli/app"
 )
 
 // stalledOutput blocks each write until resumed is closed.
@@ -48,9 +47,9 @@ func TestStalledLogDelaysADaemonOnlyOnce(t *testing.T) {
 
 func TestStalledLogBlocksNeitherARecoveredPanicNorTheExit(t *testing.T) {
 	stdout, stderr := &stalledOutput{}, &stalledOutput{}
-	a := &app.App{Stdout: stdout, Stderr: stderr, UseJSON: true}
+	a := &App{Stdout: stdout, Stderr: stderr, UseJSON: true}
 	// A bubble cannot register for signals.
-	newDaemonLogger(a, slog.LevelInfo)
+	a.NewDaemonLogger(slog.LevelInfo)
 	defer panics.SetLogger(nil)
 	synctest.Test(t, func(t *testing.T) {
 		resumed := make(chan struct{})
@@ -66,7 +65,7 @@ func TestStalledLogBlocksNeitherARecoveredPanicNorTheExit(t *testing.T) {
 func TestClosedLogDoesNotEndADaemon(t *testing.T) {
 	const childVariable = "QUORATE_TEST_CLOSED_LOG"
 	if os.Getenv(childVariable) != "" {
-		newDaemonLogger(&app.App{Stderr: os.Stderr}, slog.LevelInfo)
+		(&App{Stderr: os.Stderr}).NewDaemonLogger(slog.LevelInfo)
 		_, err := os.Stderr.WriteString("line\n")
 		require.Error(t, err)
 		return
