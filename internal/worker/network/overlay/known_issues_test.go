@@ -9,6 +9,7 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -80,4 +81,27 @@ func TestStoppingTaskCanRespondToAnAcceptedDatagram(t *testing.T) {
 	require.NoError(t, client.SetDeadline(time.Now().Add(2*time.Second)))
 	_, err := client.Read(payload)
 	knownissue.ExpectFailure(t, "NET-28", err)
+}
+
+func TestWorkerAcceptsThePeersTransportAfterAChangeIsUndone(t *testing.T) {
+	// undoChange returns the peer of a worker that has seen the setting WireGuard for duration.
+	undoChange := func(duration time.Duration) *peer {
+		route := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{}}
+		peers, p := &peerSet{own: route}, &peer{route: route}
+		setTunnel := func(kind api.TunnelKind, age time.Duration) {
+			peers.settings = &api.NetworkSettings{Tunnel: kind}
+			peers.refreshTransport(p, time.Unix(0, 0).Add(-age))
+		}
+		setTunnel(api.TunnelKind_TUNNEL_KIND_VXLAN, time.Hour)
+		setTunnel(api.TunnelKind_TUNNEL_KIND_WIREGUARD, duration)
+		setTunnel(api.TunnelKind_TUNNEL_KIND_WIREGUARD, 0)
+		setTunnel(api.TunnelKind_TUNNEL_KIND_VXLAN, 0)
+		return p
+	}
+	atSender, atReceiver := undoChange(transportSwitchDelay), undoChange(transportSwitchDelay-checkInterval)
+	var violation error
+	if !atReceiver.uses(atSender.sendTransport) {
+		violation = errors.New("the receiver has dropped the transport that the sender uses")
+	}
+	knownissue.ExpectFailure(t, "NET-32", violation)
 }
