@@ -236,6 +236,7 @@ func (a *Agent) enterEpoch(ctx context.Context, trust *certificate.Trust) {
 	a.guard.SetManagers(trust.Current())
 	a.discardShares()
 	clear(a.dialErrors[:])
+	clear(a.refusals[:])
 	a.mutex.Unlock()
 	a.config.Logger.Info("following a manager replacement", "epoch", trust.Current().Epoch())
 	if err := a.saveNewestTrust(); err != nil {

@@ -128,14 +128,18 @@ func (h *volumeHistory) checkConvergence() {
 	h.oracle.check(false, convergence, "the database has not recovered: %v", h.listTasks(""))
 }
 
-// resolveWaits runs the move that the message of a pending task of the database asks for.
+// resolveWaits runs the move or the release that the message of a pending task of the database asks for.
 func (h *volumeHistory) resolveWaits(o *Orchestrator) {
 	if h.fleet.store.LookUpService(h.db.Name) == nil {
 		return
 	}
 	for _, info := range h.listTasks(h.db.Name) {
 		isReason := func(text string) bool { return strings.Contains(info.GetMessage(), text) }
-		if slices.ContainsFunc([]string{"has been removed", "different copies", "two workers", "its own copy"}, isReason) {
+		if _, advice, isFenced := strings.Cut(info.GetMessage(), "if that machine is off, 'node rm "); isFenced {
+			workerName, _, _ := strings.Cut(advice, "'")
+			o.ReleaseRemovedWorker(&api.RemoveWorker{Name: workerName})
+		}
+		if slices.ContainsFunc([]string{"has been removed", "different copies", "two workers"}, isReason) || h.hasTransfers && isReason("its own copy") {
 			worker := h.oracle.getContent(expandDataVolume(h.mount, info.GetSlot())).newestWorker
 			if !o.store.WorkersByName.Has(worker) {
 				worker = h.pickWorker(o).Spec.GetName()
@@ -272,7 +276,7 @@ func (h *volumeHistory) replaceWorker(o *Orchestrator, w *store.Worker) {
 			p.killAtMs, p.isOmitted, p.hasExited = h.timeMs+stopMs, true, p.hasExited || w.Down
 		}
 	}
-	_, err := o.RemoveWorker(h.nextCommandID(), &api.RemoveWorker{Name: name, Force: !w.Down})
+	_, err := o.RemoveWorker(h.nextCommandID(), &api.RemoveWorker{Name: name, Force: true})
 	h.requireNoError(err)
 	h.addWorker(o)
 }
