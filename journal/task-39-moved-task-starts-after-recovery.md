@@ -11,4 +11,4 @@ same before it releases a gate.
 
 **Test:** `TestNoTaskStartsWhileTheManagersMayMoveItForABlockedDisk`.
 
-**Cost and limits:** The first start after a recovery waits 4 s. No check can stop a start that blocks while it creates the process, or a container without a gate.
+**Cost and limits:** The first start after a recovery waits 4 s. No check can stop a start that blocks while it creates the process. TASK-43 covers containers without a gate.

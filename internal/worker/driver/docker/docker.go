@@ -82,6 +82,8 @@ type Driver struct {
 	startHold     driver.StartHold
 	engineContext atomic.Pointer[context.Context]
 	problem       atomic.Pointer[api.WorkerProblem]
+	// ungatedStartCount counts the pending and recent requests of startWithoutGate.
+	ungatedStartCount atomic.Int32
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex

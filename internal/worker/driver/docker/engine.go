@@ -66,10 +66,17 @@ func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
 		} else if err == nil && d.hasEngineTimedOut() {
 			endEngineContext = d.renewEngineContext()
 		}
-		lacksEngine := err != nil && time.Since(firstFailureAt) >= d.config.EngineTimeout/3
-		if !d.startHold.SetLacksEngine(lacksEngine) && lacksEngine {
-			d.config.Logger.Error("the engine does not respond; this worker gets no tasks until it does", "error", err)
-		}
+		d.reportEngineState(err != nil && time.Since(firstFailureAt) >= d.config.EngineTimeout/3, err)
+	}
+}
+
+// reportEngineState defers the report of an outage during a start without a gate, whose task would move and run twice.
+func (d *Driver) reportEngineState(lacksEngine bool, cause error) {
+	if lacksEngine && d.ungatedStartCount.Load() > 0 {
+		return
+	}
+	if !d.startHold.SetLacksEngine(lacksEngine) && lacksEngine {
+		d.config.Logger.Error("the engine does not respond; this worker gets no tasks until it does", "error", cause)
 	}
 }
 

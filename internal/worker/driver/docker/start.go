@@ -90,7 +90,7 @@ func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
 		return err
 	}
 	if t.Attachment == nil {
-		return startResult{err: requestStart(), mayHaveRun: true}
+		return d.startWithoutGate(requestStart)
 	}
 	return startBehindGate(ctx, d.getGateDirectory(t), t.command, requestStart, func(ctx context.Context, pid int) error {
 		if d.startHold.IsActive() {
@@ -98,6 +98,20 @@ func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
 		}
 		return d.router.ConnectTask(ctx, t.ID, t.command.routerVersion, pid)
 	})
+}
+
+// startWithoutGate calls requestStart only if the runtime responds, because nothing can withdraw that request.
+func (d *Driver) startWithoutGate(requestStart func() error) startResult {
+	if d.checkRuntime() != nil {
+		return startResult{err: errStartHeld}
+	}
+	d.ungatedStartCount.Add(1)
+	// The delay lets the agent report the task as started before the managers move the unstarted ones.
+	defer time.AfterFunc(d.config.EngineTimeout/3, func() { d.ungatedStartCount.Add(-1) })
+	if d.startHold.IsActive() {
+		return startResult{err: errStartHeld}
+	}
+	return startResult{err: requestStart(), mayHaveRun: true}
 }
 
 // startBehindGate calls requestStart, and connect when the gate in directory runs. It releases the gate only after both

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/moby/moby/api/types/container"
 	"github.com/samber/lo"
@@ -88,6 +89,27 @@ func TestTaskThatNeverRanIsPreparedAgain(t *testing.T) {
 			require.Equal(t, driver.Status{Started: true, Healthy: true}, e.getStatus(1))
 		})
 	}
+}
+
+func TestUngatedStartIsNotSentToAHungRuntime(t *testing.T) {
+	e := newFakeEngine(t)
+	e.interceptRequests("/version", func(request *http.Request) { <-request.Context().Done() })
+	e.config.runtimeCheckTimeout = 100 * time.Millisecond
+	e.restartAgent()
+	prepared := e.prepareTask(createTask(1))
+	require.Equal(t, driver.Status{TaskID: 1}, e.Start(createTask(1)))
+	e.configure(func() { require.False(t, prepared.state.Running) })
+}
+
+func TestPendingUngatedStartDefersTheReportOfAMissingEngine(t *testing.T) {
+	e, reports := newFakeEngine(t), make(chan bool, 1)
+	e.interceptRequests("/start", func(*http.Request) {
+		e.reportEngineState(true, context.DeadlineExceeded)
+		reports <- e.GetTraits().LacksEngine.Load()
+	})
+	e.launchTask(createTask(1))
+	require.True(t, e.getStatus(1).Started)
+	require.False(t, <-reports)
 }
 
 func TestPrepareOutlastsARestartOfTheEngine(t *testing.T) {
