@@ -23,6 +23,11 @@ task was rejected: nothing pins the slot, so old data could return after two mov
 **Third fix:** That tester deployed an unchanged stack with a client of 0.3.0, which dropped the generated mount. From level 4, the managers reject that while the image's
 tag stays (`TestDeployOfTheSameTagKeepsItsGeneratedVolume`). With another tag they cannot know whether the path is still declared.
 
+**Fourth fix:** An independent tester of workers (a model) found two gaps in the labels of the second. A path with an anonymous mount, such as `volumes: [/data]`,
+got none, so its data was deleted. A relative `VOLUME data` got none either, so a restart loop kept every volume. Both now have labels, and the agent removes the
+hidden volume that the engine adds for a relative path (`TestDockerKeepsTheDataOfAnAnonymousMountAtAVolumePath`, `TestDockerLimitsTheKeptVolumesOfARelativeVolumePath`).
+A container of 0.3.0 does not record a mount's scope, so even its disposable volume at such a path is kept (`TestUnlabeledImageVolumesAreRecognized`).
+
 **What remains:** Without a generated mount, the next task still starts empty.
 A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
 slot. An existing service gets its volume with its next image, because adding a mount replaces the task, and would itself lose the data.

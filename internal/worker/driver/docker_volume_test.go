@@ -76,13 +76,26 @@ func TestDockerPruneKeepsAVolumeOfAnEarlierRelease(t *testing.T) {
 }
 
 func TestDockerKeepsTheDataAtAVolumePathOfTheImage(t *testing.T) {
+	checkKeptImageVolumes(t, "volumes:1", "/data/")
+}
+
+func TestDockerKeepsTheDataOfAnAnonymousMountAtAVolumePath(t *testing.T) {
+	checkKeptImageVolumes(t, "volumes:mounted", "/data", &api.Mount{Target: "/data"})
+}
+
+func TestDockerLimitsTheKeptVolumesOfARelativeVolumePath(t *testing.T) {
+	checkKeptImageVolumes(t, "volumes:relative", "data")
+}
+
+// checkKeptImageVolumes runs four tasks with mounts, whose image declares /data as volumePath.
+func checkKeptImageVolumes(t *testing.T, imageName, volumePath string, mounts ...*api.Mount) {
 	f := newDockerFixture(t)
-	image := lo.Must(shared.registry.PushProgram("volumes:1", v1.Config{Volumes: map[string]struct{}{"/data/": {}, "/empty": {}, "/tmp": {}, "/cache": {}}}))
+	image := lo.Must(shared.registry.PushProgram(imageName, v1.Config{Volumes: map[string]struct{}{volumePath: {}, "/empty": {}, "/tmp": {}, "/cache": {}}}))
 	f.pruneVolumes()
 	initialCount := len(lo.Must(shared.engine.VolumeList(t.Context(), client.VolumeListOptions{})).Items)
 	for taskID := uint64(1); taskID <= 4; taskID++ {
 		spec := f.createSpec("write=/data/file", "write=/tmp/file", "write=/cache/file")
-		spec.Image, spec.Container = image, &api.ContainerSpec{Mounts: []*api.Mount{{Target: "/cache", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE}}}
+		spec.Image, spec.Container = image, &api.ContainerSpec{Mounts: append(mounts, &api.Mount{Target: "/cache", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})}
 		f.launchTask(taskID, spec)
 		f.expectExit(taskID, 0, "")
 		f.Remove(taskID)

@@ -18,23 +18,57 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// An image volume is the anonymous volume at a VOLUME path of the image that the spec does not mount. Nobody has declared
-// its data disposable, so it stays on the worker after its container.
+// An image volume is the anonymous volume at a VOLUME path of the image, unless the spec declares that path
+// disposable. It stays on the worker after its container.
 
 // Besides serviceLabel and taskLabel, an image volume has the slot of its task and its path as labels.
 const slotLabel, targetLabel = "quorate.slot", "quorate.target"
 
-// labelImageVolumes adds the mounts that the engine would add to host, with labels.
-func labelImageVolumes(r *record, image *localImage, host *container.HostConfig) {
-	for _, target := range slices.Sorted(maps.Keys(image.config.Volumes)) {
-		if target = path.Clean(target); path.IsAbs(target) && !api.IsTemporaryPath(target) && findMount(host, target) == nil {
-			host.Mounts = append(host.Mounts, mount.Mount{Type: mount.TypeVolume, Target: target, VolumeOptions: &mount.VolumeOptions{
-				Labels: map[string]string{
-					serviceLabel: r.Service, slotLabel: strconv.FormatUint(uint64(r.Slot), 10), taskLabel: strconv.FormatUint(r.ID, 10), targetLabel: target,
-				},
-			}})
+// labelImageVolumes labels the image volumes in host, and first adds the mounts that the engine would add. An anonymous
+// volume that specMounts declares disposable gets only taskLabel, which distinguishes it from one of 0.3.0.
+func labelImageVolumes(r *record, image *localImage, specMounts []*api.Mount, host *container.HostConfig) {
+	for _, declared := range slices.Sorted(maps.Keys(image.config.Volumes)) {
+		target := path.Join("/", declared)
+		if api.IsTemporaryPath(target) {
+			continue
 		}
+		if findMount(host, target) == nil {
+			host.Mounts = append(host.Mounts, convertMount(&api.Mount{Target: target}))
+		}
+		requested := findMount(host, target)
+		if !isPlainAnonymousVolume(requested) {
+			continue
+		}
+		labels := map[string]string{taskLabel: strconv.FormatUint(r.ID, 10)}
+		if !slices.ContainsFunc(specMounts, func(specMount *api.Mount) bool {
+			return path.Clean(specMount.Target) == target && specMount.Scope == api.MountScope_MOUNT_SCOPE_DISPOSABLE
+		}) {
+			labels[serviceLabel], labels[slotLabel], labels[targetLabel] = r.Service, strconv.FormatUint(uint64(r.Slot), 10), target
+		}
+		requested.VolumeOptions.Labels = labels
 	}
+}
+
+// isPlainAnonymousVolume reports whether requested is a writable volume without a name, a driver, options or labels.
+func isPlainAnonymousVolume(requested *mount.Mount) bool {
+	options := requested.VolumeOptions
+	return options != nil && requested.Source == "" && !requested.ReadOnly && options.DriverConfig == nil && len(options.Labels) == 0
+}
+
+// isUnlabeledImageVolume reports whether the anonymous volume at destination is an image volume of 0.3.0 or earlier.
+func isUnlabeledImageVolume(inspected *container.InspectResponse, destination string) bool {
+	target := path.Join("/", destination)
+	if api.IsTemporaryPath(target) {
+		return false
+	}
+	requested := findMount(inspected.HostConfig, target)
+	if requested == nil {
+		return true
+	}
+	isTarget := func(declared string) bool { return path.Join("/", declared) == target }
+	// The engine creates a volume for a relative VOLUME path even if a mount at the absolute path hides it.
+	return path.IsAbs(destination) && isPlainAnonymousVolume(requested) &&
+		slices.ContainsFunc(slices.Collect(maps.Keys(inspected.Config.Volumes)), isTarget)
 }
 
 func findMount(host *container.HostConfig, target string) *mount.Mount {
@@ -85,8 +119,7 @@ func (d *Driver) partitionAnonymousVolumes(ctx context.Context, t *task) (kept, 
 		if requested != nil && requested.VolumeOptions != nil {
 			labels = requested.VolumeOptions.Labels
 		}
-		// Releases up to 0.3.0 requested no mount for an image volume.
-		isImageVolume := labels[targetLabel] != "" || requested == nil && !api.IsTemporaryPath(point.Destination)
+		isImageVolume := labels[targetLabel] != "" || isUnlabeledImageVolume(&inspected.Container, point.Destination)
 		if isImageVolume && !isEmptyDirectory(point.Source) && !d.isOfRestartLoop(ctx, inspected.Container.State, labels) {
 			kept = append(kept, point)
 		} else {

@@ -123,7 +123,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			return err
 		}
 	}
-	labelImageVolumes(&t.record, image, options.HostConfig)
+	labelImageVolumes(&t.record, image, request.Spec.GetContainer().GetMounts(), options.HostConfig)
 	encodedRecord, err := json.Marshal(&t.record)
 	if err != nil {
 		return err
