@@ -269,6 +269,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-40-adoption-deletes-record](task-40-adoption-deletes-record.md): a starting agent deleted the task records that it was writing.
 - [task-41-one-character-volume-name](task-41-one-character-volume-name.md): a volume name of one character was accepted.
 - [task-42-transfer-rules-block-sharing](task-42-transfer-rules-block-sharing.md): the rules of volume transfers blocked services that share a volume on purpose (partly fixed).
+- [task-43-host-network-job-runs-twice](task-43-host-network-job-runs-twice.md): a job on the host's network ran twice after containerd hung.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
