@@ -13,7 +13,8 @@ since the removal has no source for that fact.
 A removal just before the loss of the managers missed the next heartbeat, and a faulty manager could still relay a removed operator's grant. Managers now
 push their list at the commit, and add the operators without rights that have an unexpired grant. A worker refuses the grant of one that two managers list.
 An independent tester of the operator's tools (a model) found that `manager endorse` called such a succession complete. The command reads no state, so it
-now states the condition.
+now states the condition. A tester of the push (a model) found that workers refused a resumed operator's grant until their next heartbeat. Managers now also
+push a list that has shrunk.
 
 **Test.** `TestRemovalOfALogReaderIsPushedToTheWorkers`, `TestNoticesOfTwoManagersRevokeAKey`, `TestWorkerRefusesARequestThatHonestManagersRefuse`,
 `TestJoinTokenEndsWithTheRightsOfItsCreator`, `TestManagerRelaysAGrantOnlyForItsOperator`, `TestRevokedAdministratorSignsNoSuccession`.

@@ -12,3 +12,7 @@ already kept the version after such a rollback. `stack deploy` did not, and now 
 **Test.** `internal/state/orchestrator/credentials_test.go`, `TestStackDeployKeepsTheVersionOfInheritedRegistryCredentials`.
 
 **Cost.** Wrong credentials now also reach the earlier revisions, until they are written again.
+
+**Another registry.** A tester of this fix (a model) found two rollbacks that could not pull after an update to another registry. A later write of the credentials
+reached the fallback, and `stack deploy` wrote them before its deploy. They now reach only revisions in the current image's registry, and such a deploy writes them
+afterwards (`TestNewRegistryCredentialsReachNoRevisionInAnotherRegistry`, `TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy`).

@@ -92,6 +92,8 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 			m.verifiers.verifiers.Clear()
 			m.dispatcher.PushRevocations()
 			m.closeInvalidStreams(trust)
+		} else if m.dispatcher.HasRevokedLogReaders() {
+			m.dispatcher.PushRevocations()
 		}
 		if m.witness.HasUnsettledWorkers() {
 			m.reportSignal.Notify()

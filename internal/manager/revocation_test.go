@@ -28,13 +28,16 @@ func TestRemovalOfALogReaderIsPushedToTheWorkers(t *testing.T) {
 
 	stream, err := c.dialFirstManager(transport.ChannelWorker, c.workerKey)
 	require.NoError(t, err)
-	var hasReply, hasNotice atomic.Bool
+	var hasReply, hasNotice, hasEmptyNotice atomic.Bool
 	go func() {
 		for response := new(workerpb.WorkerResponse); stream.Receive(response) == nil; response = new(workerpb.WorkerResponse) {
-			if response.Heartbeat.GetNumber() != 0 {
+			switch {
+			case response.Heartbeat.GetNumber() != 0:
 				hasReply.Store(true)
-			} else if response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{RevokedLogReaders: [][]byte{operatorKey[:]}}) {
+			case response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{RevokedLogReaders: [][]byte{operatorKey[:]}}):
 				hasNotice.Store(true)
+			case response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{}):
+				hasEmptyNotice.Store(true)
 			}
 		}
 	}()
@@ -45,5 +48,10 @@ func TestRemovalOfALogReaderIsPushedToTheWorkers(t *testing.T) {
 	c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "reader"}}})
 	c.WaitUntil(func(context.Context) error {
 		return lo.Validate(hasNotice.Load(), "the worker has no notice of the removal")
+	})
+	require.False(t, hasEmptyNotice.Load())
+	c.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "reader", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
+	c.WaitUntil(func(context.Context) error {
+		return lo.Validate(hasEmptyNotice.Load(), "the worker has no notice of the restored rights")
 	})
 }

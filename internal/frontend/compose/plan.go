@@ -95,8 +95,26 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 		}
 		plan.Preconditions.ExpectService(desired.Name, existing)
 		plan.addService(desired.CloneVT(), existing.GetSpec(), newestVersions)
+		if existing != nil && existing.Spec.Task.GetRegistryHost() != desired.Task.GetRegistryHost() {
+			plan.deferCredentialsWrite(existing.Spec.Task, desired.Task)
+		}
 	}
 	return plan, nil
+}
+
+// deferCredentialsWrite moves the write of the registry credentials that both tasks use to the end of p.Operations. Before the
+// deploy, it would revise the spec of existing, to which a rollback returns.
+func (p *Plan) deferCredentialsWrite(existing, desired *api.TaskSpec) {
+	index := slices.IndexFunc(p.Operations, func(operation *api.Operation) bool {
+		isWritten := func(reference *api.SecretReference) bool {
+			return reference.RegistryCredentials && reference.Name == operation.GetPutSecret().GetName()
+		}
+		return slices.ContainsFunc(existing.GetSecrets(), isWritten) && slices.ContainsFunc(desired.Secrets, isWritten)
+	})
+	if index >= 0 {
+		write := p.Operations[index]
+		p.Operations = append(slices.Delete(p.Operations, index, index+1), write)
+	}
 }
 
 func (p *Plan) addService(desired, existing *api.ServiceSpec, newestVersions map[string]uint64) {

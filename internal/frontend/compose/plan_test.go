@@ -119,3 +119,20 @@ func TestPlanForLevel3NamesServiceIDsAndRefusesToReleaseASecret(t *testing.T) {
 	plan, err = stack.PlanDeploy(nil, owned, Sealer{}, false)
 	expectChanges(t, plan, err, "[]")
 }
+
+func TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy(t *testing.T) {
+	for image, expectedIndex := range map[string]int{"old.example/web:2": 0, "new.example/web:2": 1, "library/web:2": 1} {
+		current := &api.ServiceSpec{Name: "shop_web", Stack: "shop", Task: &api.TaskSpec{
+			Image: "old.example/web:1", Secrets: []*api.SecretReference{{Name: "login", RegistryCredentials: true}},
+		}}
+		stack := &Stack{Name: "shop", Services: []*api.ServiceSpec{current.CloneVT()}, Secrets: []Secret{{Name: "login", Value: []byte("one")}}}
+		plan, err := stack.PlanDeploy(nil, nil, newSealer(t), false)
+		require.NoError(t, err)
+		stored := []*api.SecretInfo{{Name: "login", Labels: plan.Operations[0].GetPutSecret().Labels, Versions: []*api.SecretVersionInfo{{Version: 1}}}}
+		stack.Services[0].Task.Image, stack.Secrets[0].Value = image, []byte("two")
+		plan, err = stack.PlanDeploy([]*api.ServiceInfo{{Spec: current}}, stored, newSealer(t), false)
+		require.NoError(t, err)
+		require.Len(t, plan.Operations, 2)
+		require.NotNil(t, plan.Operations[expectedIndex].GetPutSecret(), image)
+	}
+}

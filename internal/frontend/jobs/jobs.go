@@ -94,7 +94,11 @@ func hasLostUnfinishedReplica(previous, job *api.ServiceInfo) bool {
 	removedCompletionCount := previous.CompletedTasks - min(previous.CompletedTasks, job.CompletedTasks)
 	if hasActiveRollout(previous) {
 		// An update of the constraints itself removes replicas, but none that it has updated.
-		return job.UpdatedTasks+job.CompletedTasks+removedCompletionCount < previous.UpdatedTasks+previous.CompletedTasks
+		return countStartedReplicas(job)+removedCompletionCount < countStartedReplicas(previous)
 	}
 	return previous.DesiredTasks-job.DesiredTasks > removedCompletionCount
+}
+
+func countStartedReplicas(job *api.ServiceInfo) uint32 {
+	return job.StartingTasks + job.UpdatedTasks + job.CompletedTasks
 }

@@ -45,6 +45,9 @@ func TestGlobalJobFailsIfAnUnfinishedReplicaLosesItsWorker(t *testing.T) {
 		"drain during an update": {
 			&api.ServiceInfo{DesiredTasks: 2, UpdatedTasks: 2, RolloutState: updating}, &api.ServiceInfo{DesiredTasks: 1, UpdatedTasks: 1}, StateFailed,
 		},
+		"drain of a starting task during an update": {
+			&api.ServiceInfo{DesiredTasks: 2, StartingTasks: 2, RolloutState: updating}, &api.ServiceInfo{DesiredTasks: 1, StartingTasks: 1}, StateFailed,
+		},
 		"removal of a worker that has completed": {
 			&api.ServiceInfo{DesiredTasks: 2, RunningTasks: 1, CompletedTasks: 1}, &api.ServiceInfo{DesiredTasks: 1, RunningTasks: 1}, StateRunning,
 		},

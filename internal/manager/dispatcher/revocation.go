@@ -44,8 +44,13 @@ func (d *Dispatcher) RecordLogGrants(results []*api.Result) {
 	}
 }
 
+// HasRevokedLogReaders reports whether the last PushRevocations has listed an operator. Any commit may restore its rights.
+func (d *Dispatcher) HasRevokedLogReaders() bool {
+	return len(d.revocationNotice.GetRevokedLogReaders()) > 0
+}
+
 // PushRevocations tells the workers at once if a key whose signature or grant they accept has lost its rights. The managers
-// may be lost before the next heartbeat.
+// may be lost before the next heartbeat. It also tells them if a log reader has regained its rights.
 func (d *Dispatcher) PushRevocations() {
 	committed := d.config.States.GetLatest()
 	if committed == nil {
@@ -59,7 +64,7 @@ func (d *Dispatcher) PushRevocations() {
 	slices.SortFunc(revoked, func(left, right *api.LogGrant) int { return slices.Compare(left.OperatorKey, right.OperatorKey) })
 	d.logReaders.revoked.Store(&revoked)
 	notice := &workerpb.HeartbeatReply{RevokedAdministrators: d.listRevokedAdministrators(), RevokedLogReaders: d.logReaders.listRevoked(committed.State)}
-	if notice.SizeVT() > 0 && !notice.EqualVT(d.revocationNotice) {
+	if (notice.SizeVT() > 0 || d.HasRevokedLogReaders()) && !notice.EqualVT(d.revocationNotice) {
 		for _, worker := range d.workers.list() {
 			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: notice})
 		}

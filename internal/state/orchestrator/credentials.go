@@ -20,13 +20,16 @@ func setSecretVersion(current *api.ServiceSpec, name string, version uint64, dig
 }
 
 // rollEarlierCredentials gives a new version of registry credentials to the fallback and the retained revisions of s, whose tasks
-// may yet have to pull. It returns the cost of the changed specs.
+// may yet have to pull from the registry of the current image. It returns the cost of the changed specs.
 func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, version uint64, digest []byte, cause *api.Cause) (cost int) {
 	// Credentials that come with an update may be those of another registry, so its rollback undoes them.
 	if o.store.IsBelowLevel4() || bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId) {
 		return 0
 	}
 	rollSpec := func(earlier *api.ServiceSpec) (_ *api.ServiceSpec, isChanged bool) {
+		if earlier.GetTask().GetRegistryHost() != s.Config.Spec.GetTask().GetRegistryHost() {
+			return earlier, false
+		}
 		rolled := setSecretVersion(earlier, name, version, digest)
 		if rolled.EqualVT(earlier) || store.ReplacesTasks(earlier, rolled) {
 			return earlier, false

@@ -41,3 +41,12 @@ func TestRollbackUndoesTheRegistryCredentialsThatCameWithItsUpdate(t *testing.T)
 	s.requireNoError(s.rollBackWeb(0))
 	require.EqualValues(t, 1, s.getService("web").Spec.Task.Secrets[0].Version)
 }
+
+func TestNewRegistryCredentialsReachNoRevisionInAnotherRegistry(t *testing.T) {
+	s, service := newCredentialsSimulation(t, 3)
+	s.deployImage(service, "registry.example/v2")
+	s.failTaskOfImage("registry.example/v2")
+	s.updateSecret()
+	s.requireNoError(s.rollBackWeb(0))
+	require.EqualValues(t, 1, s.getService("web").Spec.Task.Secrets[0].Version)
+}

@@ -1,0 +1,12 @@
+package api
+
+import "strings"
+
+// GetRegistryHost returns the registry of the task's image. The state machine depends on its results.
+func (x *TaskSpec) GetRegistryHost() string {
+	host, _, hasPath := strings.Cut(x.GetImage(), "/")
+	if !hasPath || host == "index.docker.io" || (!strings.ContainsAny(host, ".:") && host != "localhost") {
+		return "docker.io"
+	}
+	return host
+}
