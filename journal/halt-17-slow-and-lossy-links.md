@@ -12,4 +12,7 @@ is unexplained. The verification in `internal/manager/admission.go` also ran wit
 **Fix.** A panic in a parallel verification now reaches the stream that caused it (`TestPanicInAParallelChunkReachesTheCaller`). No fix of the stalls was
 attempted.
 
-**Test.** No script shows it: recorded earlier, and not tried again.
+**Test.** `TestBlockThatOutlastsTheViewTimeoutCommits` is expected to fail, in virtual time. With uplinks of 8 KiB/s, a command of 64 KiB needs 24 s to reach all
+managers, and has no receipt after 2 minutes. At 16 KiB/s, 19 of 20 runs stalled. In one more, a small command committed first, and the cluster recovered without the limit.
+The simulator, which limits
+only what a manager receives, showed no stall. Packet loss has no test.

@@ -14,4 +14,5 @@ about 750 key updates. No release sends any.
 
 **Test.** `TestManyKeyUpdatesEndTheStream`.
 
-**What remains.** The memory was not measured again, and has no test. The transport admits 1 GiB of messages from all clients, which 160 such uploads nearly fill.
+**What remains.** The memory was not measured again. `TestConcurrentUploadsAreThrottledWithinTheMemoryOfAManager` is expected to fail, and shows the likely cause: the
+transport admits 870 MiB of 160 such uploads from four keys, and the heap may grow to twice its live size.
