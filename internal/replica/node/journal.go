@@ -126,19 +126,34 @@ func (j *signingJournal) getOldestManifestHeight() uint64 {
 	if len(j.manifests) < journaledManifests {
 		return 0
 	}
-	return lo.Min(lo.Map(j.manifests, func(manifest *peerpb.SnapshotManifest, _ int) uint64 {
+	return lo.Min(listManifestHeights(j.manifests[len(j.manifests)-journaledManifests:]))
+}
+
+func listManifestHeights(manifests []*peerpb.SnapshotManifest) []uint64 {
+	return lo.Map(manifests, func(manifest *peerpb.SnapshotManifest, _ int) uint64 {
 		// A malformed checkpoint gives height 0, which keeps the log.
 		checkpoint, _ := certificate.DecodeCheckpoint(manifest.Checkpoint)
 		return checkpoint.Height
-	}))
+	})
 }
 
-// addManifest reports whether manifest is new.
+// addManifest reports whether manifest is new. It keeps the last journaledManifests, and as many highest ones. The two sets differ after
+// a start from an old data directory, when the peers may have only the highest snapshots.
 func (j *signingJournal) addManifest(manifest *peerpb.SnapshotManifest) bool {
 	if j.hasManifest(manifest) {
 		return false
 	}
-	j.manifests = append(j.manifests[max(len(j.manifests)+1-journaledManifests, 0):], manifest)
+	j.manifests = append(j.manifests, manifest)
+	heights := listManifestHeights(j.manifests)
+	firstIndex := max(len(heights)-journaledManifests, 0)
+	// The limit is exclusive, so that equal heights cannot extend the list.
+	var heightLimit uint64
+	if firstIndex > 0 {
+		heightLimit = slices.Sorted(slices.Values(heights))[firstIndex-1]
+	}
+	j.manifests = lo.Filter(j.manifests, func(_ *peerpb.SnapshotManifest, index int) bool {
+		return index >= firstIndex || heights[index] > heightLimit
+	})
 	return true
 }
 
