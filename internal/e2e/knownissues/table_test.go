@@ -36,6 +36,13 @@ const (
 
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
+	{id: "LOSS-44", scripts: []script{{path: "transfers/takeover-with-reordered-variables.sh", dependsOnTiming: true}}},
+	{id: "LOSS-43", scripts: []script{{path: "transfers/takeover-with-two-writers.sh", dependsOnTiming: true}}},
+	{id: "LOSS-42", scripts: []script{{path: "transfers/scale-up-after-takeover-by-fewer-replicas.sh", dependsOnTiming: true}}},
+	{id: "LOSS-41", scripts: []script{{path: "transfers/rename-back-uses-outdated-host-path.sh", dependsOnTiming: true}}},
+	{id: "LOSS-40", scripts: []script{{path: "transfers/job-changes-slot-number.sh", dependsOnTiming: true}}},
+	{id: "LOSS-39", scripts: []script{{path: "transfers/rename-with-image-volume-loses-host-path.sh", dependsOnTiming: true}}},
+	{id: "LOSS-38", scripts: []script{{path: "transfers/removed-service-ends-rename-wait.sh", dependsOnTiming: true}}},
 	{id: "LOSS-37", test: "internal/state/orchestrator/volume_known_issues_test.go:TestOnlyReplicaHasTheLowestSlotWithDataAfterATransfer"},
 	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
 	{id: "LOSS-25", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval"},
@@ -54,6 +61,8 @@ var knownIssues = []knownIssue{
 	{id: "TOOL-25", test: "internal/manager/known_issues_test.go:TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
+	{id: "TASK-46", scripts: []script{{path: "transfers/backup-draws-database-to-full-worker.sh", dependsOnTiming: true}}},
+	{id: "TASK-45", scripts: []script{{path: "transfers/sharing-service-never-returns.sh", dependsOnTiming: true}}},
 	{id: "TASK-42", test: "internal/state/orchestrator/volume_known_issues_test.go:TestHostPathOnARemovedWorkerBlocksNoSecondDatabase"},
 	{id: "TASK-37", test: "internal/state/orchestrator/volume_known_issues_test.go:TestExchangeOfVolumesWithANewImage"},
 	{id: "TASK-38", test: "internal/state/orchestrator/volume_known_issues_test.go:TestGlobalSlotKeepsItsMemoryInTheRestartDelay"},
