@@ -47,7 +47,8 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		if existing != nil {
 			previous = existing.Config.Spec
 		}
-		if err := spec.CheckVolumeChanges(previous, next); err != nil {
+		isEdit := operation.GetExpectedVersion() != 0 || operation.GetExpectedRevision() != 0
+		if err := spec.CheckVolumeChanges(previous, next, isEdit); err != nil {
 			return 0, rejection.WrapInvalid(err)
 		}
 	}

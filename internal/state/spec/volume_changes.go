@@ -10,8 +10,8 @@ import (
 )
 
 // CheckVolumeChanges holds the rules of feature level 4 for the volumes of next. previous is the service's spec until now,
-// or nil.
-func CheckVolumeChanges(previous, next *api.ServiceSpec) error {
+// or nil. isEdit is set if the deploy names the version or revision of previous, as `service update` does.
+func CheckVolumeChanges(previous, next *api.ServiceSpec, isEdit bool) error {
 	if !next.GetTask().IsContainer() {
 		return nil
 	}
@@ -23,6 +23,10 @@ func CheckVolumeChanges(previous, next *api.ServiceSpec) error {
 	}
 	previousTag, _, _ := strings.Cut(previous.GetTask().GetImage(), "@")
 	if nextTag, _, _ := strings.Cut(next.Task.Image, "@"); nextTag != previousTag || next.Job {
+		return nil
+	}
+	// An edit lacks only the mounts that it has removed, and a new digest may lack the VOLUME path.
+	if isEdit && next.Task.HasImageDigest() && next.Task.Image != previous.GetTask().GetImage() {
 		return nil
 	}
 	// A client of 0.3.0 omits the mounts that a later one has generated.
