@@ -278,6 +278,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-41-one-character-volume-name](task-41-one-character-volume-name.md): a volume name of one character was accepted.
 - [task-42-transfer-rules-block-sharing](task-42-transfer-rules-block-sharing.md): the rules of volume transfers blocked services that share a volume on purpose (partly fixed).
 - [task-43-host-network-job-runs-twice](task-43-host-network-job-runs-twice.md): a job on the host's network ran twice after containerd hung.
+- [task-44-advised-mount-removal-is-rejected](task-44-advised-mount-removal-is-rejected.md): the managers rejected the mount removal that the command line advised.
 - [task-45-sharing-service-never-returns](task-45-sharing-service-never-returns.md): a service that shares a volume does not return (open).
 - [task-46-backup-draws-database-to-full-worker](task-46-backup-draws-database-to-full-worker.md): a backup draws its database to a full worker (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
