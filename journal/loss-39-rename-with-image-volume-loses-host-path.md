@@ -1,4 +1,4 @@
-# LOSS-39: a rename leaves a host path's data behind if the image has a `VOLUME` (open)
+# LOSS-39: a rename leaves a host path's data behind if the image has a `VOLUME`
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,10 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Effect.** The new one starts on another worker, or writes beside the old one.
 
-**Cause,** by reading. A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). `writesOtherVolume` counts generated volumes.
+**Cause.** A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). `writesOtherVolume` counts generated volumes.
 
-**Not fixed yet.** No fix was attempted.
+**Fix,** from feature level 4. A volume whose name is generated or contains `{{.Service.Name}}` does not count, because a rename changes its name too.
 
-**Test.** `TestKnownIssues` expects `transfers/rename-with-image-volume-loses-host-path.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestTakeoverOfAHostPathIgnoresVolumesNamedAfterTheService`.
+
+**Cost.** A second database with the same program, a common host path and only such volumes waits for `service move`, unless one deploy creates both or constraints separate them.

@@ -1,4 +1,4 @@
-# LOSS-40: a job between two scalings changes the slot number (open)
+# LOSS-40: a job between two scalings changes the slot number
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,10 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Effect.** It returns as slot 1, on an empty volume.
 
-**Cause,** by reading. A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). The job's takeover counts as `IsSuperseded`.
+**Cause.** A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). The job's takeover counts as `IsSuperseded`.
 
-**Not fixed yet.** No fix was attempted.
+**Fix,** from feature level 4. If a slot has a claim on a volume with `{{.Task.Slot}}`, `SeekClaimedSlot` takes no lower number from a mount that all slots have in common.
 
-**Test.** `TestKnownIssues` expects `transfers/job-changes-slot-number.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestTakeoverByAJobKeepsTheSlotNumber`.
+
+**Cost.** None known.

@@ -1,4 +1,4 @@
-# LOSS-41: a rename to an earlier name uses an outdated host path (open)
+# LOSS-41: a rename to an earlier name uses an outdated host path
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,10 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Effect.** It starts on the worker with the outdated host path.
 
-**Cause,** by reading. A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). `hasOwnVolume` prefers the worker of the name's own volume.
+**Cause.** A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). `hasOwnVolume` prefers the worker of the name's own volume.
 
-**Not fixed yet.** No fix was attempted.
+**Fix,** from feature level 4. A copy of the host path that the same program released after the name's own counts as an alternative, so the slot waits for `service move --to`.
 
-**Test.** `TestKnownIssues` expects `transfers/rename-back-uses-outdated-host-path.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestTakeoverOfAHostPathByAnEarlierNameWaitsForASelection`.
+
+**Cost.** A service that is created again also waits if an unrelated one with its program and host path was removed after it, on another worker.

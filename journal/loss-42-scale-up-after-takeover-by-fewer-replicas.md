@@ -1,4 +1,4 @@
-# LOSS-42: two writers after a takeover by fewer replicas (open)
+# LOSS-42: two writers after a takeover by fewer replicas
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,10 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Effect.** Both write the volume.
 
-**Cause,** by reading. Slot 2 has no takeover marker and starts. Slot 1 follows through `HasAssignedWriter`.
+**Cause.** Slot 2 has no takeover marker and starts. Slot 1 follows through `HasAssignedWriter`.
 
-**Not fixed yet.** No fix was attempted.
+**Fix,** from feature level 4. The marker of the first claim counts for every slot that may use its copy. Only a replica that writes the same copy ends the wait.
 
-**Test.** `TestKnownIssues` expects `transfers/scale-up-after-takeover-by-fewer-replicas.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestTakeoverByFewerReplicasDelaysAllSlots`.
+
+**Cost.** An added replica without a worker waits too, although it might get another copy. Services with different environments still write a shared volume together, as [Volumes](../docs/volumes.md#one-volume-several-services) says.

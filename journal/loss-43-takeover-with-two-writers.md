@@ -1,4 +1,4 @@
-# LOSS-43: two writers after a takeover within one stack (open)
+# LOSS-43: two writers after a takeover within one stack
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,10 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Effect.** Both write the volume.
 
-**Cause,** by reading. A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). `isCreatedWith` also applies after a takeover.
+**Cause.** A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). `isCreatedWith` also applies after a takeover.
 
-**Not fixed yet.** No fix was attempted.
+**Fix,** from feature level 4. The exception for services of one deploy ends when a service takes the slot's copy over.
 
-**Test.** `TestKnownIssues` expects `transfers/takeover-with-two-writers.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestTakeoverByAServiceOfTheSameDeployDelaysAScaleUp`.
+
+**Cost.** A service that is meant to share the local volume after such a takeover waits for `service move`.

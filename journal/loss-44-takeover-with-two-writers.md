@@ -1,4 +1,4 @@
-# LOSS-44: two writers if equal variables have another order (open)
+# LOSS-44: two writers if equal variables have another order
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,10 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Effect.** Both write the volume.
 
-**Cause,** by reading. A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). The comparison of the environments depends on their order.
+**Cause.** A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). The comparison of the environments depends on their order.
 
-**Not fixed yet.** No fix was attempted.
+**Fix,** from feature level 4. The variables are sorted before the comparison.
 
-**Test.** `TestKnownIssues` expects `transfers/takeover-with-reordered-variables.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestTakeoverWithReorderedVariablesDelaysAScaleUp`.
+
+**Cost.** None known.

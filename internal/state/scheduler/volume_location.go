@@ -96,10 +96,15 @@ func (sc *Scheduler) hasOwnVolume(template *store.Template, number uint32) bool 
 // listRenamedCopies returns the alternatives to own, if an earlier service of the same name has left that claim. The service of r
 // may be that one again, or another one with its program under a new name, unless that other one has been created again too.
 func (sc *Scheduler) listRenamedCopies(r *store.ParsedRevision, mount *store.VolumeMount, own *store.Claim) []*store.Claim {
-	if own.ServiceId == r.Template.ServiceID || (mount.IsBind && sc.hasOwnVolume(r.Template, own.Slot)) {
+	if own.ServiceId == r.Template.ServiceID {
 		return nil
 	}
+	hasDataElsewhere := mount.IsBind && sc.hasOwnVolume(r.Template, own.Slot)
 	return slices.DeleteFunc(sc.store.ListCounterparts(r.Template, own.Slot, mount), func(claim *store.Claim) bool {
+		if hasDataElsewhere && sc.store.GetReleaseTimeMs(claim) <= sc.store.GetReleaseTimeMs(own) {
+			// Unrelated services use the same host paths, and this one has not outlasted the slot's earlier service.
+			return true
+		}
 		current := sc.store.LookUpService(claim.Owner.ServiceName)
 		isRecreated := current != nil && current.ID != claim.ServiceId && current.ID != r.Template.ServiceID
 		return isRecreated || !claim.IsWriter || claim.IsJob || claim.IsSuperseded() || !claim.HasProgramOf(r.Template) ||

@@ -19,6 +19,12 @@ func (u *volumeUse) isTakenOver() bool {
 	return isMarked(u.own) || (isMarked(first) && u.mayUseCopyOf(first))
 }
 
+// isTakenOverByService is isTakenOver, except that a job's takeover of the first claim does not count for other slots.
+func (u *volumeUse) isTakenOverByService() bool {
+	first := u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner())
+	return u.isTakenOver() && ((u.own != nil && u.own.TakeoverSequence != 0) || !first.IsTakenOverByJob(u.service.ID))
+}
+
 func (u *volumeUse) mayUseCopyOf(c *store.Claim) bool { return u.worker == nil || c.IsOn(u.worker) }
 
 // isPassedOn reports whether only an earlier revision of the service writes the volume, and another service has taken it over
@@ -64,9 +70,12 @@ func (u *volumeUse) mayBeRenamed() bool {
 	case u.revision.Spec.GetJob() || (u.own.IsTakenOverByJob(u.service.ID) && !u.own.IsContested):
 		return false
 	case u.mount.IsShared:
-		return (u.returnsToSharedVolume() || u.own == nil || u.own.ServiceId != u.service.ID || u.own.IsReleased) && !u.sharesVolume()
+		return (u.isTakenOverByService() || u.own == nil || u.own.ServiceId != u.service.ID || u.own.IsReleased) && !u.sharesVolume()
 	case u.mount.IsBind && (u.service.IsGlobal() || (u.own == nil && u.scheduler.hasOwnVolume(u.revision.Template, u.number))):
 		return false
+	case u.isTakenOverByService():
+		// A replica that writes the copy of another worker has not taken this one back.
+		return !u.store.HasAssignedWriter(u.volume, u.service.ID, u.worker)
 	case u.own != nil && !u.own.IsSuperseded():
 		return false
 	}
@@ -74,43 +83,49 @@ func (u *volumeUse) mayBeRenamed() bool {
 }
 
 // duplicatesService reports whether the slot runs the program of other, and may be meant to get the data of its claim.
-// Services that one deploy creates do not replace each other.
+// Services that one deploy creates replace each other only by a takeover.
 func (u *volumeUse) duplicatesService(other *store.Service, claim *store.Claim) bool {
 	if own := u.revision.Template; u.mount.IsBind && writesOtherVolume(own, other.Config.Template) && writesOtherVolume(other.Config.Template, own) {
 		// Each has its data elsewhere, and unrelated services use the same host paths.
 		return false
 	}
-	return !claim.IsJob && !u.isCreatedWith(other) && claim.HasProgramOf(u.revision.Template) && u.mayReplace(other, claim)
+	return !claim.IsJob && (!u.isCreatedWith(other) || u.isTakenOverByService()) && claim.HasProgramOf(u.revision.Template) &&
+		u.mayReplace(other, claim)
 }
 
-// writesOtherVolume reports whether template writes a volume that other does not mount.
+// writesOtherVolume reports whether template writes a volume that other does not mount, and whose name a rename would keep.
 func writesOtherVolume(template, other *store.Template) bool {
 	return slices.ContainsFunc(template.Data.Mounts, func(mount store.VolumeMount) bool {
-		return mount.IsWritable && other.Data.FindMount(mount.GetID(1), 1) == nil
+		return mount.IsWritable && !mount.IsPerService && other.Data.FindMount(mount.GetID(1), 1) == nil
 	})
 }
 
 func (u *volumeUse) mayReplace(other *store.Service, claim *store.Claim) bool {
 	if u.mount.IsShared {
 		// Services that share a volume on purpose often differ only in their environment.
-		return slices.Equal(u.revision.Template.Spec.GetEnv(), other.Config.Template.Spec.GetEnv()) &&
-			(u.returnsToSharedVolume() || other.ID == u.service.PredecessorServiceID || other.PredecessorServiceID == u.service.ID)
+		return slices.Equal(listSortedVariables(u.revision.Template), listSortedVariables(other.Config.Template)) &&
+			(u.isTakenOverByService() || other.ID == u.service.PredecessorServiceID || other.PredecessorServiceID == u.service.ID)
 	}
-	return u.store.AdmitsClaim(u.revision, claim) && !u.replacesRemovedService()
+	return u.store.AdmitsClaim(u.revision, claim) && !u.replacesRemovedService(claim)
 }
 
 // replacesRemovedService reports whether a removed service with the slot's program has left a copy that no service has taken
-// over. The slot is then that service under a new name, and the running writers have shared the volume with it.
-func (u *volumeUse) replacesRemovedService() bool {
+// over. The slot is then that service under a new name, and not the service of the active claim. The removal must
+// belong to the deploy that created the slot's service. A later one counts only if it left the copy of the active claim.
+func (u *volumeUse) replacesRemovedService(active *store.Claim) bool {
 	copies, _ := u.scheduler.ListCopies(u.revision, u.number, u.mount)
 	return u.own == nil && slices.ContainsFunc(copies, func(c *store.Claim) bool {
+		delayMs := u.store.GetReleaseTimeMs(c) - u.service.CreatedAtMs
+		if delayMs < 0 || (delayMs > 0 && string(c.WorkerKey) != string(active.WorkerKey)) {
+			return false
+		}
 		return c.IsWriter && !c.IsJob && c.HasProgramOf(u.revision.Template) && !u.store.HasService(c.ServiceId) &&
 			!c.IsSuperseded() && !u.store.FindFirstClaim(c.Volume, c.Owner).IsSuperseded()
 	})
 }
 
-func (u *volumeUse) returnsToSharedVolume() bool {
-	return u.own != nil && u.own.TakeoverSequence != 0 && u.isTakenOver()
+func listSortedVariables(template *store.Template) []string {
+	return slices.Sorted(slices.Values(template.Spec.GetEnv()))
 }
 
 // mayMissCopy reports whether the first task of the slot may get another copy of a named volume than that of claim, although

@@ -68,7 +68,7 @@ func (st *Store) DraftClaim(template *Template, number uint32, mount *VolumeMoun
 		c.SharedDriverHash, c.IsConfirmed, c.IsAdopted = []byte(mount.driverHash), false, false
 	}
 	c.IsWriter, c.IsReleased, c.IsContested, c.TakeoverSequence, c.PatternHash = c.IsWriter || mount.IsWritable, false, false, 0, nil
-	c.ProgramHash = []byte(template.Data.programHash)
+	c.ProgramHash, c.ReleasedAtMs = []byte(template.Data.programHash), 0
 	if mount.IsPerSlot {
 		c.PatternHash = []byte(mount.patternID)
 	}
@@ -402,6 +402,10 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 			return number
 		}
 	}
+	// A volume that all slots mount does not lead a replica away from the volume that its number selects.
+	keepsNumber := own != nil && slices.ContainsFunc(template.Data.Mounts, func(mount VolumeMount) bool {
+		return mount.IsPerSlot && st.FindClaim(mount.GetID(own.Slot), owner, own.Slot) != nil
+	})
 	var candidates []*Claim
 	for _, mount := range template.Data.Mounts {
 		index := &claims.byVolume
@@ -415,7 +419,7 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 			c := seekClaim(index, prefix+other.Owner.makeKey(), prefix+other.Owner.makeSlotKey(first))
 			isInherited := c != nil && !c.Owner.IsGlobal && !c.IsJob && (c.IsWriter || !mount.IsWritable) &&
 				c.Attracts(template) && (st.IsIdle(c) || ((mount.IsPerSlot || own != nil) && !mount.IsShared && c.HasProgramOf(template)))
-			if isInherited && (own == nil || mount.IsPerSlot || own.IsSuperseded() || st.hasPassedOn(c.Owner, own)) {
+			if isInherited && (own == nil || mount.IsPerSlot || (!keepsNumber && (own.IsSuperseded() || st.hasPassedOn(c.Owner, own)))) {
 				candidates = append(candidates, c)
 			}
 		}

@@ -57,7 +57,7 @@ func (st *Store) ReleaseClaims(s *Service, number uint32, kept *Template) {
 	for _, c := range st.ListSlotClaims(s.Config.Template.GetOwner(), number) {
 		if !c.IsReleased && c.ServiceId <= s.ID && (kept == nil || kept.Data.FindMount(c.Volume, number) == nil) {
 			next := c.Clone()
-			next.IsReleased = true
+			next.IsReleased, next.ReleasedAtMs = true, st.TimeMs
 			st.WriteClaim(next)
 		}
 	}
@@ -66,6 +66,14 @@ func (st *Store) ReleaseClaims(s *Service, number uint32, kept *Template) {
 		_, group, _ := released.groupsByCount.Max()
 		st.DeleteClaim(seekClaim(&released.claims, group, group))
 	}
+}
+
+// GetReleaseTimeMs returns the time at which the idle claim c was released, or the block's time if it has not been yet.
+func (st *Store) GetReleaseTimeMs(c *Claim) int64 {
+	if c.IsReleased {
+		return c.ReleasedAtMs
+	}
+	return st.TimeMs
 }
 
 // CountClaims returns the number of all claims.

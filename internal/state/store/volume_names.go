@@ -29,6 +29,8 @@ type VolumeMount struct {
 	IsShared, IsWritable, IsBind bool
 	// IsPerSlot is set if each slot mounts another volume.
 	IsPerSlot bool
+	// IsPerService is set if the volume's name is derived from the service's, so that a rename changes it.
+	IsPerService bool
 	// pattern is the expanded name, except for the placeholders above.
 	pattern   string
 	patternID VolumeID
@@ -96,6 +98,8 @@ func listVolumeMounts(serviceName string, isGlobal bool, taskSpec *api.TaskSpec)
 			continue
 		}
 		tracked.IsPerSlot = !tracked.IsBind && strings.Contains(tracked.pattern, slotPlaceholder)
+		tracked.IsPerService = tracked.pattern != formatVolumePattern(mount, "", slot) ||
+			mount.GetSource() == api.FormatImageVolumeName(serviceName, mount.GetTarget())
 		tracked.patternID = hashVolumeName(tracked.pattern)
 		if !tracked.IsBind && strings.Contains(mount.GetSource(), "/") {
 			// Level 3 took such a name for a path, and so possibly for the volume of another tenant.

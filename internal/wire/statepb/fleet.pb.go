@@ -951,7 +951,9 @@ type VolumeClaimRecord struct {
 	FenceClockMs int64 `protobuf:"varint,15,opt,name=fence_clock_ms,json=fenceClockMs,proto3" json:"fence_clock_ms,omitempty"`
 	// A hash of the service's image without its tag, and of its command. It is cleared when a service with the same hash
 	// takes the volume over.
-	ProgramHash   []byte `protobuf:"bytes,16,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
+	ProgramHash []byte `protobuf:"bytes,16,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
+	// The block time at which the slot released the claim, or 0.
+	ReleasedAtMs  int64 `protobuf:"varint,17,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1098,13 @@ func (x *VolumeClaimRecord) GetProgramHash() []byte {
 		return x.ProgramHash
 	}
 	return nil
+}
+
+func (x *VolumeClaimRecord) GetReleasedAtMs() int64 {
+	if x != nil {
+		return x.ReleasedAtMs
+	}
+	return 0
 }
 
 // VolumeLocationRecord names the worker that has one local volume of one slot, at feature level 3. A record with only a
@@ -1937,7 +1946,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xb5\x04\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xdb\x04\n" +
 	"\x11VolumeClaimRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -1960,7 +1969,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11takeover_sequence\x18\r \x01(\x04R\x10takeoverSequence\x12.\n" +
 	"\x13provisional_task_id\x18\x0e \x01(\x04R\x11provisionalTaskId\x12$\n" +
 	"\x0efence_clock_ms\x18\x0f \x01(\x03R\ffenceClockMs\x12!\n" +
-	"\fprogram_hash\x18\x10 \x01(\fR\vprogramHash\"\x87\x01\n" +
+	"\fprogram_hash\x18\x10 \x01(\fR\vprogramHash\x12$\n" +
+	"\x0ereleased_at_ms\x18\x11 \x01(\x03R\freleasedAtMs\"\x87\x01\n" +
 	"\x14VolumeLocationRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +

@@ -225,6 +225,7 @@ func (m *VolumeClaimRecord) CloneVT() *VolumeClaimRecord {
 	r.TakeoverSequence = m.TakeoverSequence
 	r.ProvisionalTaskId = m.ProvisionalTaskId
 	r.FenceClockMs = m.FenceClockMs
+	r.ReleasedAtMs = m.ReleasedAtMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -875,6 +876,9 @@ func (this *VolumeClaimRecord) EqualVT(that *VolumeClaimRecord) bool {
 		return false
 	}
 	if string(this.ProgramHash) != string(that.ProgramHash) {
+		return false
+	}
+	if this.ReleasedAtMs != that.ReleasedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2076,6 +2080,13 @@ func (m *VolumeClaimRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.ProgramHash) > 0 {
 		i -= len(m.ProgramHash)
 		copy(dAtA[i:], m.ProgramHash)
@@ -3263,6 +3274,9 @@ func (m *VolumeClaimRecord) SizeVT() (n int) {
 	l = len(m.ProgramHash)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleasedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6061,6 +6075,25 @@ func (m *VolumeClaimRecord) UnmarshalVT(dAtA []byte) error {
 				m.ProgramHash = []byte{}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedAtMs", wireType)
+			}
+			m.ReleasedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
