@@ -202,13 +202,13 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-35-generated-mount-outlasts-image](loss-35-generated-mount-outlasts-image.md): a generated mount could not be removed, and hid other files.
 - [loss-36-wipe-check-before-catch-up](loss-36-wipe-check-before-catch-up.md): a manager without data passed the check before a wipe.
 - [loss-37-slot-number-after-transfer](loss-37-slot-number-after-transfer.md): the only replica keeps a higher slot after a transfer (open).
-- [loss-38-removed-service-ends-rename-wait](loss-38-removed-service-ends-rename-wait.md): a removed service ends the wait of a rename (open).
-- [loss-39-rename-with-image-volume-loses-host-path](loss-39-rename-with-image-volume-loses-host-path.md): a rename leaves a host path's data behind if the image has a `VOLUME` (open).
-- [loss-40-job-changes-slot-number](loss-40-job-changes-slot-number.md): a job between two scalings changes the slot number (open).
-- [loss-41-rename-back-uses-outdated-host-path](loss-41-rename-back-uses-outdated-host-path.md): a rename to an earlier name uses an outdated host path (open).
-- [loss-42-scale-up-after-takeover-by-fewer-replicas](loss-42-scale-up-after-takeover-by-fewer-replicas.md): two writers after a takeover by fewer replicas (open).
-- [loss-43-takeover-with-two-writers](loss-43-takeover-with-two-writers.md): two writers after a takeover within one stack (open).
-- [loss-44-takeover-with-two-writers](loss-44-takeover-with-two-writers.md): two writers if equal variables have another order (open).
+- [loss-38-removed-service-ends-rename-wait](loss-38-removed-service-ends-rename-wait.md): a removed service ends the wait of a rename.
+- [loss-39-rename-with-image-volume-loses-host-path](loss-39-rename-with-image-volume-loses-host-path.md): a rename leaves a host path's data behind if the image has a `VOLUME`.
+- [loss-40-job-changes-slot-number](loss-40-job-changes-slot-number.md): a job between two scalings changes the slot number.
+- [loss-41-rename-back-uses-outdated-host-path](loss-41-rename-back-uses-outdated-host-path.md): a rename to an earlier name uses an outdated host path.
+- [loss-42-scale-up-after-takeover-by-fewer-replicas](loss-42-scale-up-after-takeover-by-fewer-replicas.md): two writers after a takeover by fewer replicas.
+- [loss-43-takeover-with-two-writers](loss-43-takeover-with-two-writers.md): two writers after a takeover within one stack.
+- [loss-44-takeover-with-two-writers](loss-44-takeover-with-two-writers.md): two writers if equal variables have another order.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.

@@ -36,13 +36,6 @@ const (
 
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
-	{id: "LOSS-44", scripts: []script{{path: "transfers/takeover-with-reordered-variables.sh", dependsOnTiming: true}}},
-	{id: "LOSS-43", scripts: []script{{path: "transfers/takeover-with-two-writers.sh", dependsOnTiming: true}}},
-	{id: "LOSS-42", scripts: []script{{path: "transfers/scale-up-after-takeover-by-fewer-replicas.sh", dependsOnTiming: true}}},
-	{id: "LOSS-41", scripts: []script{{path: "transfers/rename-back-uses-outdated-host-path.sh", dependsOnTiming: true}}},
-	{id: "LOSS-40", scripts: []script{{path: "transfers/job-changes-slot-number.sh", dependsOnTiming: true}}},
-	{id: "LOSS-39", scripts: []script{{path: "transfers/rename-with-image-volume-loses-host-path.sh", dependsOnTiming: true}}},
-	{id: "LOSS-38", scripts: []script{{path: "transfers/removed-service-ends-rename-wait.sh", dependsOnTiming: true}}},
 	{id: "LOSS-37", test: "internal/state/orchestrator/volume_known_issues_test.go:TestOnlyReplicaHasTheLowestSlotWithDataAfterATransfer"},
 	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
 	{id: "LOSS-25", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval"},
