@@ -133,13 +133,14 @@ func (h *volumeHistory) resolveWaits(o *Orchestrator) {
 	if h.fleet.store.LookUpService(h.db.Name) == nil {
 		return
 	}
+	mayHaveOtherWriter := h.hasTransfers || o.store.LookUpService("sidecar") != nil
 	for _, info := range h.listTasks(h.db.Name) {
 		isReason := func(text string) bool { return strings.Contains(info.GetMessage(), text) }
 		if _, advice, isFenced := strings.Cut(info.GetMessage(), "if that machine is off, 'node rm "); isFenced {
 			workerName, _, _ := strings.Cut(advice, "'")
 			o.ReleaseRemovedWorker(&api.RemoveWorker{Name: workerName})
 		}
-		if slices.ContainsFunc([]string{"has been removed", "different copies", "two workers"}, isReason) || h.hasTransfers && isReason("its own copy") {
+		if slices.ContainsFunc([]string{"has been removed", "different copies", "two workers"}, isReason) || mayHaveOtherWriter && isReason("its own copy") {
 			worker := h.oracle.getContent(expandDataVolume(h.mount, info.GetSlot())).newestWorker
 			if !o.store.WorkersByName.Has(worker) {
 				worker = h.pickWorker(o).Spec.GetName()
