@@ -281,6 +281,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-44-advised-mount-removal-is-rejected](task-44-advised-mount-removal-is-rejected.md): the managers rejected the mount removal that the command line advised.
 - [task-45-sharing-service-never-returns](task-45-sharing-service-never-returns.md): a service that shares a volume does not return (open).
 - [task-46-backup-draws-database-to-full-worker](task-46-backup-draws-database-to-full-worker.md): a backup draws its database to a full worker (open).
+- [task-47-rollback-of-completed-move-cannot-pull](task-47-rollback-of-completed-move-cannot-pull.md): a rollback to another registry cannot pull (open).
+- [task-48-pending-host-start-runs-twice](task-48-pending-host-start-runs-twice.md): a start that times out runs twice (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
@@ -342,6 +344,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-29-interrupted-global-job](client-29-interrupted-global-job.md): a global job whose task was stopped counted as complete.
 - [client-30-short-clock-jump](client-30-short-clock-jump.md): a short clock jump blocked a gateway's commands.
 - [client-31-live-task-shown-as-shutdown](client-31-live-task-shown-as-shutdown.md): `service ps` showed a live task as `shutdown`.
+- [client-32-global-job-wait-misses-exchange](client-32-global-job-wait-misses-exchange.md): a global job's wait misses a drain (open).
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
 - [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down.
