@@ -10,4 +10,5 @@ Found by an independent tester of recent fixes (a model), in 4 of 40 waits.
 
 **Not fixed yet.** No fix was attempted.
 
-**Test.** `TestKnownIssues` expects `operations/global-job-wait-misses-exchange.py` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestKnownIssues`, with `-extended`, expects `operations/global-job-wait-misses-exchange.py` in `internal/e2e/knownissues/testdata` to fail.
+It is a race, which did not show in 32 waits on an idle machine.

@@ -50,7 +50,7 @@ var knownIssues = []knownIssue{
 	{id: "HALT-23", test: "internal/manager/known_issues_test.go:TestLeaderThatFillsItsBlocksIsTimedForACensoredCommand"},
 	{id: "HALT-24", test: "internal/wire/transport/known_issues_test.go:TestConcurrentUploadsAreThrottledWithinTheMemoryOfAManager"},
 	{id: "HALT-17", test: "internal/manager/slow_uplink_test.go:TestBlockThatOutlastsTheViewTimeoutCommits"},
-	{id: "CLIENT-32", scripts: []script{{path: "operations/global-job-wait-misses-exchange.py", dependsOnTiming: true}}},
+	{id: "CLIENT-32", scripts: []script{{path: "operations/global-job-wait-misses-exchange.py", dependsOnTiming: true, isExtended: true}}},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
 	{id: "TOOL-25", test: "internal/manager/known_issues_test.go:TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
