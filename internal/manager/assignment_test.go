@@ -91,6 +91,29 @@ func TestAssignmentThatTheWorkerAlreadyRunsIsNotPushed(t *testing.T) {
 	}
 }
 
+func TestRefusalOfADuplicateAgentCarriesItsAssignment(t *testing.T) {
+	t.Parallel()
+	cluster := startProbedCluster(t)
+	cluster.deployOnFirstManager(2)
+	var instanceID uint64
+	response := &workerpb.WorkerResponse{}
+	// If the takeover delay has passed, the manager binds this instance, and refuses the next.
+	cluster.WaitUntil(func(context.Context) error {
+		instanceID++
+		request := &workerpb.WorkerRequest{Agent: &workerpb.AgentDescription{InstanceId: instanceID}}
+		return cluster.sendProbe(0, newWorkerProbe(request, func(received *workerpb.WorkerResponse) bool {
+			response = received
+			return response.IsDuplicateAgent && response.AssignmentUpdate != nil
+		}), time.Second)
+	})
+	assignment := &workerpb.Assignment{}
+	require.NoError(t, assignment.UnmarshalVT(response.AssignmentUpdate.Assignment))
+	require.Len(t, assignment.Tasks, 2)
+	require.NotNil(t, response.AssignmentUpdate.Certificate)
+	require.Empty(t, response.AssignmentUpdate.Specs)
+	require.Nil(t, response.Heartbeat, "a refusal must confirm no lease")
+}
+
 func TestSpecIsSentOnlyForATaskThatHasNotStarted(t *testing.T) {
 	t.Parallel()
 	cluster := startProbedCluster(t)
