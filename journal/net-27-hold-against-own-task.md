@@ -1,4 +1,4 @@
-# NET-27: a task on the host's network holds its port against its successor (open)
+# NET-27: a task on the host's network holds its port against its successor
 
 Found by an independent tester of the containers (a model).
 
@@ -8,6 +8,11 @@ Found by an independent tester of the containers (a model).
 
 **Cause.** Since the fix of NET-15, the router remembers every listener of the machine, and cannot tell that one belongs to a task.
 
-**Not fixed yet.** No fix was attempted. The driver would have to tell the router which sockets its tasks on the host's network have.
+**Fix.** The driver names the containers on the host's network to the router. When a new listener appears, the router looks for its inode among the descriptors of
+their processes. A task's closed socket then holds its port only against other services. Dropping the hold altogether was rejected: another team's ingress port would
+get the task's connections while it restarts.
 
-**Test.** `TestKnownIssues` expects `networks/published-port-waits-for-own-task.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestClosedListenerOfATaskHoldsItsPortOnlyAgainstOtherServices`.
+
+**Cost and limits.** On a worker with such tasks, a check of the host that finds a new listener reads the control groups of all processes. A worker knows the service of
+an ingress port only through its own tasks, so one that keeps no task of the service still serves the port only after 30 s.

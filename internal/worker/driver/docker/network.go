@@ -82,6 +82,7 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 	attachment := &overlay.Attachment{
 		Address:    overlay.ConvertAddress(request.Address),
 		IsInternal: len(spec.Networks) > 0,
+		Service:    request.Service,
 	}
 	for _, attached := range spec.Networks {
 		attachment.Networks = append(attachment.Networks, attached.Name)
@@ -176,21 +177,33 @@ func (d *Driver) getGateDirectory(t *task) string {
 	return filepath.Join(d.router.GetGatesDirectory(), strconv.FormatUint(t.ID, 10))
 }
 
+// registerHostTask lets the router tell the listeners of t from the machine's, if t has no attachment.
+func (d *Driver) registerHostTask(t *task) {
+	if t.Attachment == nil && d.router != nil {
+		d.router.AddHostTask(t.ID, overlay.HostTask{Service: t.Service, ContainerID: t.containerID})
+	}
+}
+
 // adoptNetwork adds a running container to the router.
 func (d *Driver) adoptNetwork(t *task) {
+	d.registerHostTask(t)
 	if t.Attachment == nil || d.router == nil {
 		return
 	}
+	t.Attachment.Service = t.Service
 	if err := d.router.AdoptTask(t.ID, t.Attachment, t.pid); err != nil {
 		d.config.Logger.Warn("cannot find the network namespace of a container", "task", t.ID, "error", err)
 	}
 }
 
 func (d *Driver) releaseNetwork(t *task) {
-	if t.Attachment == nil || d.router == nil {
+	if d.router == nil {
 		return
 	}
 	d.router.RemoveTask(t.ID)
+	if t.Attachment == nil {
+		return
+	}
 	if err := errors.Join(os.RemoveAll(d.getGateDirectory(t)), os.RemoveAll(d.getNameFilesDirectory(t))); err != nil {
 		d.config.Logger.Error("cannot remove the network files of a task", "task", t.ID, "error", err)
 	}

@@ -85,6 +85,7 @@ func (d *Driver) attemptStart(t *task) (_ startResult, isRepeatable bool) {
 }
 
 func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
+	d.registerHostTask(t)
 	requestStart := func() error {
 		_, err := d.getEngine().ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
 		return err

@@ -51,9 +51,9 @@ func TestListenerOfTheEngineDoesNotHoldAHostPort(t *testing.T) {
 	u, socket := openSingleRouter(t, true).path.uplink, lo.Must(net.Listen("tcp4", ":0"))
 	port := Port{false, uint16(socket.Addr().(*net.TCPAddr).Port)}
 	u.requested = map[Port]bool{port: true}
-	require.NoError(t, u.planPorts(map[Port]*localTask{port: {Attachment: &Attachment{IsOfEngine: true}}}))
+	require.NoError(t, u.planPorts(newRecordedPlanner().planner, map[Port]*localTask{port: {Attachment: &Attachment{IsOfEngine: true}}}))
 	require.NoError(t, socket.Close())
-	require.NoError(t, u.planPorts(map[Port]*localTask{port: {Attachment: &Attachment{}}}))
+	require.NoError(t, u.planPorts(newRecordedPlanner().planner, map[Port]*localTask{port: {Attachment: &Attachment{}}}))
 	require.True(t, u.served[port])
 }
 

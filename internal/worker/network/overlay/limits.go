@@ -53,6 +53,8 @@ const (
 	// listenerHoldTime is how long a port stays with a process of the machine that has stopped listening, so that no
 	// task gets its connections during a restart.
 	listenerHoldTime = 30 * time.Second
+	// firstEphemeralPort is the start of the default of net.ipv4.ip_local_port_range.
+	firstEphemeralPort = 32768
 	// maxRequestedNames bounds the names that a worker follows on large networks.
 	maxRequestedNames = 1024
 	// spareRequestCount is the number of further names that tasks can request between two polls.

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/vishvananda/netlink/nl"
@@ -18,10 +20,18 @@ import (
 type listener struct {
 	address netip.Addr
 	port    Port
+	inode   uint32
 }
 
-// listeners holds when each listener was last seen.
-type listeners map[listener]time.Time
+type listenerState struct {
+	seenAt time.Time
+	// service is empty unless a HostTask owns the socket. isOwnerKnown is set once that has been determined.
+	service      string
+	isOwnerKnown bool
+}
+
+// listeners holds those that are open, or were within listenerHoldTime.
+type listeners map[listener]listenerState
 
 // listenersFileName is the file in the worker's runtime directory that passes the listeners to the next agent.
 const listenersFileName = "listeners.json"
@@ -30,6 +40,8 @@ type storedListener struct {
 	Address netip.Addr `json:"address"`
 	Port    Port       `json:"port"`
 	SeenAt  time.Time  `json:"seen_at"`
+	Inode   uint32     `json:"inode"`
+	Service string     `json:"service,omitempty"`
 }
 
 // loadListeners returns no listeners if the file at path is unreadable.
@@ -39,7 +51,8 @@ func loadListeners(path string) listeners {
 	if encoded, err := os.ReadFile(path); err == nil && json.Unmarshal(encoded, &stored) == nil {
 		for _, entry := range stored {
 			// The result has a monotonic reading, and is not in the future.
-			loaded[listener{entry.Address, entry.Port}] = now.Add(min(entry.SeenAt.Sub(now), 0))
+			seenAt := now.Add(min(entry.SeenAt.Sub(now), 0))
+			loaded[listener{entry.Address, entry.Port, entry.Inode}] = listenerState{seenAt, entry.Service, entry.Service != ""}
 		}
 	}
 	return loaded
@@ -47,8 +60,8 @@ func loadListeners(path string) listeners {
 
 func (l listeners) saveFile(path string) {
 	var stored []storedListener
-	for entry, seenAt := range l {
-		stored = append(stored, storedListener{entry.address, entry.port, seenAt})
+	for entry, state := range l {
+		stored = append(stored, storedListener{entry.address, entry.port, state.seenAt, entry.inode, state.service})
 	}
 	if encoded, err := json.Marshal(stored); err == nil {
 		// Without the file, the next agent knows only the sockets that are open.
@@ -71,13 +84,14 @@ type (
 		ID                              socketID
 	}
 	socketResponse struct {
-		Family, State, Timer, Retransmissions uint8
-		ID                                    socketID
+		Family, State, Timer, Retransmissions         uint8
+		ID                                            socketID
+		Expires, ReadQueue, WriteQueue, UserID, Inode uint32
 	}
 )
 
 func (l listeners) refresh(now time.Time) error {
-	maps.DeleteFunc(l, func(_ listener, seenAt time.Time) bool { return now.Sub(seenAt) > listenerHoldTime })
+	maps.DeleteFunc(l, func(_ listener, state listenerState) bool { return now.Sub(state.seenAt) > listenerHoldTime })
 	// A UDP socket that is not connected is in the state TCP_CLOSE.
 	for protocol, state := range map[uint8]uint32{unix.IPPROTO_TCP: unix.BPF_TCP_LISTEN, unix.IPPROTO_UDP: unix.BPF_TCP_CLOSE} {
 		for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
@@ -108,10 +122,26 @@ func (l listeners) addSockets(selection socketRequest, now time.Time) error {
 			address = netip.AddrFrom4([4]byte(socket.ID.Source[:]))
 		}
 		if address.Is4() {
-			l[listener{address, Port{selection.Protocol == unix.IPPROTO_UDP, binary.BigEndian.Uint16(socket.ID.SourcePort[:])}}] = now
+			key := listener{address, Port{selection.Protocol == unix.IPPROTO_UDP, binary.BigEndian.Uint16(socket.ID.SourcePort[:])}, socket.Inode}
+			state := l[key]
+			state.seenAt = now
+			l[key] = state
 		}
 	}
 	return err
+}
+
+// identifyOwners calls findServices, which reads all processes, if the refresh at now has found a new listener. A UDP socket
+// on an ephemeral port is mostly a client's, so it counts only if previous has it too.
+func (l listeners) identifyOwners(previous listeners, now time.Time, findServices func() map[uint32]string) {
+	findServices = sync.OnceValue(findServices)
+	for key, state := range l {
+		_, isLasting := previous[key]
+		mayBeClient := key.port.IsUDP && key.port.Number >= firstEphemeralPort && !isLasting
+		if !state.isOwnerKnown && !mayBeClient && state.seenAt.Equal(now) {
+			l[key] = listenerState{now, findServices()[key.inode], true}
+		}
+	}
 }
 
 // checkHostPorts fails if a process of the machine listens on one of ports, on all addresses.
@@ -122,9 +152,9 @@ func checkHostPorts(ports []HostPort) error {
 	current := listeners{}
 	// The router reports a failure as a problem, and serves the port.
 	_ = current.refresh(time.Now())
-	for _, port := range ports {
-		if _, isUsed := current[listener{netip.IPv4Unspecified(), port.Port}]; isUsed {
-			return fmt.Errorf("host port %s: address already in use", port.Port)
+	for key := range current {
+		if key.address.IsUnspecified() && slices.ContainsFunc(ports, func(port HostPort) bool { return port.Port == key.port }) {
+			return fmt.Errorf("host port %s: address already in use", key.port)
 		}
 	}
 	return nil

@@ -245,7 +245,7 @@ func (d *dataPath) writeTable(ctx context.Context) error {
 }
 
 func (d *dataPath) writeHost(ctx context.Context, isCheck bool) {
-	conflict, err := d.uplink.update(ctx, d.planner.balancers.ingressPorts, d.planner.listHostPorts(), isCheck)
+	conflict, err := d.uplink.update(ctx, d.planner, isCheck)
 	d.problems.set(hostProblem, api.ProblemScope_PROBLEM_SCOPE_TASK_INTERFACES, err)
 	d.problems.set(portProblem, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, conflict)
 }

@@ -307,6 +307,18 @@ func (p *planner) listHostPorts() map[Port]*localTask {
 	return ports
 }
 
+// findIngressTask returns a local task among the endpoints of an ingress port, or nil.
+func (p *planner) findIngressTask(port Port) *localTask {
+	if b := p.balancers.byKey[balancerKey{port: port}]; b != nil {
+		for _, e := range b.endpoints {
+			if task := p.tasks[e.taskID]; task != nil {
+				return task
+			}
+		}
+	}
+	return nil
+}
+
 // taskReport tells other workers which tasks exist. For each subnet, it has its first address and one bit for each
 // host.
 type taskReport []byte

@@ -40,6 +40,8 @@ type Attachment struct {
 	// IsOfEngine is set for a container that an earlier release has started on a bridge of the engine. The engine still
 	// has a DNS server in it, which forwards to the gateway, and listens on its host ports.
 	IsOfEngine bool `json:"-"`
+	// Service is the name of the task's service, which the label has elsewhere.
+	Service string `json:"-"`
 }
 
 // HostPort is a port that a task publishes in host mode.
@@ -267,6 +269,7 @@ func (r *Router) AdoptTask(taskID uint64, attachment *Attachment, pid int) error
 
 // RemoveTask removes a task that does not run any more. Its interface goes with its namespace.
 func (r *Router) RemoveTask(taskID uint64) {
+	r.site.hostTasks.removeTask(taskID)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.tasks[taskID] != nil {

@@ -52,6 +52,7 @@ type site struct {
 	slot      int
 	claimPath string
 	linkMTU   atomic.Int64
+	hostTasks hostTasks
 
 	host, router     namespace.Namespace
 	hostID, routerID uint64

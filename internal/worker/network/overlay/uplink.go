@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -33,7 +34,8 @@ type uplink struct {
 	rules    hostRules
 	vxlanIDs string
 
-	listeners listeners
+	listeners     listeners
+	procDirectory string
 	// requested holds the ports that tasks publish, and served those that are translated on some address.
 	requested, served map[Port]bool
 
@@ -54,6 +56,7 @@ type (
 
 func newUplink(s *site, flows *flowCleaner) *uplink {
 	u := &uplink{site: s, flows: flows, table: nftables.NewTable(s.getHostName(), true), listeners: loadListeners(s.getPath(listenersFileName))}
+	u.procDirectory = procfs.DefaultMountPoint
 	u.elements = newEntries(u.table.SetElement)
 	u.table.SetNamespace(s.host)
 	return u
@@ -128,13 +131,8 @@ func (u *uplink) setVXLANPeers(peers *peerSet) {
 }
 
 // update writes the host's part. conflict describes a published port that a process of the machine holds.
-func (u *uplink) update(
-	ctx context.Context,
-	ingressPorts map[Port]bool,
-	hostPorts map[Port]*localTask,
-	isCheck bool,
-) (conflict, _ error) {
-	requested := maps.Clone(ingressPorts)
+func (u *uplink) update(ctx context.Context, plan *planner, isCheck bool) (conflict, _ error) {
+	requested, hostPorts := maps.Clone(plan.balancers.ingressPorts), plan.listHostPorts()
 	for port := range hostPorts {
 		requested[port] = true
 	}
@@ -147,7 +145,7 @@ func (u *uplink) update(
 	previouslyServed := u.served
 	if isCheck || !maps.Equal(requested, u.requested) {
 		u.requested = requested
-		u.conflict = u.planPorts(hostPorts)
+		u.conflict = u.planPorts(plan, hostPorts)
 	}
 	rules := hostRules{
 		Name: u.site.getHostName(), VXLANIDs: u.vxlanIDs,
@@ -184,14 +182,16 @@ func (u *uplink) update(
 
 // planPorts leaves each address on which a process of the machine listens to that process, so that a deploy cannot
 // capture the traffic of sshd, a manager or a local registry.
-func (u *uplink) planPorts(hostPorts map[Port]*localTask) (conflict error) {
-	if err := u.listeners.refresh(time.Now()); len(u.requested) > 0 {
+func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (conflict error) {
+	previous, now := maps.Clone(u.listeners), time.Now()
+	if err := u.listeners.refresh(now); len(u.requested) > 0 {
 		conflict = err
 	}
+	u.listeners.identifyOwners(previous, now, func() map[uint32]string { return u.site.hostTasks.findSocketServices(u.procDirectory) })
 	u.listeners.saveFile(u.site.getPath(listenersFileName))
 	elements, served := elementMap{}, maps.Clone(u.requested)
 	var occupied []string
-	for listener := range u.listeners {
+	for listener, state := range u.listeners {
 		if task := hostPorts[listener.port]; task != nil && task.IsOfEngine {
 			// This is the engine's listener, which must not hold the port against the task's successor.
 			delete(u.listeners, listener)
@@ -199,6 +199,12 @@ func (u *uplink) planPorts(hostPorts map[Port]*localTask) (conflict error) {
 		}
 		if !u.requested[listener.port] {
 			continue
+		}
+		if state.service != "" && state.seenAt.Before(now) {
+			// A task's closed socket holds its port only against other services.
+			if task := cmp.Or(hostPorts[listener.port], plan.findIngressTask(listener.port)); task != nil && task.Service == state.service {
+				continue
+			}
 		}
 		if listener.address.IsUnspecified() {
 			delete(served, listener.port)
