@@ -69,7 +69,6 @@ var knownIssues = []knownIssue{
 	{id: "NET-32", test: "internal/worker/network/overlay/known_issues_test.go:TestWorkerAcceptsThePeersTransportAfterAChangeIsUndone"},
 	{id: "NET-31", test: "internal/worker/network/overlay/known_issues_test.go:TestNewTaskReachesAWorkerThatKnowsOnlyThePreviousRange"},
 	{id: "NET-28", test: "internal/worker/network/overlay/known_issues_test.go:TestStoppingTaskCanRespondToAnAcceptedDatagram"},
-	{id: "NET-27", scripts: []script{{path: "networks/published-port-waits-for-own-task.sh", dependsOnTiming: true}}},
 	{id: "NET-3", test: "internal/worker/network/overlay/known_issues_test.go:TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL"},
 	{id: "NET-10", scripts: []script{{path: "networks/large-network-drops-task-addresses.sh"}}},
 	{id: "TOOL-17", scripts: []script{{path: "operations/salvage-with-lagging-survivor.py", isExtended: true}}},
