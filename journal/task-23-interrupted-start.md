@@ -1,4 +1,4 @@
-# TASK-23: a task that never ran failed
+# TASK-23: a task that never ran failed (partly fixed)
 
 **Found by:** independent testers of containers and of networks (models).
 
@@ -13,8 +13,12 @@ restart.
 
 **Test:** `TestTaskThatNeverRanIsPreparedAgain`, `TestPrepareOutlastsARestartOfTheEngine` and `TestInterruptedStartIsRepeatedWithoutAFailure`.
 
-**Cost and limits:** A new task no longer fails after 30 s without an engine, but waits. A container on the host's network still fails if the engine
-exits during the start request, because it may have run.
+**Cost and limits:** A new task no longer fails after 30 s without an engine, but waits.
 
-**What remains:** A gate for containers on the host's network should fix it, and was not attempted.
+**Second fix:** Containers on the host's network have a gate ([TASK-48](task-48-pending-host-start-runs-twice.md)). The file that shows an unreleased gate was also removed before
+its container, so an agent that restarted in between took the gate's exit for the task's. It now exists from the container's creation until its removal.
+`TestDockerInterruptedStartOnTheHostNetworkRunsNoCommand` shows both.
+
+**What remains:** A worker without nftables or the capabilities for a router has no directory that is known to allow the gate's execution. If its engine
+exits during a start and then does not show the container as started, the command may have run, and the task fails.
 `TestInterruptedStartOnTheHostNetworkIsNoFailure` is expected to fail.

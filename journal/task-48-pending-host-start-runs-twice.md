@@ -1,4 +1,4 @@
-# TASK-48: a start that times out runs twice (open)
+# TASK-48: a start that times out runs twice
 
 Found by an independent tester of recent fixes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,15 @@ Found by an independent tester of recent fixes (a model), in 2 of 2 runs.
 
 **Effect.** The task runs but is reported as failed, so a job runs twice.
 
-**Cause,** by reading. The docker driver records the timeout as a failure, although the engine still completes the start.
+**Cause.** The container had no gate, so the engine ran the command when it completed the start. The driver had already recorded the timeout as a failure.
+It did the same after any start whose response was lost.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** A container on the host's network has a gate too, so an interrupted start runs no command, and is repeated. A timeout is a failure only if containerd
+responds. A worker without a router has no gates. Its start request has no timeout: the task counts as started, and the container's state decides once the engine has responded.
 
-**Test.** `TestKnownIssues`, with `-extended`, expects `transfers/pending-host-start-runs-twice.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestDockerInterruptedStartOnTheHostNetworkRunsNoCommand` on a real engine, `TestUngatedStartThatOutlastsItsTimeoutIsNoFailure` and
+`TestLostResponseToAnUngatedStartIsNoFailure`. In the tester's script, 4 replicas ran 6 times before the fix, and 4 times after it.
+
+**Cost.** Such a container has the mount `/.quorate`, and `docker start` cannot start it again, as with every other container.
+
+**A lead that did not reproduce.** A full disk of the agent during the pending start ran no task twice, because a problem moves no assigned task.

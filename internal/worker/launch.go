@@ -137,6 +137,7 @@ func (a *Agent) prepareTask(assignment *workerpb.Assignment, t *task, request dr
 		request.Secrets[index] = bytes.Clone(value)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
+	request.Cancelled = ctx.Done()
 	t.phase, t.request, t.cancelPrepare = phasePreparing, &request, cancel
 	return a.callDriver(assignment, func(d driver.Driver) {
 		a.background.Go(func() {
@@ -221,11 +222,11 @@ func (t *task) releaseRequest() {
 	t.request, t.cancelPrepare = nil, nil
 }
 
-// cancelLaunches abandons the tasks that have not reached Start. It is called when the agent stops.
+// cancelLaunches abandons the tasks whose Start has not returned. It is called when the agent stops.
 func (a *Agent) cancelLaunches() {
 	for _, known := range a.tasks {
 		switch known.phase {
-		case phasePreparing:
+		case phasePreparing, phaseStarting:
 			known.cancelPrepare()
 		case phasePrepared:
 			known.releaseRequest()

@@ -185,3 +185,21 @@ func TestStandInDriverRefusesContainer(t *testing.T) {
 		}
 	})
 }
+
+func TestOmissionAndShutdownCancelAPendingStart(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.driver.blocksStart = true
+		pulling := c.startPullingAgent()
+		c.commitContainers(1, 2)
+		pulling.finishPull(1, nil)
+		pulling.finishPull(2, nil)
+		c.commitContainers(2)
+		if c.agent.tasks[1] != nil || c.agent.tasks[2].phase != phaseStarting {
+			t.Errorf("the agent has the tasks %v, expected only the pending start of task 2", c.agent.tasks)
+		}
+		c.stopAgent()
+		if update := c.getStatusUpdate(0, 2); update != nil {
+			t.Errorf("the cancelled start has the status update %v", update)
+		}
+	})
+}

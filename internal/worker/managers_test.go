@@ -256,6 +256,8 @@ type recordingDriver struct {
 	// beforeStart, if set, may block a start. With ignoresStop, a task runs until ExitTask.
 	beforeStart func(taskID uint64)
 	ignoresStop bool
+	// blocksStart makes Start wait for its cancellation.
+	blocksStart bool
 	// traits and prepare, if set, replace those of the memory driver.
 	traits  *driver.Traits
 	prepare func(ctx context.Context, taskID uint64) error
@@ -279,6 +281,10 @@ func (d *recordingDriver) Prepare(ctx context.Context, task driver.Task) error {
 func (d *recordingDriver) Start(task driver.Task) driver.Status {
 	if d.beforeStart != nil {
 		d.beforeStart(task.ID)
+	}
+	if d.blocksStart {
+		<-task.Cancelled
+		return driver.Status{TaskID: task.ID}
 	}
 	d.mutex.Lock()
 	d.starts = append(d.starts, task.ID)

@@ -179,7 +179,7 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 			continue
 		}
 		a.markOmitted(known)
-		if known.phase == phasePreparing {
+		if known.phase == phasePreparing || known.phase == phaseStarting {
 			known.cancelPrepare()
 		}
 		if known.phase == phaseLaunched && !known.Status.Exited && !known.isStopping && !unpreparedSlots[known.getSlot()] &&

@@ -25,7 +25,7 @@ type Driver interface {
 	// Prepare does the slow work that precedes a start, such as pulling an image, and runs none of the task's code. It
 	// returns soon after ctx ends. A failed call leaves nothing behind, and the next Attach discards a successful one.
 	Prepare(ctx context.Context, task Task) error
-	// Start returns when the prepared task runs or has failed to start. It never runs an ID twice, unless Remove came between.
+	// Start returns when the prepared task runs, may run, or has failed to start. It never runs an ID twice, unless Remove came between.
 	// A status with neither Started nor Exited means that none of the task's code has run, and that it needs Remove and
 	// another Prepare.
 	Start(task Task) Status
@@ -86,6 +86,9 @@ type Task struct {
 	// FeatureLevel is a lower bound of the cluster's feature level. What the driver creates for the task must stay usable
 	// by the release of that level, to which the worker may return.
 	FeatureLevel uint32
+	// Cancelled, unless nil, is closed when the task is omitted or the agent stops. A Start that waits for an engine then
+	// returns soon, and does not run the task if it can still prevent that.
+	Cancelled <-chan struct{}
 }
 
 // Record is what a driver knows of a task.

@@ -120,7 +120,7 @@ func newDockerFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.programPath, f.secretsPath = dockertest.ProgramPath, api.SecretsDirectory
 	f.openDriver = func() driver.Driver {
-		return lo.Must(docker.Open(t.Context(), docker.Config{Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory}))
+		return lo.Must(docker.Open(context.Background(), docker.Config{Directory: f.directory, Host: shared.engine.Host, SecretsDirectory: f.secretsDirectory}))
 	}
 	f.createSpec = func(steps ...string) *api.TaskSpec {
 		return &api.TaskSpec{Image: shared.image, Command: steps, Runtime: api.Runtime_RUNTIME_CONTAINER.Enum()}

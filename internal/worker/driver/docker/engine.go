@@ -52,7 +52,7 @@ func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
 		}
 		d.problem.Store(d.findProblem(engineDirectory))
 		if cancel(); err == nil && time.Since(runtimeCheckedAt) >= runtimeCheckInterval {
-			if err = d.checkRuntime(); err == nil {
+			if err = d.checkRuntime(d.ctx); err == nil {
 				runtimeCheckedAt = time.Now()
 			}
 		}
@@ -81,8 +81,8 @@ func (d *Driver) reportEngineState(lacksEngine bool, cause error) {
 }
 
 // checkRuntime fails if containerd hangs. The engine then still responds to pings, but waits for containerd's version.
-func (d *Driver) checkRuntime() error {
-	ctx, cancel := context.WithTimeout(d.ctx, cmp.Or(d.config.runtimeCheckTimeout, runtimeCheckTimeout))
+func (d *Driver) checkRuntime(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(d.config.runtimeCheckTimeout, runtimeCheckTimeout))
 	defer cancel()
 	if _, err := d.getEngine().ServerVersion(ctx, client.ServerVersionOptions{}); errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("read the version of the engine's runtime: %w", err)

@@ -97,6 +97,7 @@ func (d *Driver) findSuccessEvent(ctx context.Context, t *task) (hasSucceeded bo
 // decides.
 func (d *Driver) waitForExit(t *task) {
 	d.saveRecord(t)
+	t.waitForStartResponse()
 	for {
 		seen, err := d.observeAfterWait(t)
 		if err != nil && t.ctx.Err() == nil && d.disconnectIfExited(t) && d.hasEngineTimedOut() {

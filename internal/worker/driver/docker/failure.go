@@ -10,7 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// A container's labels cannot change, so a failed health check is stored in a file until the container is removed.
+// A container's labels cannot change, so a failed start or health check is stored in a file until the container is removed.
 // Without it, a restarted agent would not finish the stop, or would report the exit code 0 as a success.
 
 const failureVersion = 1
@@ -32,13 +32,7 @@ func (d *Driver) failTask(t *task, cause string) {
 	if isEnding {
 		return
 	}
-	content, err := json.Marshal(storedFailure{FormatVersion: failureVersion, Cause: cause})
-	if err == nil {
-		err = renameio.WriteFile(d.getFailurePath(t), content, 0o600)
-	}
-	if err != nil {
-		d.config.Logger.Error("cannot store the failure of a task", "task", t.ID, "error", err)
-	}
+	d.saveFailure(t, cause)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if t.isStopping || t.status.Exited {
@@ -49,7 +43,17 @@ func (d *Driver) failTask(t *task, cause string) {
 	d.publishStatus(t)
 }
 
-// loadFailure returns the cause that failTask has stored for t, or "".
+func (d *Driver) saveFailure(t *task, cause string) {
+	content, err := json.Marshal(storedFailure{FormatVersion: failureVersion, Cause: cause})
+	if err == nil {
+		err = renameio.WriteFile(d.getFailurePath(t), content, 0o600)
+	}
+	if err != nil {
+		d.config.Logger.Error("cannot store the failure of a task", "task", t.ID, "error", err)
+	}
+}
+
+// loadFailure returns the cause that saveFailure has stored for t, or "".
 func (d *Driver) loadFailure(t *task) string {
 	content, err := os.ReadFile(d.getFailurePath(t))
 	if errors.Is(err, fs.ErrNotExist) {

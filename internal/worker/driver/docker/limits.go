@@ -3,8 +3,10 @@ package docker
 import "time"
 
 const (
-	// requestTimeout bounds each request to the engine other than a pull and the wait for an exit.
+	// requestTimeout bounds each request to the engine other than a pull, a start and the wait for an exit.
 	requestTimeout = 2 * time.Minute
+	// startTimeout is how long Start waits for the engine.
+	startTimeout = 2 * time.Minute
 	// slowRequestTimeout is how long a request for one container may delay the work for the others.
 	slowRequestTimeout = 5 * time.Second
 	// volumeRetentionPeriod is the longest time for which an exited container stays to keep its volumes in use.

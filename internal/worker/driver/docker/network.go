@@ -12,30 +12,18 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/moby/moby/api/types/container"
-	"github.com/moby/moby/api/types/mount"
 	"github.com/moby/moby/api/types/network"
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
-	"github.com/quorate/quorate/internal/worker/network/gate"
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 // The engine gives a task's container a network namespace with only loopback, and runs the gate in it. The driver then
 // has the router connect that namespace, and lets the gate execute the task's command.
-
-// defaultSearchPath is the engine's $PATH for an image without one.
-const defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
-
-// gatedCommand is what the start of a prepared task with an attachment needs.
-type gatedCommand struct {
-	name, searchPath string
-	routerVersion    uint64
-}
 
 func (d *Driver) openRouter() {
 	if d.config.lacksRouter {
@@ -105,28 +93,12 @@ var interfaceSysctlPattern = regexp.MustCompile(`^net\.ipv[46]\.(conf|neigh)\.` 
 
 // attachTask takes the network of the container in options away from the engine. The router adds t to its table and its
 // resolver while the engine creates the container.
-func (d *Driver) attachTask(
-	ctx context.Context,
-	t *task,
-	image *localImage,
-	options *client.ContainerCreateOptions,
-) error {
+func (d *Driver) attachTask(ctx context.Context, t *task, options *client.ContainerCreateOptions) error {
 	config, host := options.Config, options.HostConfig
-	command := resolveCommand(config, image)
-	if len(command) == 0 {
-		return errors.New("no command specified")
-	}
 	config.Hostname = cmp.Or(config.Hostname, resolver.FormatTaskName(t.ID))
 	if err := d.mountNameFiles(ctx, t, config.Hostname, host); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(d.getGateDirectory(t), 0o700); err != nil {
-		return err
-	}
-	host.Mounts = append(host.Mounts, mount.Mount{
-		Type: mount.TypeBind, Source: d.getGateDirectory(t), Target: gate.MountPath, ReadOnly: true,
-		BindOptions: &mount.BindOptions{NonRecursive: true},
-	})
 	t.Attachment.Sysctls = map[string]string{}
 	for name, value := range host.Sysctls {
 		if interfaceSysctlPattern.MatchString(name) {
@@ -134,47 +106,11 @@ func (d *Driver) attachTask(
 			delete(host.Sysctls, name)
 		}
 	}
-	config.Entrypoint, config.Cmd, config.NetworkDisabled = []string{gate.ProgramPath}, command, true
+	config.NetworkDisabled = true
 	config.Labels[addressLabel] = t.Attachment.Address.String()
 	host.NetworkMode, host.PortBindings = network.NetworkNone, nil
-	t.command = gatedCommand{
-		name: command[0], searchPath: findSearchPath(slices.Concat(image.config.Env, config.Env)),
-		routerVersion: d.router.AddTask(t.ID, t.Attachment),
-	}
+	t.command.routerVersion = d.router.AddTask(t.ID, t.Attachment)
 	return nil
-}
-
-// resolveCommand combines the entrypoint and the arguments of config with those of the image, as the engine would.
-func resolveCommand(config *container.Config, image *localImage) []string {
-	switch {
-	case slices.Equal(config.Entrypoint, []string{""}):
-		return config.Cmd
-	case len(config.Entrypoint) > 0:
-		return slices.Concat(config.Entrypoint, config.Cmd)
-	case len(config.Cmd) > 0:
-		return slices.Concat(listImageEntrypoint(image), config.Cmd)
-	}
-	return slices.Concat(listImageEntrypoint(image), image.config.Cmd)
-}
-
-func listImageEntrypoint(image *localImage) []string {
-	if slices.Equal(image.config.Entrypoint, []string{""}) {
-		return nil
-	}
-	return image.config.Entrypoint
-}
-
-func findSearchPath(environment []string) string {
-	for _, variable := range slices.Backward(environment) {
-		if value, isPath := strings.CutPrefix(variable, "PATH="); isPath {
-			return value
-		}
-	}
-	return defaultSearchPath
-}
-
-func (d *Driver) getGateDirectory(t *task) string {
-	return filepath.Join(d.router.GetGatesDirectory(), strconv.FormatUint(t.ID, 10))
 }
 
 // registerHostTask lets the router tell the listeners of t from the machine's, if t has no attachment.
@@ -204,7 +140,7 @@ func (d *Driver) releaseNetwork(t *task) {
 	if t.Attachment == nil {
 		return
 	}
-	if err := errors.Join(os.RemoveAll(d.getGateDirectory(t)), os.RemoveAll(d.getNameFilesDirectory(t))); err != nil {
+	if err := os.RemoveAll(d.getNameFilesDirectory(t)); err != nil {
 		d.config.Logger.Error("cannot remove the network files of a task", "task", t.ID, "error", err)
 	}
 }

@@ -118,8 +118,13 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {
 		return err
 	}
+	if t.Attachment != nil || d.canUseGate(t) {
+		if err := d.addGate(t, image, &options); err != nil {
+			return err
+		}
+	}
 	if t.Attachment != nil {
-		if err := d.attachTask(ctx, t, image, &options); err != nil {
+		if err := d.attachTask(ctx, t, &options); err != nil {
 			return err
 		}
 	}

@@ -1,20 +1,15 @@
 package docker
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/internal/worker/driver"
-	"github.com/quorate/quorate/internal/worker/network/gate"
 )
-
-// unreleasedFileName exists in a gate's directory from before the container's start until the gate's release.
-const unreleasedFileName = "unreleased"
 
 var errStartHeld = errors.New("the engine was unavailable, so the managers may have moved the task")
 
@@ -26,6 +21,8 @@ type startResult struct {
 	mayHaveRun bool
 	// pid is that of the container's first process, or 0.
 	pid int
+	// pendingStart, unless nil, is closed when a start request that has outlasted Start has ended.
+	pendingStart <-chan struct{}
 }
 
 // Start implements driver.Driver.
@@ -41,40 +38,57 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	}
 	t.hasBeenStarted = true
 	d.mutex.Unlock()
-	result, isRepeatable := d.attemptStart(t)
+	result, isRepeatable := d.attemptStart(t, request.Cancelled)
+	var failure string
+	if result.err != nil && !isRepeatable && !result.mayHaveRun {
+		// The engine stores only the exit code of a gate.
+		failure = "cannot start: " + describeEngineError(result.err)
+		d.saveFailure(t, failure)
+	}
 	d.mutex.Lock()
-	t.pid = result.pid
+	t.pid, t.pendingStart = result.pid, result.pendingStart
 	switch {
 	case result.err == nil:
 		d.superviseTask(t, true)
 	case isRepeatable:
 		d.config.Logger.Warn("a task's start was interrupted before its command ran; preparing it again", "task", t.ID, "error", result.err)
 		d.removeTask(t)
-	case !result.mayHaveRun:
-		d.finishTask(t, observation{failure: "cannot start: " + describeEngineError(result.err)})
+	case failure != "":
+		d.finishTask(t, observation{failure: failure})
 	default:
-		// The container counts as started until it is known to have no process.
-		d.stopTask(t, "cannot start: "+describeEngineError(result.err))
+		// A failure would make the managers repeat a command that may run or have completed.
+		d.config.Logger.Warn("the outcome of a task's start is unknown; it counts as started until the engine reports its state", "task", t.ID, "error", result.err)
 		d.superviseTask(t, false)
 	}
 	return t.status
 }
 
-// attemptStart also reports whether the start has failed only because the engine has restarted, hung or lost the
-// container, before the task's command could run.
-func (d *Driver) attemptStart(t *task) (_ startResult, isRepeatable bool) {
-	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
+// attemptStart also reports whether the start has failed only because it was cancelled, or the engine has restarted, hung
+// or lost the container, before the task's command could run.
+func (d *Driver) attemptStart(t *task, cancelled <-chan struct{}) (_ startResult, isRepeatable bool) {
+	ctx, cancel := context.WithTimeout(d.ctx, startTimeout)
 	defer cancel()
+	go func() {
+		select {
+		case <-cancelled:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	// The record must name the engine that runs the container.
 	if err := d.checkEngineInstance(ctx, t.EngineInstance); err != nil {
 		return startResult{err: err}, true
 	}
 	result := d.startContainer(ctx, t)
-	if result.err == nil || result.pid != 0 && result.mayHaveRun {
+	if result.err == nil || result.pendingStart != nil || result.pid != 0 && result.mayHaveRun {
 		return result, false
 	}
-	inspectCtx, cancel := context.WithTimeout(d.ctx, slowRequestTimeout)
-	defer cancel()
+	// A timeout is the task's own failure if the runtime responds, as when one of its mounts blocks.
+	if !result.mayHaveRun && (errors.Is(ctx.Err(), context.Canceled) || ctx.Err() != nil && d.checkRuntime(d.ctx) != nil) {
+		return result, true
+	}
+	inspectCtx, cancelInspection := context.WithTimeout(d.ctx, slowRequestTimeout)
+	defer cancelInspection()
 	isInterrupted := ctx.Err() == nil && client.IsErrConnectionFailed(result.err) || d.checkEngineInstance(inspectCtx, t.EngineInstance) != nil
 	state, inspectErr := d.inspectState(inspectCtx, t)
 	// An engine that has refused the start, and has not restarted since, knows whether the container runs.
@@ -84,27 +98,33 @@ func (d *Driver) attemptStart(t *task) (_ startResult, isRepeatable bool) {
 	return result, !result.mayHaveRun && (isInterrupted || errors.Is(result.err, errStartHeld) || inspectErr == nil && state == nil)
 }
 
+func (d *Driver) requestStart(ctx context.Context, t *task) error {
+	_, err := d.getEngine().ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
+	return err
+}
+
 func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
 	d.registerHostTask(t)
-	requestStart := func() error {
-		_, err := d.getEngine().ContainerStart(ctx, t.containerID, client.ContainerStartOptions{})
-		return err
+	if t.command == nil {
+		return d.startWithoutGate(ctx, t)
 	}
-	if t.Attachment == nil {
-		return d.startWithoutGate(requestStart)
-	}
-	return startBehindGate(ctx, d.getGateDirectory(t), t.command, requestStart, func(ctx context.Context, pid int) error {
-		if d.startHold.IsActive() {
+	requestStart := func() error { return d.requestStart(ctx, t) }
+	return startBehindGate(ctx, d.getGateDirectory(t), *t.command, requestStart, func(ctx context.Context, pid int) error {
+		switch {
+		case d.startHold.IsActive():
 			return errStartHeld
+		case t.Attachment == nil:
+			return nil
 		}
 		return d.router.ConnectTask(ctx, t.ID, t.command.routerVersion, pid)
 	})
 }
 
-// startWithoutGate calls requestStart only if the runtime responds, because nothing can withdraw that request.
-func (d *Driver) startWithoutGate(requestStart func() error) startResult {
-	if d.checkRuntime() != nil {
-		return startResult{err: errStartHeld}
+// startWithoutGate requests the start only if the runtime responds, because nothing can withdraw that request. For the
+// same reason the request outlasts ctx, and the result then has pendingStart.
+func (d *Driver) startWithoutGate(ctx context.Context, t *task) startResult {
+	if d.checkRuntime(ctx) != nil || ctx.Err() != nil {
+		return startResult{err: cmp.Or(ctx.Err(), errStartHeld)}
 	}
 	d.ungatedStartCount.Add(1)
 	// The delay lets the agent report the task as started before the managers move the unstarted ones.
@@ -112,57 +132,29 @@ func (d *Driver) startWithoutGate(requestStart func() error) startResult {
 	if d.startHold.IsActive() {
 		return startResult{err: errStartHeld}
 	}
-	return startResult{err: requestStart(), mayHaveRun: true}
-}
-
-// startBehindGate calls requestStart, and connect when the gate in directory runs. It releases the gate only after both
-// have succeeded: until the engine has responded, it has not stored that the container runs.
-func startBehindGate(
-	ctx context.Context, directory string, command gatedCommand, requestStart func() error, connect func(ctx context.Context, pid int) error,
-) (result startResult) {
-	unreleasedPath := filepath.Join(directory, unreleasedFileName)
-	if err := errors.Join(gate.Install(directory), os.WriteFile(unreleasedPath, nil, 0o600)); err != nil {
-		return startResult{err: err}
-	}
-	listener, err := gate.Listen(directory)
-	if err != nil {
-		return startResult{err: err}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	started, released := make(chan struct{}), make(chan error, 1)
+	var err error
+	ended := make(chan struct{})
 	go func() {
-		released <- listener.Release(ctx, command.name, command.searchPath, func(pid int) error {
-			if err := connect(ctx, pid); err != nil {
-				return err
-			}
-			select {
-			case <-started:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			err := os.Remove(unreleasedPath)
-			result.pid, result.mayHaveRun = pid, err == nil
-			return err
-		})
+		defer close(ended)
+		err = d.requestStart(d.ctx, t)
 	}()
-	if err := requestStart(); err != nil {
-		cancel()
-		<-released //nolint:errcheck // It is the cancellation, or a consequence of err.
-		return startResult{err: err}
+	select {
+	case <-ended:
+	case <-ctx.Done():
 	}
-	close(started)
-	defer time.AfterFunc(gateTimeout, cancel).Stop()
-	err = <-released
-	// Without a timeout, an error of the released gate means that it could not execute the command, or has exited.
-	return startResult{err: err, pid: result.pid, mayHaveRun: result.mayHaveRun && (err == nil || ctx.Err() != nil)}
+	// Close follows a cancellation, and the engine may abort a start whose connection is closed.
+	select {
+	case <-ended:
+		return startResult{err: err, mayHaveRun: true}
+	case <-time.After(slowRequestTimeout):
+		return startResult{err: ctx.Err(), mayHaveRun: true, pendingStart: ended}
+	}
 }
 
-// isBehindGate reports whether an earlier driver began the start of t, and did not let its command run.
-func (d *Driver) isBehindGate(t *task) bool {
-	if t.Attachment == nil || d.router == nil {
-		return false
+// waitForStartResponse returns when no start request for t is pending. Until then, a container that does not run may
+// still start.
+func (t *task) waitForStartResponse() {
+	if t.pendingStart != nil {
+		<-t.pendingStart
 	}
-	_, err := os.Stat(filepath.Join(d.getGateDirectory(t), unreleasedFileName))
-	return err == nil
 }

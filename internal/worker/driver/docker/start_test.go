@@ -166,3 +166,33 @@ func TestBlockedContainerDoesNotBlockTheAdoptionOfOthers(t *testing.T) {
 	close(unblocked)
 	e.waitUntil("the completed start", func() bool { return e.getStatus(2).Healthy })
 }
+
+func TestUngatedStartThatOutlastsItsTimeoutIsNoFailure(t *testing.T) {
+	t.Parallel()
+	e, unblocked := newFakeEngine(t), make(chan struct{})
+	request, cancelled := createTask(1), make(chan struct{})
+	request.Cancelled = cancelled
+	// The cancellation ends the same context as the timeout does.
+	e.interceptRequests("/start", func(*http.Request) {
+		close(cancelled)
+		<-unblocked
+	})
+	c := e.launchTask(request)
+	status := e.getStatus(1)
+	close(unblocked)
+	require.Equal(t, driver.Status{Started: true}, status)
+	e.waitUntil("the completed start", func() bool { return e.getStatus(1).Healthy })
+	e.configure(func() { e.exitContainer(c, 0) })
+	require.Zero(t, e.waitForExit(1).ExitCode)
+}
+
+func TestLostResponseToAnUngatedStartIsNoFailure(t *testing.T) {
+	e := newFakeEngine(t)
+	c := e.prepareTask(createTask(1))
+	e.interceptRequests("/start", func(*http.Request) {
+		e.configure(func() { c.state = container.State{Status: container.StateExited} })
+		panic(http.ErrAbortHandler)
+	})
+	e.recordStatus(e.Start(createTask(1)))
+	require.Equal(t, "exit status 0", e.waitForExit(1).Message)
+}

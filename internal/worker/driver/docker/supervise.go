@@ -23,7 +23,10 @@ type task struct {
 	// removed is closed when the removal of the container has ended.
 	removed chan struct{}
 	output  outputCursor
-	command gatedCommand
+	// command is nil unless this driver has prepared the container with a gate.
+	command *gatedCommand
+	// pendingStart is that of the task's startResult.
+	pendingStart <-chan struct{}
 	// pid is that of the container's main process, or 0 if the agent has not seen it. waitForExit owns it.
 	pid int
 	// isDisconnected is set by disconnectIfExited. Only waitForExit writes it.
@@ -89,6 +92,10 @@ func (d *Driver) markRunning(t *task) {
 func (d *Driver) releaseTask(t *task) {
 	d.removeFiles(t)
 	d.releaseNetwork(t)
+	// While the container of an interrupted start exists, the next driver needs the proof that its command has not run.
+	if t.status.Exited || t.containerID == "" {
+		d.removeGate(t)
+	}
 	t.cancel()
 }
 
@@ -114,6 +121,7 @@ func (d *Driver) stopTask(t *task, failure string) {
 	}
 	t.isStopping, t.failure, t.status.Failing = true, failure, failure != ""
 	d.runInBackground(func() {
+		t.waitForStartResponse()
 		d.sendSignal(t, t.StopSignal)
 		if wait.Sleep(t.ctx, t.StopGracePeriod) == nil {
 			d.sendSignal(t, "SIGKILL")
@@ -188,6 +196,7 @@ func (d *Driver) removeTask(t *task) {
 		if d.ctx.Err() == nil {
 			d.removeFailure(t)
 			d.removeMarkers(t)
+			d.removeGate(t)
 		}
 		if t.Attachment != nil && t.Attachment.IsOfEngine {
 			d.removeLevel2Bridge(d.ctx)

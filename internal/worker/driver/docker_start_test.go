@@ -1,0 +1,81 @@
+package driver_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/driver/docker"
+)
+
+// interceptEngine reopens the driver behind a proxy of the shared engine, which passes each request to handle.
+func (f *fixture) interceptEngine(handle func(engine http.Handler, response http.ResponseWriter, request *http.Request)) {
+	engine := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "engine"})
+	engine.FlushInterval = -1
+	engine.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return shared.engine.Dialer()(ctx)
+	}}
+	server := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { handle(engine, response, request) })}
+	socketPath := filepath.Join(f.secretsDirectory, "socket")
+	go server.Serve(lo.Must(net.Listen("unix", socketPath))) //nolint:errcheck // It ends with the server.
+	openDirectly := f.openDriver
+	f.t.Cleanup(func() {
+		f.closeDriver()
+		require.NoError(f.t, server.Close())
+		f.openDriver = openDirectly
+		f.restartAgent()
+	})
+	f.openDriver = func() driver.Driver {
+		return lo.Must(docker.Open(f.t.Context(), docker.Config{Directory: f.directory, Host: "unix://" + socketPath, SecretsDirectory: f.secretsDirectory}))
+	}
+	f.restartAgent()
+}
+
+func TestDockerInterruptedStartOnTheHostNetworkRunsNoCommand(t *testing.T) {
+	for name, isCancelled := range map[string]bool{"the response is lost": false, "the agent stops": true} {
+		t.Run(name, func(t *testing.T) {
+			f, cancelled, outputDirectory := newParallelDockerFixture(t), make(chan struct{}), t.TempDir()
+			var hasRecovered atomic.Bool
+			f.interceptEngine(func(engine http.Handler, response http.ResponseWriter, request *http.Request) {
+				switch {
+				case !hasRecovered.Load() && strings.HasSuffix(request.URL.Path, "/start"):
+					if engine.ServeHTTP(httptest.NewRecorder(), request); isCancelled {
+						close(cancelled)
+						<-request.Context().Done()
+					}
+					panic(http.ErrAbortHandler)
+				case !hasRecovered.Load() && request.Method == http.MethodDelete:
+					panic(http.ErrAbortHandler)
+				}
+				engine.ServeHTTP(response, request)
+			})
+			spec := f.createSpec("write=/output/file")
+			spec.Container = &api.ContainerSpec{
+				HostNetwork: true, Mounts: []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: outputDirectory, Target: "/output"}},
+			}
+			task := createTask(1, spec)
+			task.Cancelled = cancelled
+			require.NoError(t, f.Prepare(t.Context(), task))
+			require.Equal(t, driver.Status{TaskID: 1}, f.Start(task))
+			require.Empty(t, f.restartAgent(), "records of an agent that finds the container")
+			require.NoFileExists(t, filepath.Join(outputDirectory, "file"))
+
+			hasRecovered.Store(true)
+			f.launchTask(1, spec)
+			f.expectExit(1, 0, "")
+			require.FileExists(t, filepath.Join(outputDirectory, "file"))
+		})
+	}
+}
