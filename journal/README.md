@@ -257,7 +257,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-19-blocked-mount](task-19-blocked-mount.md): a blocked mount blocked the whole worker.
 - [task-20-read-only-disk](task-20-read-only-disk.md): a worker with a read-only disk attracted tasks.
 - [task-22-health-after-agent-restart](task-22-health-after-agent-restart.md): a restarted agent forgot that a task was healthy.
-- [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed.
+- [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed (partly fixed).
 - [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): A pinned task loses its reservation in the restart delay.
 - [task-25-worker-without-lease](task-25-worker-without-lease.md): a worker without a lease gets tasks while a manager is down (open).
 - [task-26-false-causes](task-26-false-causes.md): the task history named a false cause (partly fixed).
@@ -282,7 +282,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-45-sharing-service-never-returns](task-45-sharing-service-never-returns.md): a service that shares a volume does not return (open).
 - [task-46-backup-draws-database-to-full-worker](task-46-backup-draws-database-to-full-worker.md): a backup draws its database to a full worker (open).
 - [task-47-rollback-of-completed-move-cannot-pull](task-47-rollback-of-completed-move-cannot-pull.md): a rollback to another registry cannot pull (open).
-- [task-48-pending-host-start-runs-twice](task-48-pending-host-start-runs-twice.md): a start that times out runs twice (open).
+- [task-48-pending-host-start-runs-twice](task-48-pending-host-start-runs-twice.md): a start that times out runs twice.
+- [task-49-sigterm-during-a-start](task-49-sigterm-during-a-start.md): SIGTERM did not end the agent during a pending start.
+- [task-50-cause-of-a-failed-start](task-50-cause-of-a-failed-start.md): a restarted agent forgot why a start had failed.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
