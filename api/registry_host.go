@@ -2,6 +2,10 @@ package api
 
 import "strings"
 
+// RegistrySecretSuffix follows a service's name in that of the secret of --with-registry-auth. Each version of that secret holds
+// the credentials of one registry.
+const RegistrySecretSuffix = "-registry-auth"
+
 // GetRegistryHost returns the registry of the task's image. The state machine depends on its results.
 func (x *TaskSpec) GetRegistryHost() string {
 	host, _, hasPath := strings.Cut(x.GetImage(), "/")

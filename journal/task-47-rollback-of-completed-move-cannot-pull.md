@@ -1,4 +1,4 @@
-# TASK-47: a rollback to another registry cannot pull (open)
+# TASK-47: a rollback to another registry cannot pull
 
 Found by an independent tester of recent fixes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,13 @@ Found by an independent tester of recent fixes (a model), in 2 of 2 runs.
 
 **Effect.** Workers without the image cannot pull it.
 
-**Cause,** by reading. Without a fallback, a rollback keeps the current spec's secret versions, whatever the target's registry.
+**Cause.** Without a fallback, a rollback kept the current spec's secret versions, whatever the target's registry. The earlier version had also been
+deleted, because nothing used it.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** From feature level 4, the newest version of `SERVICE-registry-auth` for each registry of the kept revisions counts as used. A rollback to another
+registry, and a restored fallback, select it if it is still stored. A version belongs to the registry of the first revision that has it. A secret of
+`--registry-secret` is left alone: it can hold several registries, and an earlier version would undo the rotation of a password.
 
-**Test.** `TestKnownIssues` expects `access/rollback-of-completed-move-cannot-pull.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestRollbackToAnotherRegistryRestoresItsNewestCredentials`, `TestRollbackSelectsNoCredentialsThatLevel3HasDeleted`.
+
+**Cost.** The credentials of an earlier registry stay stored, encrypted, until its last revision is dropped or the secret is removed.

@@ -80,7 +80,8 @@ func (s *State) applyAdmittedOperation(request *request, operation *api.Operatio
 	}
 	produced, _, _ := s.Fleet().GetServiceValues(target)
 	if operation.GetDeployService() != nil {
-		s.orchestrator.RestoreFallback(previous, s.getSecrets().resolveSecret, func(fallback *api.ServiceSpec) bool {
+		secrets := s.getSecrets()
+		s.orchestrator.RestoreFallback(previous, secrets.resolveSecret, secrets.listRegistryCredentials(target), func(fallback *api.ServiceSpec) bool {
 			// A fallback counts against the quotas, and must not get the deploy rejected.
 			return admission.checkGrant(fallback) == nil && (!s.isBounded(request.signer) || !store.ExceedsFootprint(fallback.Task, produced.Task))
 		})

@@ -64,7 +64,8 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 				if err := s.checkLevel2RollbackGrant(r.command.ID, rollback); err != nil {
 					return err
 				}
-				version, err := s.orchestrator.RollbackService(r.command.ID, rollback, s.getSecrets().resolveSecret)
+				secrets := s.getSecrets()
+				version, err := s.orchestrator.RollbackService(r.command.ID, rollback, secrets.resolveSecret, secrets.listRegistryCredentials(rollback.GetName())...)
 				r.revisionCost += s.orchestrator.GetRevisionCost(rollback.GetName())
 				return r.recordVersion(version, err)
 			},

@@ -48,6 +48,12 @@ func (c secretController) resolveSecret(name string) (version uint64, digest []b
 	return newest.GetVersion(), newest.GetDigest(), found
 }
 
+// listRegistryCredentials returns the stored versions of a service's own registry secret.
+func (c secretController) listRegistryCredentials(serviceName string) []*statepb.SecretVersion {
+	stored, _ := c.secrets.Get(serviceName + api.RegistrySecretSuffix)
+	return stored.GetVersions()
+}
+
 // GetSecretForWorker returns the ciphertext of a secret and the share that is sealed to one manager of the current
 // set, if the worker's assignment holds a task that uses that version.
 func (s *State) GetSecretForWorker(workerIndex uint32, name string, version uint64, managerIndex int) (*api.SecretPayload, []byte, error) {

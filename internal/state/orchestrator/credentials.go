@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // setSecretVersion returns a copy of current whose references to the secret name have the given version.
@@ -56,4 +57,22 @@ func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, ver
 		o.work.scheduleService(s, cause)
 	}
 	return cost
+}
+
+// preferTargetCredentials returns the resolver for a rollback to target, given one that selects the versions in preferred. If target
+// is in another registry, it selects the credentials that s had for that registry, provided that they are among storedCredentials.
+func (o *Orchestrator) preferTargetCredentials(
+	s *store.Service, preferred, target *api.ServiceSpec, storedCredentials []*statepb.SecretVersion, secrets SecretResolver,
+) SecretResolver {
+	host := target.GetTask().GetRegistryHost()
+	if o.store.IsBelowLevel4() || host == preferred.GetTask().GetRegistryHost() {
+		return secrets
+	}
+	credentials := s.FindRegistryCredentials(host)
+	if !slices.ContainsFunc(storedCredentials, func(stored *statepb.SecretVersion) bool {
+		return stored.Version == credentials.GetVersion() && bytes.Equal(stored.Digest, credentials.GetDigest())
+	}) {
+		return secrets
+	}
+	return preferSecretsOf(&api.ServiceSpec{Task: &api.TaskSpec{Secrets: []*api.SecretReference{credentials}}}, secrets)
 }

@@ -7,26 +7,31 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // RollbackService makes an earlier spec the current one, as a new revision, and returns the spec version.
-func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *api.RollbackService, secrets SecretResolver) (version uint64, err error) {
+// storedCredentials are the versions of the service's own registry secret.
+func (o *Orchestrator) RollbackService(
+	commandID certificate.Hash, operation *api.RollbackService, secrets SecretResolver, storedCredentials ...*statepb.SecretVersion,
+) (version uint64, err error) {
 	s, err := o.store.FindServiceByName(operation.GetName())
 	if err != nil {
 		return 0, err
 	}
-	number := operation.GetRevision()
+	number, preferred := operation.GetRevision(), cmp.Or(s.Config.Fallback.GetSpec(), s.Config.Spec)
 	if o.store.IsLevel1() {
 		number = cmp.Or(number, s.Config.Number-1)
 	} else {
 		// A rollback also undoes a secret update that failed.
-		secrets = preferSecretsOf(cmp.Or(s.Config.Fallback.GetSpec(), s.Config.Spec), secrets)
+		secrets = preferSecretsOf(preferred, secrets)
 	}
 	target, err := s.FindRollbackTarget(number)
 	if err != nil {
 		return 0, err
 	}
 	next := target.GetSpec().CloneVT()
+	secrets = o.preferTargetCredentials(s, preferred, next, storedCredentials, secrets)
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
 	}
@@ -44,7 +49,9 @@ func (o *Orchestrator) RollbackService(commandID certificate.Hash, operation *ap
 // RestoreFallback follows a deploy that has replaced the spec previous. An update that completes without any task drops its
 // fallback, which would hold ports and secrets for good. If the deploy has begun an update that rolls back by itself and lacks a
 // fallback, that gets the newest revision that succeeded, provided that it can still run and isAllowed accepts it.
-func (o *Orchestrator) RestoreFallback(previous *api.ServiceSpec, secrets SecretResolver, isAllowed func(target *api.ServiceSpec) bool) {
+func (o *Orchestrator) RestoreFallback(
+	previous *api.ServiceSpec, secrets SecretResolver, storedCredentials []*statepb.SecretVersion, isAllowed func(target *api.ServiceSpec) bool,
+) {
 	s := o.store.LookUpService(previous.GetName())
 	if s == nil || s.Config.Fallback != nil || o.store.IsBelowLevel4() || s.Replicas == 0 && !s.IsGlobal() {
 		return
@@ -58,7 +65,8 @@ func (o *Orchestrator) RestoreFallback(previous *api.ServiceSpec, secrets Secret
 		return
 	}
 	target = target.CloneVT()
-	if cmp.Or(resolveSecrets(target.Spec, preferSecretsOf(previous, secrets)), o.store.CheckPortsAndNames(s, target.Spec)) != nil || !isAllowed(target.Spec) {
+	secrets = o.preferTargetCredentials(s, previous, target.Spec, storedCredentials, preferSecretsOf(previous, secrets))
+	if cmp.Or(resolveSecrets(target.Spec, secrets), o.store.CheckPortsAndNames(s, target.Spec)) != nil || !isAllowed(target.Spec) {
 		return
 	}
 	s = o.store.EditService(s.GetIndex())

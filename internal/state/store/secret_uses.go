@@ -39,8 +39,8 @@ func (st *Store) IterateSecretConsumers(name string) func(yield func(*Service) b
 	}
 }
 
-// IsSecretVersionUsed reports whether a current spec, the target of an automatic rollback or an assigned task
-// needs this version of the secret.
+// IsSecretVersionUsed reports whether a current spec, the target of an automatic rollback, a rollback to another
+// registry or an assigned task needs this version of the secret.
 func (st *Store) IsSecretVersionUsed(name string, version uint64) bool {
 	prefix := makeSecretKey(name, version)
 	for key, referenceCount := range st.SecretUses.Ascend(prefix) {
@@ -51,7 +51,7 @@ func (st *Store) IsSecretVersionUsed(name string, version uint64) bool {
 			return true
 		}
 	}
-	return false
+	return st.isNeededForRollback(name, version)
 }
 
 // findSecretUser returns the service in a key of SecretUses.

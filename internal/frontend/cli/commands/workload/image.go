@@ -41,7 +41,7 @@ func addImageFlags(command *cobra.Command) *imageOptions {
 	flagvalue.NewChoice(map[string]images.Policy{"always": images.ResolveAlways, "changed": images.ResolveChanged, "never": images.ResolveNever}).
 		Bind(flags, "resolve-image", "when to ask the registry for an image's digest (default always)", func(policy images.Policy) { options.pinner.Policy = policy })
 	flags.BoolVar(&options.withRegistryAuth, "with-registry-auth", false,
-		"store your Docker credentials for the image's registry in the secret SERVICE"+registrySecretSuffix+", with which workers pull")
+		"store your Docker credentials for the image's registry in the secret SERVICE"+api.RegistrySecretSuffix+", with which workers pull")
 	flagvalue.Type[string]{Name: "name", Parse: func(name string) (string, error) { return name, nil }}.
 		Bind(flags, "registry-secret", "secret that holds a Docker config.json, with which workers pull; empty for none", func(name string) { options.registrySecret = &name })
 	command.MarkFlagsMutuallyExclusive("no-resolve-image", "resolve-image")
@@ -68,7 +68,7 @@ func applyImageOptions(
 			return nil, fmt.Errorf("--with-registry-auth: %w", err)
 		}
 		if credentials != nil {
-			secretName = new(spec.Name + registrySecretSuffix)
+			secretName = new(spec.Name + api.RegistrySecretSuffix)
 			written = &compose.Secret{Name: *secretName, Value: credentials}
 		}
 	}

@@ -13,12 +13,8 @@ import (
 	"github.com/quorate/quorate/internal/frontend/compose"
 )
 
-const (
-	// registrySecretSuffix follows a service's name in that of the secret of --with-registry-auth.
-	registrySecretSuffix = "-registry-auth"
-	// owningServiceLabel distinguishes that secret from one that an operator has created under the same name.
-	owningServiceLabel = "quorate.service"
-)
+// owningServiceLabel distinguishes the secret of --with-registry-auth from one that an operator has created under the same name.
+const owningServiceLabel = "quorate.service"
 
 // sealRegistrySecret returns the write of the credentials of spec, and its precondition. Both are nil if credentials is.
 func sealRegistrySecret(
@@ -72,10 +68,10 @@ func newRegistrySecretConflict(secretName, reason string) error {
 func removeRegistrySecrets(ctx context.Context, conn *app.Connection, serviceNames []string) {
 	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
 	if err != nil {
-		output.PrintLine(conn.Stderr, "Warning: any secret SERVICE%s remains: %v", registrySecretSuffix, err)
+		output.PrintLine(conn.Stderr, "Warning: any secret SERVICE%s remains: %v", api.RegistrySecretSuffix, err)
 	}
 	for _, secret := range result.GetSecrets() {
-		serviceName, hasSuffix := strings.CutSuffix(secret.Name, registrySecretSuffix)
+		serviceName, hasSuffix := strings.CutSuffix(secret.Name, api.RegistrySecretSuffix)
 		if !hasSuffix || api.GetLabel(secret.Labels, owningServiceLabel) != serviceName || !slices.Contains(serviceNames, serviceName) {
 			continue
 		}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+)
+
+// FindRegistryCredentials returns the newest version of the service's own registry secret that was written for host, or nil.
+// A version was written for the registry of the first revision that has it. Later revisions may have inherited it.
+func (s *Service) FindRegistryCredentials(host string) (newest *api.SecretReference) {
+	name := s.name + api.RegistrySecretSuffix
+	var seen []*api.SecretReference
+	for _, revision := range s.Config.Revisions {
+		task := revision.GetSpec().GetTask()
+		for _, reference := range task.GetSecrets() {
+			if !reference.GetRegistryCredentials() || reference.GetName() != name || slices.ContainsFunc(seen, reference.EqualVT) {
+				continue
+			}
+			if seen = append(seen, reference); task.GetRegistryHost() == host {
+				newest = reference
+			}
+		}
+	}
+	return newest
+}
+
+// isNeededForRollback reports whether a rollback to another registry would pull with this version of a secret.
+func (st *Store) isNeededForRollback(name string, version uint64) bool {
+	serviceName, hasSuffix := strings.CutSuffix(name, api.RegistrySecretSuffix)
+	if !hasSuffix || st.IsBelowLevel4() {
+		return false
+	}
+	s := st.LookUpService(serviceName)
+	return s != nil && slices.ContainsFunc(s.Config.Revisions, func(revision *api.Revision) bool {
+		return s.FindRegistryCredentials(revision.GetSpec().GetTask().GetRegistryHost()).GetVersion() == version
+	})
+}
