@@ -281,7 +281,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-44-advised-mount-removal-is-rejected](task-44-advised-mount-removal-is-rejected.md): the managers rejected the mount removal that the command line advised.
 - [task-45-sharing-service-never-returns](task-45-sharing-service-never-returns.md): a service that shares a volume does not return (open).
 - [task-46-backup-draws-database-to-full-worker](task-46-backup-draws-database-to-full-worker.md): a backup draws its database to a full worker (open).
-- [task-47-rollback-of-completed-move-cannot-pull](task-47-rollback-of-completed-move-cannot-pull.md): a rollback to another registry cannot pull (open).
+- [task-47-rollback-of-completed-move-cannot-pull](task-47-rollback-of-completed-move-cannot-pull.md): a rollback to another registry cannot pull.
 - [task-48-pending-host-start-runs-twice](task-48-pending-host-start-runs-twice.md): a start that times out runs twice.
 - [task-49-sigterm-during-a-start](task-49-sigterm-during-a-start.md): SIGTERM did not end the agent during a pending start.
 - [task-50-cause-of-a-failed-start](task-50-cause-of-a-failed-start.md): a restarted agent forgot why a start had failed.
