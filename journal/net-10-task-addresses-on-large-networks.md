@@ -1,4 +1,4 @@
-# NET-10: task names and addresses fail on a large network (open)
+# NET-10: task names and addresses fail on a large network
 
 Found by an independent tester of the service networks (a model).
 
@@ -8,6 +8,15 @@ Found by an independent tester of the service networks (a model).
 
 **Cause.** The worker derives task names, PTR records and permitted addresses only from the names to which it has subscribed.
 
-**Not fixed yet.** No fix was attempted.
+**Rejected designs.** Sending whole large networks makes every change reach every worker on them. Keys for task names and addresses in the directory add two writes
+for each network to every change of a task, and need a feature level.
 
-**Test.** `TestKnownIssues` expects `networks/large-network-drops-task-addresses.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Fix.** A worker already queries `task-ID` or an address under `in-addr.arpa` as a name. The manager now adds the proof of the service or host name that has the task.
+The worker verifies it, and follows that name instead. The router records the destinations of dropped packets, and the agent queries those in the same way.
+
+**Tests.** `TestProofOfATaskOwnerHasTheTask`, `TestOnlyACurrentProofWithTheTaskReplacesItsSubscription` and
+`TestPacketToAnUnknownTaskOfALargeNetworkSubscribesToItsOwner`.
+
+**Cost and limits.** As with other names there, the first use needs a quorum. A first query took up to 0.5 s. A first connection by address took 1.2 s, because its
+first packet is lost. The absence of a task has no proof, so a faulty manager, or one of release 0.3.0, hides it until the next poll. A worker on a large network runs `nft`
+once more every 0.4 s.

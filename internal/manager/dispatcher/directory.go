@@ -82,15 +82,41 @@ func listOutdatedQueries(worker *workerStream, committed *statestore.Committed, 
 	}
 	root, _ := committed.State.Fleet().GetDirectory()
 	networks := committed.State.Fleet().ListWorkerNetworks(worker.index)
+	outdated = listMissingTaskOwners(worker, committed, request, networks)
 	for _, requested := range request.Queries {
-		selection := directory.Selection{Scope: requested.Scope, Name: requested.Name}
-		query := directory.Query{Selection: selection, WorkerKey: worker.stream.PeerKey()}
+		query := convertQuery(worker, requested)
 		isVisible := !query.IsNetwork() || networks[query.Scope]
 		if isVisible && !bytes.Equal(requested.Digest, query.ComputeDigest(query.FindContent(root))) {
 			outdated = append(outdated, outdatedQuery{query, requested.BaseHeight})
 		}
 	}
 	return outdated
+}
+
+// listMissingTaskOwners returns the owners of the tasks that request names on networks, except those that it queries itself.
+// Their proofs must come first, or the worker would take a task for nonexistent.
+func listMissingTaskOwners(
+	worker *workerStream, committed *statestore.Committed, request *workerpb.DirectoryRequest, networks map[string]bool,
+) (missing []outdatedQuery) {
+	owners := map[directory.Selection]directory.Query{}
+	for _, requested := range request.Queries {
+		if request.AcceptsTaskOwners && networks[requested.Scope] {
+			if owner, found := committed.State.Fleet().FindTaskOwner(convertQuery(worker, requested)); found {
+				owners[owner.Selection] = owner
+			}
+		}
+	}
+	for _, requested := range request.Queries {
+		delete(owners, convertQuery(worker, requested).Selection)
+	}
+	for _, owner := range owners {
+		missing = append(missing, outdatedQuery{Query: owner})
+	}
+	return missing
+}
+
+func convertQuery(worker *workerStream, requested *workerpb.DirectoryQuery) directory.Query {
+	return directory.Query{Selection: directory.Selection{Scope: requested.Scope, Name: requested.Name}, WorkerKey: worker.stream.PeerKey()}
 }
 
 // buildDirectoryUpdate returns nil if the worker's copies are current.

@@ -21,6 +21,22 @@ func (st *Store) GetSubnet(workerIndex uint32) uint32 {
 	return directory.GetSubnet(st.Network.GetAddressRange(), workerIndex, st.subnetOffset)
 }
 
+// FindTaskByAddress returns the task with address, or nil.
+func (st *Store) FindTaskByAddress(address uint32) *Task {
+	for _, addressRange := range append(directory.ListAddressRanges(st.Network), nil) {
+		index, found := directory.FindWorkerIndex(addressRange, address, st.subnetOffset)
+		if !found || index >= MaxWorkers || st.Workers.Get(index) == nil {
+			continue
+		}
+		for _, t := range st.Workers.Get(index).Tasks {
+			if t.Address == address {
+				return t
+			}
+		}
+	}
+	return nil
+}
+
 // NeedsAddress reports whether a task of taskSpec takes an address of its worker's subnet.
 func NeedsAddress(taskSpec *api.TaskSpec) bool {
 	return taskSpec.IsContainer() && !taskSpec.GetContainer().GetHostNetwork()

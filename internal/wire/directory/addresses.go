@@ -39,6 +39,12 @@ func GetSubnet(addressRange *api.AddressRange, workerIndex, level2Offset uint32)
 	return addressRange.Address + serviceRangeSize + workerIndex*SubnetSize
 }
 
+// FindWorkerIndex reverses GetSubnet for any address of a subnet in addressRange.
+func FindWorkerIndex(addressRange *api.AddressRange, address, level2Offset uint32) (workerIndex uint32, found bool) {
+	workerIndex = (address - GetSubnet(addressRange, 0, level2Offset)) / SubnetSize % level2SubnetCount
+	return workerIndex, GetSubnet(addressRange, workerIndex, level2Offset) == address-address%SubnetSize
+}
+
 // GetServiceRange returns the part of addressRange that holds virtual addresses.
 func GetServiceRange(addressRange *api.AddressRange) (address, prefixLength uint32) {
 	if addressRange == nil {

@@ -257,10 +257,12 @@ func (x *DirectoryRoute) GetIsDown() bool {
 
 // DirectoryRequest asks for the selections that differ from the worker's copies. If none does, it gets no response.
 type DirectoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Queries       []*DirectoryQuery      `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Queries []*DirectoryQuery      `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	// If set, a query for task-ID or for an address under in-addr.arpa also gets the proof of a name that has that task.
+	AcceptsTaskOwners bool `protobuf:"varint,2,opt,name=accepts_task_owners,json=acceptsTaskOwners,proto3" json:"accepts_task_owners,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DirectoryRequest) Reset() {
@@ -298,6 +300,13 @@ func (x *DirectoryRequest) GetQueries() []*DirectoryQuery {
 		return x.Queries
 	}
 	return nil
+}
+
+func (x *DirectoryRequest) GetAcceptsTaskOwners() bool {
+	if x != nil {
+		return x.AcceptsTaskOwners
+	}
+	return false
 }
 
 // DirectoryQuery names a selection of the directory, and describes the worker's copy of it.
@@ -529,9 +538,10 @@ const file_internal_wire_workerpb_directory_proto_rawDesc = "" +
 	"key_prefix\x18\x03 \x01(\fR\tkeyPrefix\x12'\n" +
 	"\x0fprevious_subnet\x18\x04 \x01(\aR\x0epreviousSubnet\x120\n" +
 	"\x06tunnel\x18\x05 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x12\x17\n" +
-	"\ais_down\x18\x06 \x01(\bR\x06isDown\"H\n" +
+	"\ais_down\x18\x06 \x01(\bR\x06isDown\"x\n" +
 	"\x10DirectoryRequest\x124\n" +
-	"\aqueries\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryQueryR\aqueries\"s\n" +
+	"\aqueries\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryQueryR\aqueries\x12.\n" +
+	"\x13accepts_task_owners\x18\x02 \x01(\bR\x11acceptsTaskOwners\"s\n" +
 	"\x0eDirectoryQuery\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

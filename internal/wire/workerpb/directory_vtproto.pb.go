@@ -104,6 +104,7 @@ func (m *DirectoryRequest) CloneVT() *DirectoryRequest {
 		return (*DirectoryRequest)(nil)
 	}
 	r := new(DirectoryRequest)
+	r.AcceptsTaskOwners = m.AcceptsTaskOwners
 	if rhs := m.Queries; rhs != nil {
 		tmpContainer := make([]*DirectoryQuery, len(rhs))
 		for k, v := range rhs {
@@ -339,6 +340,9 @@ func (this *DirectoryRequest) EqualVT(that *DirectoryRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.AcceptsTaskOwners != that.AcceptsTaskOwners {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -697,6 +701,16 @@ func (m *DirectoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsTaskOwners {
+		i--
+		if m.AcceptsTaskOwners {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Queries) > 0 {
 		for iNdEx := len(m.Queries) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Queries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -991,6 +1005,9 @@ func (m *DirectoryRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptsTaskOwners {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1635,6 +1652,26 @@ func (m *DirectoryRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTaskOwners", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsTaskOwners = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -90,7 +90,7 @@ const (
 // CreateRequest returns the request for all changes, with its queries in random order. Beyond the limits it holds a
 // random part of the largest tenants' queries: a fixed rotation could send the same part to the faulty manager each time.
 func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
-	request, byteCount := &workerpb.DirectoryRequest{}, 0
+	request, byteCount := &workerpb.DirectoryRequest{AcceptsTaskOwners: true}, 0
 	for _, selection := range OrderFairly(lo.Keys(m.subscriptions), mutable.Shuffle) {
 		held := m.subscriptions[selection]
 		query := &workerpb.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
@@ -130,9 +130,13 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 	if m.newest.IsBefore(position) {
 		m.newest = position
 	}
+	taskNames := NewTaskNames(lo.Keys(m.subscriptions))
 	for _, proof := range update.Proofs {
 		query := directory.Query{Selection: directory.Selection{Scope: proof.Scope, Name: proof.Name}, WorkerKey: m.workerKey}
 		held := m.subscriptions[query.Selection]
+		if held == nil && m.adoptTaskOwner(taskNames, query, rootHash, proof.Nodes, position) {
+			hasChanged = true
+		}
 		if held == nil || position.IsBefore(held.position) || position == held.position && held.root != nil {
 			continue
 		}

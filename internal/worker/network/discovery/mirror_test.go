@@ -24,11 +24,17 @@ func createUpdate(epoch *linktest.Epoch, height uint64, name string, baseHeight 
 	var root *directory.Node
 	root = root.Set(selections[0].Scope, nil, root.Set(name, []byte{}, nil))
 	root.Seal(1)
+	update := certifyDirectory(epoch, height, root, signers...)
+	update.Proofs = []*workerpb.DirectoryProof{{Scope: selections[0].Scope, Nodes: directory.Query{Selection: selections[0]}.Prove(root, baseHeight)}}
+	return update
+}
+
+// certifyDirectory returns an update without proofs.
+func certifyDirectory(epoch *linktest.Epoch, height uint64, root *directory.Node, signers ...int) *workerpb.DirectoryUpdate {
 	hash := root.GetHash()
 	tree := certificate.NewMerkleTree([][]byte{{}, directory.EncodeRootLeaf(hash)})
 	return &workerpb.DirectoryUpdate{
 		Certificate: epoch.Certify(certificate.Checkpoint{Height: height, AssignmentsRoot: tree.Root()}, signers...), Root: hash[:], Path: tree.Prove(1),
-		Proofs: []*workerpb.DirectoryProof{{Scope: selections[0].Scope, Nodes: directory.Query{Selection: selections[0]}.Prove(root, baseHeight)}},
 	}
 }
 

@@ -212,9 +212,18 @@ func (t *Table) Check(ctx context.Context) bool {
 var errChanged = errors.New("the table has been changed")
 
 // ListSet returns how nft prints a set, whose elements may have been added by packets.
-func (t *Table) ListSet(ctx context.Context, set string) (listing string, _ error) {
+func (t *Table) ListSet(ctx context.Context, set string) (string, error) {
+	return t.listObject(ctx, object{"set", set})
+}
+
+// ListMap is ListSet for a map.
+func (t *Table) ListMap(ctx context.Context, name string) (string, error) {
+	return t.listObject(ctx, object{"map", name})
+}
+
+func (t *Table) listObject(ctx context.Context, listed object) (listing string, _ error) {
 	err := t.namespace.Run(func() (err error) {
-		listing, err = RunProgram(ctx, "", "nft", "list", "set", "ip", t.name, set)
+		listing, err = RunProgram(ctx, "", "nft", "list", listed.kind, "ip", t.name, listed.name)
 		return err
 	})
 	return listing, err

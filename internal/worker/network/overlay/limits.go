@@ -59,6 +59,8 @@ const (
 	maxRequestedNames = 1024
 	// spareRequestCount is the number of further names that tasks can request between two polls.
 	spareRequestCount = 256
+	// maxAddressRequests bounds the requests for unknown destinations that one check adds.
+	maxAddressRequests = 64
 	// maxConcurrentRepairs bounds the tasks whose interface is being replaced.
 	maxConcurrentRepairs = 16
 

@@ -186,6 +186,9 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()
 	err := r.path.update(ctx, pending, isCheck)
+	if isCheck && err == nil && r.path.requestUnknownDestinations(ctx) {
+		r.selectionsChanged.Notify()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isWritten = err == nil

@@ -71,7 +71,7 @@ func (r *Router) ListSelections() []directory.Selection {
 		}
 	}
 	requests := r.site.getResolver()
-	used, unused := lo.FilterReject(requests.ListRequests(), func(name directory.Selection, _ int) bool { return isUsed[name.Scope] })
+	used, unused := lo.FilterReject(replaceTaskRequests(requests, view), func(name directory.Selection, _ int) bool { return isUsed[name.Scope] })
 	selected, expired := selectRequests(used, view)
 	for _, name := range append(unused, expired...) {
 		requests.RemoveRequest(name)

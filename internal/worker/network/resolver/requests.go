@@ -36,6 +36,12 @@ func (d Directory) AddRequest(name directory.Selection) (time.Time, error) {
 	)
 }
 
+// HasRequest reports whether name has been requested.
+func (d Directory) HasRequest(name directory.Selection) bool {
+	_, err := os.Stat(d.getRequestPath(name))
+	return err == nil
+}
+
 // ListRequests returns the requested names, newest first.
 func (d Directory) ListRequests() []directory.Selection {
 	// The directory does not exist before the first request.
