@@ -294,7 +294,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-7-new-task-misses-service](net-7-new-task-misses-service.md): a new task could not resolve a service of its own deploy.
 - [net-8-upstream-outage](net-8-upstream-outage.md): an outage of the upstream DNS server made service names fail.
 - [net-9-stored-endpoints](net-9-stored-endpoints.md): the disk decided which endpoints a worker used.
-- [net-10-task-addresses-on-large-networks](net-10-task-addresses-on-large-networks.md): task names and addresses fail on a large network (open).
+- [net-10-task-addresses-on-large-networks](net-10-task-addresses-on-large-networks.md): task names and addresses fail on a large network.
 - [net-11-resolved-names-leak](net-11-resolved-names-leak.md): resolved names leak until no name of a large network resolves.
 - [net-12-copied-tunnel-key](net-12-copied-tunnel-key.md): a copied tunnel key gives a ready worker without a tunnel.
 - [net-13-vxlan-after-flush](net-13-vxlan-after-flush.md): any host could inject VXLAN packets after a flush of the ruleset.

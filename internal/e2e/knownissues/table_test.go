@@ -68,7 +68,6 @@ var knownIssues = []knownIssue{
 	{id: "NET-31", test: "internal/worker/network/overlay/known_issues_test.go:TestNewTaskReachesAWorkerThatKnowsOnlyThePreviousRange"},
 	{id: "NET-28", test: "internal/worker/network/overlay/known_issues_test.go:TestStoppingTaskCanRespondToAnAcceptedDatagram"},
 	{id: "NET-3", test: "internal/worker/network/overlay/known_issues_test.go:TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL"},
-	{id: "NET-10", scripts: []script{{path: "networks/large-network-drops-task-addresses.sh"}}},
 	{id: "TOOL-17", scripts: []script{{path: "operations/salvage-with-lagging-survivor.py", isExtended: true}}},
 	{id: "TOOL-11", test: "internal/replica/metrics_evidence_test.go:TestManagerStaysProvenFaultyAfterAnotherIsReplacedInPlace"},
 	{id: "TASK-25", scripts: []script{{path: "operations/worker-gets-unstartable-tasks.py", dependsOnTiming: true}}},
