@@ -83,25 +83,17 @@ func TestStoppingTaskCanRespondToAnAcceptedDatagram(t *testing.T) {
 	knownissue.ExpectFailure(t, "NET-28", err)
 }
 
-func TestWorkerAcceptsThePeersTransportAfterAChangeIsUndone(t *testing.T) {
-	// undoChange returns the peer of a worker that has seen the setting WireGuard for duration.
-	undoChange := func(duration time.Duration) *peer {
-		route := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{}}
-		peers, p := &peerSet{own: route}, &peer{route: route}
-		setTunnel := func(kind api.TunnelKind, age time.Duration) {
-			peers.settings = &api.NetworkSettings{Tunnel: kind}
-			peers.refreshTransport(p, time.Unix(0, 0).Add(-age))
-		}
-		setTunnel(api.TunnelKind_TUNNEL_KIND_VXLAN, time.Hour)
-		setTunnel(api.TunnelKind_TUNNEL_KIND_WIREGUARD, duration)
-		setTunnel(api.TunnelKind_TUNNEL_KIND_WIREGUARD, 0)
-		setTunnel(api.TunnelKind_TUNNEL_KIND_VXLAN, 0)
-		return p
-	}
-	atSender, atReceiver := undoChange(transportSwitchDelay), undoChange(transportSwitchDelay-checkInterval)
+func TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped(t *testing.T) {
+	route, changedAt := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{}, IsDown: true}, time.Unix(0, 0)
+	peers, p := &peerSet{own: route, settings: &api.NetworkSettings{Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD}}, &peer{route: route}
+	peers.refreshTransport(p, changedAt.Add(-time.Hour))
+	atStoppedAgent := p.transportState
+	peers.settings.Tunnel = api.TunnelKind_TUNNEL_KIND_VXLAN
+	peers.refreshTransport(p, changedAt)
+	peers.refreshTransport(p, changedAt.Add(transportSwitchDelay))
 	var violation error
-	if !atReceiver.uses(atSender.sendTransport) {
-		violation = errors.New("the receiver has dropped the transport that the sender uses")
+	if !atStoppedAgent.uses(p.sendTransport) {
+		violation = errors.New("the sender uses a transport that the receiver lacks")
 	}
 	knownissue.ExpectFailure(t, "NET-32", violation)
 }

@@ -50,13 +50,15 @@ func loadListeners(path string) listeners {
 	loaded, now := listeners{}, time.Now()
 	if encoded, err := os.ReadFile(path); err == nil && json.Unmarshal(encoded, &stored) == nil {
 		for _, entry := range stored {
-			// The result has a monotonic reading, and is not in the future.
-			seenAt := now.Add(min(entry.SeenAt.Sub(now), 0))
+			seenAt := restoreTime(entry.SeenAt, now)
 			loaded[listener{entry.Address, entry.Port, entry.Inode}] = listenerState{seenAt, entry.Service, entry.Service != ""}
 		}
 	}
 	return loaded
 }
+
+// restoreTime returns stored with a monotonic reading, and not after now.
+func restoreTime(stored, now time.Time) time.Time { return now.Add(min(stored.Sub(now), 0)) }
 
 func (l listeners) saveFile(path string) {
 	var stored []storedListener

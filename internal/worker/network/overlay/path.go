@@ -89,6 +89,7 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 	}
 	d.peers.refresh(time.Now())
 	if d.peers.hasChanged {
+		d.peers.saveTransports(d.site.getPath(transportsFileName))
 		d.planSubnets()
 	}
 	isCheck = isCheck || !d.isComplete

@@ -3,6 +3,7 @@ package overlay
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"net"
 	"net/netip"
@@ -38,16 +39,9 @@ type peer struct {
 	address         netip.Addr
 	isOnThisMachine bool
 
-	// transport is the one that the directory implies, and previousTransport the one before changedAt. sendTransport
-	// follows transport after transportSwitchDelay, and previousTransport is cleared after transportOverlap.
-	transport, previousTransport, sendTransport transport
-	changedAt                                   time.Time
-
+	transportState
 	probeState
 }
-
-// uses reports whether packets of the peer may arrive on kind.
-func (p *peer) uses(kind transport) bool { return p.transport == kind || p.previousTransport == kind }
 
 func (p *peer) usesVXLAN() bool { return p.uses(vxlanTransport) || p.uses(level2Transport) }
 
@@ -68,6 +62,8 @@ func listSubnets(route *workerpb.DirectoryRoute) (subnets []netip.Prefix) {
 type peerSet struct {
 	site    *site
 	lookups *hostLookups
+	// adoptedTransports is the result of loadTransports, until the first routes are applied.
+	adoptedTransports map[string]transportState
 
 	routesHash certificate.Hash
 	settings   *api.NetworkSettings
@@ -88,7 +84,7 @@ type peerSet struct {
 }
 
 func newPeerSet(s *site) *peerSet {
-	return &peerSet{site: s, lookups: newHostLookups(s.getPath("hosts.json"))}
+	return &peerSet{site: s, lookups: newHostLookups(s.getPath("hosts.json")), adoptedTransports: loadTransports(s.getPath(transportsFileName))}
 }
 
 func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *directory.Node) {
@@ -120,9 +116,11 @@ func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *director
 		if bytes.Equal(route.KeyPrefix, workerKey[:directory.KeyPrefixLength]) {
 			ps.own = route
 		} else if len(prefix) == directory.KeyPrefixLength && route.Subnet != 0 {
-			ps.addPeer(cmp.Or(previousPeers[prefix], &peer{}), route)
+			added := &peer{transportState: ps.adoptedTransports[hex.EncodeToString(route.KeyPrefix)]}
+			ps.addPeer(cmp.Or(previousPeers[prefix], added), route)
 		}
 	}
+	ps.adoptedTransports = nil
 	ownSubnet := ps.own.GetSubnet()
 	slices.SortFunc(
 		ps.ordered,
@@ -214,28 +212,6 @@ func (ps *peerSet) selectTransport(p *peer) transport {
 		return vxlanTransport
 	}
 	return level2Transport
-}
-
-func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
-	before := [...]transport{p.transport, p.previousTransport, p.sendTransport}
-	if selected := ps.selectTransport(p); selected != p.transport {
-		p.transport, p.previousTransport, p.changedAt = selected, p.sendTransport, now
-		// A peer that has only now turned out to be on this machine has never been reached.
-		if p.isOnThisMachine && p.previousTransport == level2Transport {
-			p.previousTransport = noTransport
-		}
-	}
-	age := now.Sub(p.changedAt)
-	if age >= transportOverlap {
-		p.previousTransport = noTransport
-	}
-	if age >= transportSwitchDelay || p.previousTransport == noTransport {
-		p.sendTransport = p.transport
-	}
-	if p.previousTransport != noTransport {
-		ps.refreshAt = now.Add(checkInterval)
-	}
-	ps.hasChanged = ps.hasChanged || before != [...]transport{p.transport, p.previousTransport, p.sendTransport}
 }
 
 // findLinkMTU returns the MTU of the route to the first peer on another machine, or else that of the default route.

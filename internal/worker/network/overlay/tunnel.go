@@ -40,7 +40,9 @@ func (t *tunnels) getLinkName(kind transport) string {
 // listUsedTransports returns the transports that need a device.
 func (ps *peerSet) listUsedTransports() (isUsed [transportCount]bool) {
 	for _, p := range ps.ordered {
-		isUsed[p.transport], isUsed[p.previousTransport] = true, true
+		for kind := range transportCount {
+			isUsed[kind] = isUsed[kind] || p.uses(kind)
+		}
 	}
 	// A peer addresses a VXLAN device by this worker's route.
 	isUsed[vxlanTransport], isUsed[level2Transport] = isUsed[vxlanTransport] &&

@@ -1,0 +1,94 @@
+package overlay
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"time"
+)
+
+// transportsFileName is the file in the worker's runtime directory that passes unfinished changes of transport to the next agent.
+const transportsFileName = "transports.json"
+
+// transportState holds the transports of a peer.
+type transportState struct {
+	// transport is the one that the directory has implied since changedAt. sendTransport follows it after
+	// transportSwitchDelay.
+	transport, sendTransport transport
+	changedAt                time.Time
+	// replacedAt holds when each earlier transport was replaced, for transportOverlap. The peer may have switched to any of
+	// them, even if this worker has not.
+	replacedAt [transportCount]time.Time
+}
+
+// uses reports whether packets of the peer may arrive on kind.
+func (s *transportState) uses(kind transport) bool {
+	return s.transport == kind || !s.replacedAt[kind].IsZero()
+}
+
+func (s *transportState) isChanging() bool { return s.replacedAt != [transportCount]time.Time{} }
+
+func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
+	before := p.transportState
+	if selected := ps.selectTransport(p); selected != p.transport {
+		// A peer that has only now turned out to be on this machine has never been reached.
+		if p.transport != noTransport && (!p.isOnThisMachine || p.transport != level2Transport) {
+			p.replacedAt[p.transport] = now
+		}
+		p.transport, p.changedAt = selected, now
+	}
+	for kind, replacedAt := range p.replacedAt {
+		if now.Sub(replacedAt) >= transportOverlap {
+			p.replacedAt[kind] = time.Time{}
+		}
+	}
+	if now.Sub(p.changedAt) >= transportSwitchDelay || !p.uses(p.sendTransport) {
+		p.sendTransport = p.transport
+	}
+	if p.isChanging() {
+		ps.refreshAt = now.Add(checkInterval)
+	}
+	ps.hasChanged = ps.hasChanged || before != p.transportState
+}
+
+type storedTransports struct {
+	Current    transport                 `json:"current"`
+	Send       transport                 `json:"send"`
+	ChangedAt  time.Time                 `json:"changed_at"`
+	ReplacedAt [transportCount]time.Time `json:"replaced_at"`
+}
+
+// loadTransports returns the states in the file at path by hexadecimal key prefix, or none if it is unreadable.
+func loadTransports(path string) map[string]transportState {
+	var stored map[string]storedTransports
+	if encoded, err := os.ReadFile(path); err != nil || json.Unmarshal(encoded, &stored) != nil {
+		return nil
+	}
+	loaded, now := map[string]transportState{}, time.Now()
+	for prefix, entry := range stored {
+		state := transportState{transport: entry.Current, sendTransport: entry.Send, changedAt: restoreTime(entry.ChangedAt, now)}
+		for kind, replacedAt := range entry.ReplacedAt {
+			if !replacedAt.IsZero() {
+				state.replacedAt[kind] = restoreTime(replacedAt, now)
+			}
+		}
+		isValid := min(entry.Current, entry.Send) >= noTransport && max(entry.Current, entry.Send) < transportCount
+		if isValid && now.Sub(state.changedAt) < transportOverlap {
+			loaded[prefix] = state
+		}
+	}
+	return loaded
+}
+
+func (ps *peerSet) saveTransports(path string) {
+	stored := map[string]storedTransports{}
+	for _, p := range ps.ordered {
+		if p.isChanging() {
+			stored[hex.EncodeToString(p.route.KeyPrefix)] = storedTransports{p.transport, p.sendTransport, p.changedAt, p.replacedAt}
+		}
+	}
+	if encoded, err := json.Marshal(stored); err == nil {
+		// Without the file, the next agent completes the change at once.
+		_ = os.WriteFile(path, encoded, 0o600)
+	}
+}
