@@ -315,7 +315,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-29-first-packet](net-29-first-packet.md): a new task could lose its first packets.
 - [net-30-continued-update](net-30-continued-update.md): a continued update took the names and ports of running tasks away.
 - [net-31-new-range-and-stopped-agent](net-31-new-range-and-stopped-agent.md): tasks in a new address range cannot reach those of a stopped agent (open).
-- [net-32-undone-tunnel-change](net-32-undone-tunnel-change.md): undoing a change of the tunnel interrupts traffic (open).
+- [net-32-undone-tunnel-change](net-32-undone-tunnel-change.md): undoing a change of the tunnel interrupts traffic (partly fixed).
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.

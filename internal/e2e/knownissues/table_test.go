@@ -64,7 +64,7 @@ var knownIssues = []knownIssue{
 	{id: "SEC-7", test: "internal/state/revocation_test.go:TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator"},
 	{id: "SEC-2", test: "internal/worker/driver/docker_masks_test.go:TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers"},
 	{id: "SEC-3", test: "internal/worker/driver/docker/known_issues_test.go:TestPulledImageOfTheContainerdStoreNeedsItsRegistry"},
-	{id: "NET-32", test: "internal/worker/network/overlay/known_issues_test.go:TestWorkerAcceptsThePeersTransportAfterAChangeIsUndone"},
+	{id: "NET-32", test: "internal/worker/network/overlay/known_issues_test.go:TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped"},
 	{id: "NET-31", test: "internal/worker/network/overlay/known_issues_test.go:TestNewTaskReachesAWorkerThatKnowsOnlyThePreviousRange"},
 	{id: "NET-28", test: "internal/worker/network/overlay/known_issues_test.go:TestStoppingTaskCanRespondToAnAcceptedDatagram"},
 	{id: "NET-3", test: "internal/worker/network/overlay/known_issues_test.go:TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL"},
