@@ -51,6 +51,7 @@ type balancers struct {
 	// isDead reports whether the task at address, which has been ready since readyAt, is known to be gone or
 	// unreachable.
 	isDead       func(address netip.Addr, readyAt time.Time) bool
+	isLocalTask  func(address netip.Addr) bool
 	getNetworkID func(network string) int
 
 	byKey  map[balancerKey]*balancer
@@ -63,16 +64,16 @@ type balancers struct {
 	// ingressPorts holds the ports that have targets.
 	ingressPorts map[Port]bool
 	// staleAddresses collects the addresses whose flows must be balanced and filtered again.
-	staleAddresses map[netip.Addr]bool
+	staleAddresses staleAddresses
 }
 
 func newBalancers(elements *entries[nftables.Element]) *balancers {
 	return &balancers{
 		elements: elements, addressRanges: directory.ListAddressRanges(nil),
-		isDead: func(netip.Addr, time.Time) bool { return false },
-		byKey:  map[balancerKey]*balancer{}, byName: map[directory.Selection][]balancerKey{},
+		isDead: func(netip.Addr, time.Time) bool { return false }, isLocalTask: func(netip.Addr) bool { return false },
+		byKey: map[balancerKey]*balancer{}, byName: map[directory.Selection][]balancerKey{},
 		subnets: map[netip.Prefix]map[netip.Addr]*addressState{}, ingressPorts: map[Port]bool{},
-		staleAddresses: map[netip.Addr]bool{}, changedKeys: map[balancerKey]bool{},
+		staleAddresses: staleAddresses{}, changedKeys: map[balancerKey]bool{},
 	}
 }
 
@@ -157,7 +158,9 @@ func (bs *balancers) removeUser(key balancerKey, address netip.Addr) {
 	if len(state.users) > 0 {
 		return
 	}
-	bs.staleAddresses[address] = true
+	if !bs.isLocalTask(address) {
+		bs.staleAddresses.addAddress(address, formerEndpoint)
+	}
 	delete(bs.subnets[subnet], address)
 	if len(bs.subnets[subnet]) == 0 {
 		delete(bs.subnets, subnet)
@@ -204,7 +207,7 @@ func (bs *balancers) planBalancer(key balancerKey) {
 	targets := listAddresses(selected)
 	for _, address := range b.targets {
 		if !slices.Contains(targets, address) {
-			bs.staleAddresses[address] = true
+			bs.staleAddresses.addAddress(address, formerTarget)
 		}
 	}
 	b.targets = targets

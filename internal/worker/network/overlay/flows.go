@@ -1,8 +1,8 @@
 package overlay
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"net/netip"
 	"sync"
 
@@ -14,6 +14,39 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
+// staleness says why flows of an address are outdated. Each value affects all flows that a lower one does.
+type staleness int
+
+const (
+	// formerTarget affects the flows that a balancer has translated to the address.
+	formerTarget staleness = iota + 1
+	// formerEndpoint affects all flows of an address on another worker.
+	formerEndpoint
+	// formerTask is for a local task that has exited, and that needs no path for its responses.
+	formerTask
+)
+
+type staleAddresses map[netip.Addr]staleness
+
+func (s staleAddresses) addAddress(address netip.Addr, cause staleness) {
+	s[address] = max(s[address], cause)
+}
+
+func isBalanced(flow *netlink.ConntrackFlow) bool {
+	return flow.Mark != hostPortFlow && !flow.Forward.DstIP.Equal(flow.Reverse.SrcIP)
+}
+
+func (s staleAddresses) isOutdated(flow *netlink.ConntrackFlow) bool {
+	client, server := s[convertIP(flow.Forward.SrcIP)], s[convertIP(flow.Reverse.SrcIP)]
+	return max(client, server) > formerTarget || (server == formerTarget && isBalanced(flow))
+}
+
+// mayGetResponses takes an outdated flow.
+func (s staleAddresses) mayGetResponses(flow *netlink.ConntrackFlow) bool {
+	return flow.Forward.Protocol == unix.IPPROTO_UDP && isBalanced(flow) &&
+		s[convertIP(flow.Forward.SrcIP)] <= formerTarget && s[convertIP(flow.Reverse.SrcIP)] != formerTask
+}
+
 // flowCleaner deletes the tracked flows whose translation is outdated. A UDP flow, or a TCP connection that is still
 // being opened, would keep its destination for as long as the client sends. It works in the background and in batches,
 // because the kernel can only list all flows.
@@ -22,23 +55,25 @@ type flowCleaner struct {
 	requested wait.Signal
 
 	mutex     sync.Mutex
-	addresses map[netip.Addr]bool
+	addresses staleAddresses
 	// servedPorts is nil unless the host's flows must be checked.
 	servedPorts map[Port]bool
 }
 
 func newFlowCleaner(s *site) *flowCleaner {
-	return &flowCleaner{site: s, requested: wait.NewSignal(), addresses: map[netip.Addr]bool{}}
+	return &flowCleaner{site: s, requested: wait.NewSignal(), addresses: staleAddresses{}}
 }
 
-// removeAddresses deletes the router's flows from and to addresses.
-func (c *flowCleaner) removeAddresses(addresses map[netip.Addr]bool) {
+// removeAddresses deletes the router's outdated flows from and to addresses.
+func (c *flowCleaner) removeAddresses(addresses staleAddresses) {
 	if len(addresses) == 0 {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.Copy(c.addresses, addresses)
+	for address, cause := range addresses {
+		c.addresses.addAddress(address, cause)
+	}
 	c.requested.Notify()
 }
 
@@ -60,15 +95,13 @@ func (c *flowCleaner) run(ctx context.Context) {
 func (c *flowCleaner) deleteRequestedFlows() {
 	c.mutex.Lock()
 	addresses, servedPorts := c.addresses, c.servedPorts
-	c.addresses, c.servedPorts = map[netip.Addr]bool{}, nil
+	c.addresses, c.servedPorts = staleAddresses{}, nil
 	c.mutex.Unlock()
 	if len(addresses) > 0 {
-		c.deleteFlows(c.site.router, func(flow *netlink.ConntrackFlow) bool {
-			return addresses[convertIP(flow.Reverse.SrcIP)] || addresses[convertIP(flow.Forward.SrcIP)]
-		})
+		c.deleteFlows(c.site.router, addresses.isOutdated, addresses.mayGetResponses)
 	}
 	if servedPorts != nil {
-		c.deleteFlows(c.site.host, c.selectHostFlows(servedPorts))
+		c.deleteFlows(c.site.host, c.selectHostFlows(servedPorts), nil)
 	}
 }
 
@@ -85,21 +118,43 @@ func (c *flowCleaner) selectHostFlows(servedPorts map[Port]bool) flowFilter {
 	}
 }
 
-func (c *flowCleaner) deleteFlows(n namespace.Namespace, isOutdated flowFilter) {
+// deleteFlows keeps the translation of the responses for the flows that mayGetResponses, unless nil, selects.
+func (c *flowCleaner) deleteFlows(n namespace.Namespace, isOutdated, mayGetResponses flowFilter) {
 	err := n.Run(func() error {
-		_, err := acceptPartialDump(netlink.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, isOutdated))
-		return err
+		deletion := &flowDeletion{isOutdated: isOutdated, mayGetResponses: mayGetResponses}
+		_, err := acceptPartialDump(netlink.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, deletion))
+		deletion.restoreResponses()
+		return cmp.Or(err, deletion.err)
 	})
 	if err != nil {
 		c.site.Logger.Warn("cannot delete the flows of removed endpoints", "error", err)
 	}
 }
 
-// flowFilter implements netlink.CustomConntrackFilter. It never selects an open TCP connection.
 type flowFilter func(*netlink.ConntrackFlow) bool
 
-func (isOutdated flowFilter) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
+// flowDeletion implements netlink.CustomConntrackFilter. It never selects an open TCP connection.
+type flowDeletion struct {
+	isOutdated, mayGetResponses flowFilter
+	// deleted is the last selected flow, while it awaits addResponseFlow. err is the first error of that function.
+	deleted *netlink.ConntrackFlow
+	err     error
+}
+
+func (d *flowDeletion) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
+	// The library deletes a selected flow before it matches the next.
+	d.restoreResponses()
 	tcp, isTCP := flow.ProtoInfo.(*netlink.ProtoInfoTCP)
 	isOpening := isTCP && tcp.State == nl.TCP_CONNTRACK_SYN_SENT
-	return (flow.Forward.Protocol != unix.IPPROTO_TCP || isOpening) && isOutdated(flow)
+	isSelected := (flow.Forward.Protocol != unix.IPPROTO_TCP || isOpening) && d.isOutdated(flow)
+	if isSelected && d.mayGetResponses != nil && d.mayGetResponses(flow) {
+		d.deleted = flow
+	}
+	return isSelected
+}
+
+func (d *flowDeletion) restoreResponses() {
+	if d.deleted != nil {
+		d.err, d.deleted = cmp.Or(d.err, addResponseFlow(d.deleted)), nil
+	}
 }

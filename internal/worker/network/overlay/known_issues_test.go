@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -47,40 +46,6 @@ func TestNewTaskReachesAWorkerThatKnowsOnlyThePreviousRange(t *testing.T) {
 		}
 		return connection.Close()
 	}))
-}
-
-func TestStoppingTaskCanRespondToAnAcceptedDatagram(t *testing.T) {
-	dockertest.RequireIsolation(t)
-	endpoint := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 9)}
-	router := openRouters(t, setService(nil, "red", 1, endpoint))[0]
-	var server net.PacketConn
-	require.NoError(t, dockertest.RunInNetworkNamespace(startTask(t, router, uint64(endpoint.Address), endpoint.Address, "red"), func() (err error) {
-		server, err = net.ListenPacket("udp4", ":80")
-		return err
-	}))
-	defer server.Close()
-	var client net.Conn
-	require.NoError(t, dockertest.RunInNetworkNamespace(startTask(t, router, 1, getTaskAddress(0, 2), "red"), func() (err error) {
-		client, err = net.Dial("udp4", "10.64.0.1:80")
-		return err
-	}))
-	defer client.Close()
-	payload := []byte{0}
-	lo.Must(client.Write(payload))
-	require.NoError(t, server.SetDeadline(time.Now().Add(time.Minute)))
-	_, sender := lo.Must2(server.ReadFrom(payload))
-
-	successor := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 10)}
-	startTask(t, router, uint64(successor.Address), successor.Address, "red")
-	endpoint.IsFallback, endpoint.IsLeaving = true, true
-	router.ApplyView(getWorkerKey(0), setService(router.view, "red", 1, endpoint, successor))
-	require.NoError(t, router.update(t.Context(), false))
-	router.path.flows.deleteRequestedFlows()
-
-	lo.Must(server.WriteTo(payload, sender))
-	require.NoError(t, client.SetDeadline(time.Now().Add(2*time.Second)))
-	_, err := client.Read(payload)
-	knownissue.ExpectFailure(t, "NET-28", err)
 }
 
 func TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped(t *testing.T) {

@@ -62,6 +62,7 @@ func newDataPath(s *site) *dataPath {
 	}
 	d.uplink, d.planner = newUplink(s, d.flows), newPlanner(d.table.SetElement, d.records.SetRecord)
 	d.planner.balancers.isDead = d.isDead
+	d.planner.balancers.isLocalTask = func(address netip.Addr) bool { return d.report.contains(address) }
 	d.table.SetNamespace(s.router)
 	addTTLChains(d.table)
 	return d

@@ -99,7 +99,7 @@ func (p *planner) setTasks(changes map[uint64]*localTask) {
 	}
 	for taskID, task := range changes {
 		if previous := p.tasks[taskID]; previous != nil && task == nil {
-			p.balancers.staleAddresses[previous.Address] = true
+			p.balancers.staleAddresses.addAddress(previous.Address, formerTask)
 		}
 		if task == nil {
 			delete(p.tasks, taskID)

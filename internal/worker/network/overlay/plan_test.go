@@ -71,6 +71,9 @@ func setService(
 	var tasks, services *directory.Node
 	port := &api.Port{Target: 80, Ingress: uint32(10000 + serviceID)}
 	for _, e := range endpoints {
+		if len(e.IngressPorts) > 0 {
+			port.Protocol = e.IngressPorts[0].Protocol
+		}
 		e.IngressPorts = []*api.Port{port}
 		tasks = tasks.Set(directory.EncodeID(uint64(e.Address)), api.Encode(e), nil)
 	}
