@@ -311,7 +311,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-24-dead-task-keeps-traffic](net-24-dead-task-keeps-traffic.md): the dead tasks of a stopped engine got traffic for 30 s.
 - [net-25-tasks-on-several-networks](net-25-tasks-on-several-networks.md): an update that added a network emptied `tasks.NAME`.
 - [net-27-hold-against-own-task](net-27-hold-against-own-task.md): a task on the host's network holds its port against its successor.
-- [net-28-udp-responses](net-28-udp-responses.md): an update loses the responses to accepted UDP requests (open).
+- [net-28-udp-responses](net-28-udp-responses.md): an update loses the responses to accepted UDP requests.
 - [net-29-first-packet](net-29-first-packet.md): a new task could lose its first packets.
 - [net-30-continued-update](net-30-continued-update.md): a continued update took the names and ports of running tasks away.
 - [net-31-new-range-and-stopped-agent](net-31-new-range-and-stopped-agent.md): tasks in a new address range cannot reach those of a stopped agent (open).
