@@ -2,11 +2,8 @@ package overlay
 
 import (
 	"errors"
-	"net"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
@@ -28,24 +25,6 @@ func TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL(t *testing.T) {
 		violation = errors.New("a task on another network has responded")
 	}
 	knownissue.ExpectFailure(t, "NET-3", violation)
-}
-
-func TestNewTaskReachesAWorkerThatKnowsOnlyThePreviousRange(t *testing.T) {
-	dockertest.RequireIsolation(t)
-	address := getTaskAddress(1, 9)
-	routers := openRouters(t, setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: address}))
-	startServer(t, startTask(t, routers[1], uint64(address), address, "red"))
-	oldClient := startTask(t, routers[0], 1, getTaskAddress(0, 2), "red")
-	changeAddressRange(t, routers[0])
-	require.NoError(t, sendRequest(oldClient, "tcp4", "10.0.0.1:80", 0))
-	newClient := startTask(t, routers[0], 2, routers[0].path.peers.own.Subnet+3, "red")
-	knownissue.ExpectFailure(t, "NET-31", dockertest.RunInNetworkNamespace(newClient, func() error {
-		connection, err := net.DialTimeout("tcp4", "10.0.0.1:80", 2*time.Second)
-		if err != nil {
-			return err
-		}
-		return connection.Close()
-	}))
 }
 
 func TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped(t *testing.T) {

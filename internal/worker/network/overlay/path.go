@@ -142,6 +142,9 @@ func (d *dataPath) planSubnets() {
 		elements[nftables.Element{Set: "subnets", Key: subnet.Addr().String()}] = ""
 		if gateway, found := d.peers.findPreviousGateway(subnet); found {
 			elements[nftables.Element{Set: "previous_gateways", Key: subnet.Addr().String()}] = gateway.String()
+			if d.peers.bySubnet[subnet].mayLackCurrentRange() {
+				elements[nftables.Element{Set: "unconfirmed_subnets", Key: subnet.Addr().String()}] = ""
+			}
 		}
 	}
 	addVXLANSenders(elements, d.peers)

@@ -39,11 +39,19 @@ type peer struct {
 	address         netip.Addr
 	isOnThisMachine bool
 
+	// confirmedSubnet is the last value of subnets[0] from which the peer has responded to a probe.
+	confirmedSubnet netip.Prefix
+
 	transportState
 	probeState
 }
 
 func (p *peer) usesVXLAN() bool { return p.uses(vxlanTransport) || p.uses(level2Transport) }
+
+// mayLackCurrentRange reports whether the peer has yet to show that it knows of the last change of the address range.
+func (p *peer) mayLackCurrentRange() bool {
+	return len(p.subnets) > 1 && p.confirmedSubnet != p.subnets[0]
+}
 
 // getNextHop returns the address that stands for the peer's VXLAN device.
 func (p *peer) getNextHop() netip.Addr { return p.subnets[0].Addr() }

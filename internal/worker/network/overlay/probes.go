@@ -109,6 +109,10 @@ func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.A
 		return
 	}
 	p.missedCount, p.hasResponded = 0, true
+	if getSubnet(sender) == p.subnets[0] {
+		peers.hasChanged = peers.hasChanged || p.mayLackCurrentRange()
+		p.confirmedSubnet = p.subnets[0]
+	}
 	sentAt := pr.startedAt.Add(time.Duration(binary.BigEndian.Uint64(payload)))
 	if sentAt.After(p.reportedAt) && sentAt.Before(time.Now()) {
 		p.report, p.reportedAt = append(p.report[:0], payload[resolver.ProbeBytes:]...), sentAt
@@ -135,13 +139,18 @@ func selectProbedPeers(
 	// With many ingress ports, every worker has endpoints on every other one.
 	var listing string
 	var err error
-	if len(used) > maxIdleProbedPeers {
+	if len(used) > maxIdleProbedPeers || slices.ContainsFunc(peers.ordered, (*peer).mayLackCurrentRange) {
 		listing, err = listActive()
 	}
 	isActive := map[*peer]bool{}
 	for _, text := range addressPattern.FindAllString(listing, -1) {
 		address, _ := netip.ParseAddr(text)
 		isActive[peers.bySubnet[getSubnet(address)]] = true
+	}
+	for p := range isActive {
+		if p != nil && p.mayLackCurrentRange() {
+			selected[p] = true
+		}
 	}
 	for _, p := range used {
 		if len(used) <= maxIdleProbedPeers || isActive[p] || p.isUnreachable {

@@ -74,6 +74,9 @@ func listNumbers(first, count int) (numbers []int) {
 	return numbers
 }
 
+// GetSubnetAddress returns the first address of the worker's current subnet.
+func (r routerRules) GetSubnetAddress() netip.Addr { return getSubnet(r.Gateway).Addr() }
+
 // ListTargetCounts returns the possible numbers of targets of a balancer.
 func (routerRules) ListTargetCounts() []int { return listNumbers(1, directory.MaxSelectedEndpoints) }
 
