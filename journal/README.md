@@ -314,7 +314,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-28-udp-responses](net-28-udp-responses.md): an update loses the responses to accepted UDP requests.
 - [net-29-first-packet](net-29-first-packet.md): a new task could lose its first packets.
 - [net-30-continued-update](net-30-continued-update.md): a continued update took the names and ports of running tasks away.
-- [net-31-new-range-and-stopped-agent](net-31-new-range-and-stopped-agent.md): tasks in a new address range cannot reach those of a stopped agent (open).
+- [net-31-new-range-and-stopped-agent](net-31-new-range-and-stopped-agent.md): tasks in a new address range cannot reach those of a stopped agent.
 - [net-32-undone-tunnel-change](net-32-undone-tunnel-change.md): undoing a change of the tunnel interrupts traffic (partly fixed).
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
