@@ -8,8 +8,13 @@ Found by an independent tester of the service networks (a model).
 
 **Cause.** A worker becomes impaired only if at least two peers are silent.
 
-**Not fixed yet.** Two workers cannot tell whose firewall is at fault: a blocked output of one looks like a blocked input of the other. Three designs were rejected
-before implementation. Impairing both leaves no worker for tasks with networks. Impairing the one that receives nothing does the same if both directions are blocked. A
+**Not fixed yet.** Two workers cannot tell whose firewall is at fault: a blocked output of one looks like a blocked input of the other. Three designs were rejected.
+Impairing both leaves no worker for tasks with networks. Impairing the one that receives nothing does the same if both directions are blocked. A
 tie-break can pick the healthy worker, which then restarts no task with a local volume. Both workers name the unreachable peer in `node ls`.
+
+**Failed attempt.** The tie-break was built: of two workers, the one with the higher subnet became impaired. The script below passed. With the other worker's port blocked,
+the healthy worker became impaired, and a killed task that was constrained to it stayed pending. Without the change, that task restarted and served its local client. A
+firewall between the two gives both workers the same observations whichever of them it belongs to, so no rule on the workers can pick the right one. A fix needs a third
+party that uses the tunnel, or an impairment that the scheduler treats as a preference.
 
 **Test.** `TestKnownIssues` expects `networks/blocked-tunnel-stays-ready.sh` in `internal/e2e/knownissues/testdata` to fail.

@@ -29,4 +29,10 @@ task. A worker checks its connections to its own tasks too. Task IDs are not reu
 - The tag is not secret. A deployer who creates millions of tasks, or 46,000 for UDP, can get a matching one while a worker is outdated.
 - A worker of release 0.3.0 writes no tag, and its packets pass as before, unless their TTL is in the range of the tags.
 
+**Failed attempt.** A build put 9 bits of the tag into the identification of fragmented datagrams too, and kept its low 7 bits. That refused the datagram of the test below.
+But with 1% packet loss, the receiver assembled 243 of 40,000 datagrams of 5,000 bytes from the fragments of different ones. Without the change it assembled none wrongly,
+although it delivered only 16,076. Only the 16-bit UDP checksum stops such a datagram, so plain use would get corrupt data. The change was dropped.
+
+No receiver can check a packet of release 0.3.0: the packet is the same whether its sender has the current endpoint or an outdated one.
+
 **Still open.** `TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL` shows the remainder, and is expected to fail.
