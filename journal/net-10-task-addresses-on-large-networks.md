@@ -14,7 +14,7 @@ for each network to every change of a task, and need a feature level.
 **Fix.** A worker already queries `task-ID` or an address under `in-addr.arpa` as a name. The manager now adds the proof of the service or host name that has the task.
 The worker verifies it, and follows that name instead. The router records the destinations of dropped packets, and the agent queries those in the same way.
 
-**Tests.** `TestProofOfATaskOwnerHasTheTask`, `TestOnlyACurrentProofWithTheTaskReplacesItsSubscription` and
+**Tests.** `TestProofOfATaskOwnerHasTheTask`, `TestTaskOwnerGoesOnlyToAWorkerThatNeedsIt`, `TestOnlyACurrentProofWithTheTaskReplacesItsSubscription` and
 `TestPacketToAnUnknownTaskOfALargeNetworkSubscribesToItsOwner`.
 
 **Cost and limits.** As with other names there, the first use needs a quorum. A first query took up to 0.5 s. A first connection by address took 1.2 s, because its

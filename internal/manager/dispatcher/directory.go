@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/wire/directory"
@@ -82,9 +83,10 @@ func listOutdatedQueries(worker *workerStream, committed *statestore.Committed, 
 	}
 	root, _ := committed.State.Fleet().GetDirectory()
 	networks := committed.State.Fleet().ListWorkerNetworks(worker.index)
-	outdated = listMissingTaskOwners(worker, committed, request, networks)
+	workerKey := worker.stream.PeerKey()
+	outdated = listMissingTaskOwners(workerKey, request, networks, committed.State.Fleet().FindTaskOwner)
 	for _, requested := range request.Queries {
-		query := convertQuery(worker, requested)
+		query := convertQuery(workerKey, requested)
 		isVisible := !query.IsNetwork() || networks[query.Scope]
 		if isVisible && !bytes.Equal(requested.Digest, query.ComputeDigest(query.FindContent(root))) {
 			outdated = append(outdated, outdatedQuery{query, requested.BaseHeight})
@@ -96,18 +98,19 @@ func listOutdatedQueries(worker *workerStream, committed *statestore.Committed, 
 // listMissingTaskOwners returns the owners of the tasks that request names on networks, except those that it queries itself.
 // Their proofs must come first, or the worker would take a task for nonexistent.
 func listMissingTaskOwners(
-	worker *workerStream, committed *statestore.Committed, request *workerpb.DirectoryRequest, networks map[string]bool,
+	workerKey certificate.PublicKey, request *workerpb.DirectoryRequest, networks map[string]bool,
+	findOwner func(directory.Query) (directory.Query, bool),
 ) (missing []outdatedQuery) {
 	owners := map[directory.Selection]directory.Query{}
 	for _, requested := range request.Queries {
 		if request.AcceptsTaskOwners && networks[requested.Scope] {
-			if owner, found := committed.State.Fleet().FindTaskOwner(convertQuery(worker, requested)); found {
+			if owner, found := findOwner(convertQuery(workerKey, requested)); found {
 				owners[owner.Selection] = owner
 			}
 		}
 	}
 	for _, requested := range request.Queries {
-		delete(owners, convertQuery(worker, requested).Selection)
+		delete(owners, convertQuery(workerKey, requested).Selection)
 	}
 	for _, owner := range owners {
 		missing = append(missing, outdatedQuery{Query: owner})
@@ -115,8 +118,8 @@ func listMissingTaskOwners(
 	return missing
 }
 
-func convertQuery(worker *workerStream, requested *workerpb.DirectoryQuery) directory.Query {
-	return directory.Query{Selection: directory.Selection{Scope: requested.Scope, Name: requested.Name}, WorkerKey: worker.stream.PeerKey()}
+func convertQuery(workerKey certificate.PublicKey, requested *workerpb.DirectoryQuery) directory.Query {
+	return directory.Query{Selection: directory.Selection{Scope: requested.Scope, Name: requested.Name}, WorkerKey: workerKey}
 }
 
 // buildDirectoryUpdate returns nil if the worker's copies are current.
