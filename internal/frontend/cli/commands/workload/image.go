@@ -72,12 +72,18 @@ func applyImageOptions(
 			written = &compose.Secret{Name: *secretName, Value: credentials}
 		}
 	}
+	if secretName == nil {
+		return nil, nil
+	}
 	isNamed := func(reference *api.SecretReference) bool {
 		return reference.RegistryCredentials && reference.Name == *secretName
 	}
-	if secretName == nil || written == nil && slices.ContainsFunc(task.Secrets, isNamed) {
-		// Another position or version of the reference would change the task spec.
-		return nil, nil
+	if index := slices.IndexFunc(task.Secrets, isNamed); index >= 0 {
+		// Another index of the reference would replace the tasks.
+		if written != nil {
+			task.Secrets[index] = &api.SecretReference{Name: *secretName, RegistryCredentials: true}
+		}
+		return written, nil
 	}
 	task.Secrets = slices.DeleteFunc(task.Secrets, (*api.SecretReference).GetRegistryCredentials)
 	if *secretName != "" {
@@ -149,14 +155,19 @@ func applyImageOptionsToStack(
 	for index, spec := range stack.Services {
 		if spec.Task.SelectsContainers(currentSpecs[spec.Name].GetTask(), current.Cluster.GetFleet().GetContainerWorkers()) {
 			// As in Swarm, a service keeps its credentials through deploys that name none.
-			for _, reference := range currentSpecs[spec.Name].GetTask().GetSecrets() {
+			currentSecrets := currentSpecs[spec.Name].GetTask().GetSecrets()
+			for secretIndex, reference := range currentSecrets {
 				if reference.RegistryCredentials {
 					inherited := &api.SecretReference{Name: reference.Name, RegistryCredentials: true}
 					if current.Cluster.GetFeatureLevel() >= 4 {
 						// After a rollback, this is not the newest version.
 						inherited.Version = reference.Version
 					}
-					spec.Task.Secrets = append(spec.Task.Secrets, inherited)
+					if len(spec.Task.Secrets) != len(currentSecrets)-1 {
+						// The tasks are replaced anyway, and a client of 0.3.0 expects the reference at the end.
+						secretIndex = len(spec.Task.Secrets)
+					}
+					spec.Task.Secrets = slices.Insert(spec.Task.Secrets, secretIndex, inherited)
 				}
 			}
 			group.Go(func() (err error) {
