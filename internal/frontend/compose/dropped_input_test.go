@@ -48,6 +48,16 @@ func TestResetTagsApplyHoweverTheyAreWritten(t *testing.T) {
 	}
 }
 
+func TestResetRemovesAKeyFromAList(t *testing.T) {
+	const template = "services: {a: {image: a, labels: [%[1]sb=2], deploy: {labels: [%[1]sb=2]}, sysctls: [%[2]snet.core.somaxconn=2], extra_hosts: [%[3]s'b:10.0.0.2']}}"
+	expected, err := loadBesideFiles(t, fmt.Sprintf(template, "", "", ""))
+	require.NoError(t, err)
+	actual, err := loadBesideFiles(t, fmt.Sprintf(template, "a=1, ", "net.ipv4.ip_forward=1, ", "'a:10.0.0.1', "),
+		"x-a: &a {a: !reset null}\nservices: {a: {labels: *a, deploy: {labels: *a}, sysctls: {net.ipv4.ip_forward: !reset null}, extra_hosts: *a}}")
+	require.NoError(t, err)
+	require.True(t, actual.Services[0].EqualVT(expected.Services[0]), "%v", actual.Services[0])
+}
+
 func TestResetOfEnvironmentOrEnvFileAgreesWithDockerCompose(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "first.env"), []byte("FIRST=1"), 0o600))

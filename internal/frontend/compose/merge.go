@@ -17,11 +17,7 @@ import (
 // The declarations in replacedSections are replaced as a whole.
 func removeReplacedValues(earlier, later mapping, resetPaths [][]string, replacedSections []string) {
 	for _, path := range resetPaths {
-		parent := earlier
-		for _, key := range path[:len(path)-1] {
-			parent = getMapping(parent, key)
-		}
-		delete(parent, path[len(path)-1])
+		deletePath(earlier, path)
 		if len(path) == 4 && path[0] == "services" && path[2] == "environment" {
 			// The removal of one variable also holds for its value in an env_file.
 			delete(getMapping(getMapping(getMapping(earlier, "services"), path[1]), "env_file"), path[3])
@@ -37,6 +33,25 @@ func removeReplacedValues(earlier, later mapping, resetPaths [][]string, replace
 		if service := getMapping(earlierServices, name); service != nil {
 			removeReplacedServiceValues(service, getMapping(laterServices, name))
 		}
+	}
+}
+
+// deletePath removes the value at path below parent. Its last key may be that of an entry in a list of KEY=VALUE.
+func deletePath(parent mapping, path []string) {
+	entries, isList := parent[path[0]].([]any)
+	switch {
+	case len(path) == 1:
+		delete(parent, path[0])
+	case len(path) == 2 && isList:
+		parent[path[0]] = slices.DeleteFunc(entries, func(entry any) bool {
+			key, _, _ := strings.Cut(fmt.Sprint(entry), "=")
+			if path[0] == "extra_hosts" {
+				key, _, _ = strings.Cut(key, ":")
+			}
+			return key == path[1]
+		})
+	default:
+		deletePath(getMapping(parent, path[0]), path[1:])
 	}
 }
 
