@@ -10,3 +10,7 @@ the new service.
 **Test.** `TestTaskOfARemovedServiceShowsAsStoppingAfterItsNameIsReused`.
 
 **Cost.** One more read for each such worker.
+
+**A second case.** An independent tester of the clients (a model) scaled the service to 0 before its removal. The first fix had selected only tasks whose
+end reason was the removal. Now every stopped task from before the service's creation is checked, and so is each in `task history`.
+The test is `TestTaskThatStoppedBeforeTheRemovalOfItsServiceShowsAsStopping`.

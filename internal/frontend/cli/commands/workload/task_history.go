@@ -78,6 +78,9 @@ func NewTaskCommand(a *app.App) *cobra.Command {
 		} else if len(result.Tasks) == 0 {
 			output.PrintLine(a.Stderr, "Warning: no task in the retained history matches")
 		}
+		if err := readStatesOfRemovedTasks(ctx, conn, result.Tasks); err != nil {
+			return err
+		}
 		return printer.PrintItems(result.Tasks)
 	})
 	return app.NewGroup("task", "Explain what happened to tasks", command)

@@ -154,7 +154,11 @@ func listTasksWithHistory(
 	defer timer.Stop()
 	historyErr := historyRead.Wait()
 	if historyErr == nil && query.Service != "" {
-		historyErr = readStatesOfRemovedTasks(historyCtx, conn, past.GetTasks())
+		// current has the stopping tasks of the service that has the name now.
+		earlierTasks := slices.DeleteFunc(slices.Clone(past.GetTasks()), func(task *api.TaskInfo) bool {
+			return len(current.Services) == 1 && task.UpdatedAtMs > current.Services[0].CreatedAtMs
+		})
+		historyErr = readStatesOfRemovedTasks(historyCtx, conn, earlierTasks)
 	}
 	// Feature level 1 has no task history, and rejects the query as invalid.
 	if historyErr != nil && client.GetResultCode(historyErr) != api.ResultCode_RESULT_CODE_INVALID {
@@ -163,12 +167,12 @@ func listTasksWithHistory(
 	return mergePastTasks(current.Tasks, past.GetTasks()), nil
 }
 
-// readStatesOfRemovedTasks corrects the states of the tasks in past that are still stopping after the removal of their service.
-// A query by name finds only a new service of that name, so it reads the tasks of their workers.
+// readStatesOfRemovedTasks corrects the states of the tasks in past that are still stopping. After the removal of their service,
+// a query by name finds only a new service of that name, so it reads the tasks of their workers.
 func readStatesOfRemovedTasks(ctx context.Context, conn *app.Connection, past []*api.TaskInfo) error {
 	tasksByWorker := map[string]map[uint64]*api.TaskInfo{}
 	for _, task := range past {
-		if task.GetEnd().GetReason() == api.EndReason_END_REASON_SERVICE_REMOVED {
+		if task.State == api.TaskState_TASK_STATE_SHUTDOWN {
 			if tasksByWorker[task.Worker] == nil {
 				tasksByWorker[task.Worker] = map[uint64]*api.TaskInfo{}
 			}
