@@ -1,4 +1,4 @@
-# TASK-7: workers that had long returned were evicted after an outage
+# TASK-7: workers that had long returned were evicted after an outage (partly fixed)
 
 Found by an independent tester of known leads (a model). Up to 11 workers that had run again for 20 s were evicted in the first four blocks after an
 outage of two managers.
@@ -7,9 +7,20 @@ outage of two managers.
 later jump of the clock.
 
 **Fix.** From feature level 4, an eviction is due only once three managers have had a report included after its delay ended. Five seconds without
-reports of three managers also begin the grace period. A block that is proposed with three such reports just before an outage still commits after it,
-but its worker was then down for the whole delay.
+reports of three managers also begin the grace period.
 
-**Test.** `TestTwoManagersAloneAdvanceNoEviction` and `TestTimeWithoutTheReportsOfAQuorumEvictsNoWorker`.
+**Two more causes.** The tester's script still failed, in 6 of 29 outages. A build that logged each block showed why:
+
+- Cluster time is the second-highest clock, so the first report of a restarted manager executed at the time from before the outage. It counted as the
+  third report, and 10 workers were evicted 6 ms before the next report made the clock jump. Now a manager whose clock jumps 5 s ahead of cluster time
+  does not count for the next 5 s of that time. Ignoring every clock that is ahead would stop evictions while another manager is down.
+- One worker was due, and waited for the rate limit, which the clocks of two managers refilled. Now only the reports of three refill it.
+
+**What remains.** In 1 of those 29 outages, two blocks with the reports of all four managers were proposed just before it, and committed after it.
+Their workers had been down for the whole delay. No rule of the state machine can prevent that: some block must evict, an outage can begin between its
+proposal and its commit, and its result cannot depend on when it commits, because another manager may have committed it already. `TestKnownIssues`, with
+`-extended`, runs `operations/eviction-after-outage.py`.
+
+**Test.** `internal/state/report_lag_test.go`, `TestTwoManagersAloneAdvanceNoEviction` and `TestTimeWithoutTheReportsOfAQuorumEvictsNoWorker`.
 
 **Cost.** An eviction can come one report interval later.

@@ -61,7 +61,7 @@ func (w *witnessStore) findRecentReporter(index int) *statepb.Reporter {
 // time.
 func (c witnessController) acceptReports(reports []Report, parentHeight uint64) []Report {
 	var accepted []Report
-	var reporters []*statepb.Reporter
+	var reporters, previousReporters []*statepb.Reporter
 	for _, report := range reports {
 		body := report.Body
 		if report.Signer < 0 || report.Signer >= certificate.ManagerCount || body.GetSequence() <= c.witnesses.getSequence(report.Signer) {
@@ -73,16 +73,20 @@ func (c witnessController) acceptReports(reports []Report, parentHeight uint64) 
 			FeatureLevel: body.FeatureLevel, WorkerConditions: c.copyConditions(body.WorkerConditions),
 			RoundTripsUs: copyRoundTrips(body),
 		}
+		previous, _ := c.witnesses.reporters.Get(uint32(report.Signer))
 		c.witnesses.reporters.Set(uint32(report.Signer), reporter)
-		accepted, reporters = append(accepted, report), append(reporters, reporter)
+		accepted, reporters, previousReporters = append(accepted, report), append(reporters, reporter), append(previousReporters, previous)
 	}
 	if len(accepted) > 0 {
 		c.advanceTime()
 		c.lowerRoundTrips()
 	}
 	// These rows belong to this block alone, and have not been hashed yet.
-	for _, reporter := range reporters {
+	for index, reporter := range reporters {
 		reporter.ReportedAtMs = c.header.TimeMs
+		if !c.IsBelowLevel4() {
+			recordResumption(previousReporters[index], reporter)
+		}
 	}
 	return accepted
 }

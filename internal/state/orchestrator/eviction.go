@@ -23,8 +23,17 @@ func (o *Orchestrator) SetReportLag(lagMs int64) {
 	if o.store.IsBelowLevel4() {
 		return
 	}
-	if o.reportLagMs = lagMs; lagMs >= minManagerOutageMs && o.store.EvictionQueue.Len() > 0 {
+	if o.reportLagMs = lagMs; lagMs >= MinManagerOutageMs && o.store.EvictionQueue.Len() > 0 {
 		o.workers.beginRecovery()
+	}
+}
+
+// SetQuorumTimeStep follows BeginBlock. stepMs is how far the block has advanced the time at which a quorum of the managers has
+// last reported. It replaces the step of the clock in the rate limit of evictions, for the reason given at SetReportLag.
+func (o *Orchestrator) SetQuorumTimeStep(stepMs int64) {
+	if !o.store.IsBelowLevel4() {
+		o.store.EvictionCredit = o.work.previousEvictionCredit
+		o.workers.refillEvictionCredit(min(stepMs, maxClockStepMs))
 	}
 }
 

@@ -55,8 +55,8 @@ const (
 	minEvictionRate     = 10
 	// restoreGraceMs replaces RecoveryGraceMs after a restore from a backup.
 	restoreGraceMs = store.RestoreGraceMs
-	// minManagerOutageMs is the smallest jump of cluster time that counts as an outage of the managers.
-	minManagerOutageMs = 5000
+	// MinManagerOutageMs is the smallest jump of cluster time that counts as an outage of the managers.
+	MinManagerOutageMs = 5000
 
 	// The delay before a restart doubles with each consecutive exit, from at least minBackoffMs up to maxBackoffMs.
 	minBackoffMs = 100

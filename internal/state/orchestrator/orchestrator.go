@@ -83,10 +83,10 @@ func (o *Orchestrator) connectControllers() {
 // BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
 func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 	o.store.Block.Height, o.work.initialQueueSequence = height, o.store.Queues.Sequence
-	o.work.previousClockMs = o.store.ClockMs
+	o.work.previousClockMs, o.work.previousEvictionCredit = o.store.ClockMs, o.store.EvictionCredit
 	if clusterTimeMs > o.store.TimeMs {
 		stepMs := min(clusterTimeMs-o.store.TimeMs, maxClockStepMs)
-		hasManagerOutageEnded := clusterTimeMs-o.store.TimeMs >= minManagerOutageMs
+		hasManagerOutageEnded := clusterTimeMs-o.store.TimeMs >= MinManagerOutageMs
 		o.store.TimeMs, o.store.ClockMs = clusterTimeMs, o.store.ClockMs+stepMs
 		o.workers.refillEvictionCredit(stepMs)
 		if hasManagerOutageEnded && o.store.EvictionQueue.Len() > 0 || o.store.AreEvictionsPaused() {

@@ -17,6 +17,8 @@ type workQueue struct {
 
 	// previousClockMs is the clock before the block.
 	previousClockMs int64
+	// previousEvictionCredit is Store.EvictionCredit at the end of the previous block.
+	previousEvictionCredit int64
 
 	// preparedTasks lists the held tasks that may be released at the end of the block.
 	preparedTasks []uint64

@@ -221,6 +221,8 @@ func (m *Reporter) CloneVT() *Reporter {
 	r.Height = m.Height
 	r.ReportedAtMs = m.ReportedAtMs
 	r.FeatureLevel = m.FeatureLevel
+	r.ResumedAtMs = m.ResumedAtMs
+	r.CountedAtMs = m.CountedAtMs
 	if rhs := m.UnresponsiveWorkers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -638,6 +640,12 @@ func (this *Reporter) EqualVT(that *Reporter) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ResumedAtMs != that.ResumedAtMs {
+		return false
+	}
+	if this.CountedAtMs != that.CountedAtMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1220,6 +1228,20 @@ func (m *Reporter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedAtMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.ResumedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedAtMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.RoundTripsUs) > 0 {
 		var pksize2 int
 		for _, num := range m.RoundTripsUs {
@@ -1678,6 +1700,12 @@ func (m *Reporter) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ResumedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumedAtMs))
+	}
+	if m.CountedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3264,6 +3292,44 @@ func (m *Reporter) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripsUs", wireType)
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedAtMs", wireType)
+			}
+			m.ResumedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedAtMs", wireType)
+			}
+			m.CountedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
