@@ -242,7 +242,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-4-probe-cannot-run](task-4-probe-cannot-run.md): faults of the host failed health checks.
 - [task-5-successor-without-room](task-5-successor-without-room.md): an update stopped containers whose successors fit nowhere.
 - [task-6-outdated-lease-report](task-6-outdated-lease-report.md): an outdated report of a missing lease stopped running tasks.
-- [task-7-eviction-after-outage](task-7-eviction-after-outage.md): workers that had long returned were evicted after an outage.
+- [task-7-eviction-after-outage](task-7-eviction-after-outage.md): workers that had long returned were evicted after an outage (partly fixed).
 - [task-8-timeout-in-outage](task-8-timeout-in-outage.md): An outage ends the wait for a stopping task.
 - [task-9-update-during-eviction](task-9-update-during-eviction.md): an update during an eviction lost its monitoring and its rollback.
 - [task-10-rollback-monitor](task-10-rollback-monitor.md): a rollback to a revision that crashes early replaced all tasks.

@@ -55,6 +55,7 @@ var knownIssues = []knownIssue{
 	{id: "TOOL-25", test: "internal/manager/known_issues_test.go:TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
+	{id: "TASK-7", scripts: []script{{path: "operations/eviction-after-outage.py", dependsOnTiming: true, isExtended: true}}},
 	{id: "TASK-46", scripts: []script{{path: "transfers/backup-draws-database-to-full-worker.sh", dependsOnTiming: true}}},
 	{id: "TASK-45", scripts: []script{{path: "transfers/sharing-service-never-returns.sh", dependsOnTiming: true}}},
 	{id: "TASK-42", test: "internal/state/orchestrator/volume_known_issues_test.go:TestHostPathOnARemovedWorkerBlocksNoSecondDatabase"},
