@@ -141,9 +141,11 @@ func addVolume(service *api.ServiceSpec, target string) bool {
 		service.Task.Container = cmp.Or(service.Task.Container, &api.ContainerSpec{})
 		service.Task.Container.Mounts = append(service.Task.Container.Mounts, mount)
 	}
-	isAnonymous := mount.Type == api.MountType_MOUNT_TYPE_VOLUME && mount.Source == "" && len(mount.VolumeOptions) == 0
-	mayBeLocal := mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO || mount.Scope == api.MountScope_MOUNT_SCOPE_LOCAL
-	if !isAnonymous || !mayBeLocal || mount.ReadOnly {
+	isAnonymous := mount.Type == api.MountType_MOUNT_TYPE_VOLUME && mount.Source == ""
+	// With that option, the data does not depend on the volume's name.
+	mountsDevice := !mount.UsesPlugin() && slices.ContainsFunc(mount.VolumeOptions, func(option *api.Label) bool { return option.Key == "device" })
+	needsData := mount.Scope != api.MountScope_MOUNT_SCOPE_DISPOSABLE && (mount.Scope != api.MountScope_MOUNT_SCOPE_SHARED || mount.UsesPlugin())
+	if !isAnonymous || mountsDevice || !needsData || mount.ReadOnly {
 		return false
 	}
 	mount.Source = api.FormatImageVolumeName(service.Name, target)

@@ -50,7 +50,12 @@ func TestVolumesOfAnImageAreProtected(t *testing.T) {
 		named      = `task {container {mounts {source: "rows" target: "/data"}}} `
 		anonymous  = `task {container {mounts {target: "/data"}}} `
 		disposable = `task {container {mounts {target: "/data" scope: MOUNT_SCOPE_DISPOSABLE}}} `
+		plugin     = `task {container {mounts {target: "/data" volume_driver: "lvm" volume_options {key: "type" value: "thin"}}}} `
+		shared     = `task {container {mounts {target: "/data" volume_driver: "ebs" scope: MOUNT_SCOPE_SHARED}}} `
+		quota      = `task {container {mounts {target: "/data" volume_options {key: "size" value: "1G"}}}} `
+		device     = `task {container {mounts {target: "/data" volume_options {key: "device" value: "tmpfs"}}}} `
 	)
+	addSource := strings.NewReplacer("target:", `source: "GENERATED" target:`).Replace
 	for name, test := range map[string]struct{ currentImage, current, requested, expected string }{
 		"no mount":             {expected: generated},
 		"anonymous volume":     {requested: anonymous, expected: generated},
@@ -64,6 +69,10 @@ func TestVolumesOfAnImageAreProtected(t *testing.T) {
 		"no longer named":      {image, named, anonymous, generated},
 		"no longer a job":      {image, "job: true", "", generated},
 		"still anonymous":      {image, anonymous, anonymous, anonymous},
+		"plugin with options": {requested: plugin, expected: addSource(plugin)},
+		"shared plugin": {requested: shared, expected: addSource(shared)},
+		"quota": {requested: quota, expected: addSource(quota)},
+		"device": {requested: device, expected: device},
 		"named volume":         {requested: named, expected: named},
 	} {
 		var current *api.ServiceSpec

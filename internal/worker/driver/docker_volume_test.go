@@ -1,8 +1,12 @@
 package driver_test
 
 import (
+	"encoding/json"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
@@ -113,4 +117,49 @@ func checkKeptImageVolumes(t *testing.T, imageName, volumePath string, mounts ..
 	// The fourth short run counts as a restart loop.
 	require.ElementsMatch(t, []string{"1/data", "2/data", "3/data"}, kept)
 	require.Len(t, volumes, initialCount+len(kept))
+}
+
+// startVolumePlugin serves a volume driver that keeps each volume in a subdirectory of the returned directory.
+func startVolumePlugin(t *testing.T, name string) (directory string) {
+	directory = t.TempDir()
+	var createdNames sync.Map
+	server := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		var volume struct{ Name string }
+		_ = json.NewDecoder(request.Body).Decode(&volume)
+		path := filepath.Join(directory, volume.Name)
+		body := map[string]any{"Implements": []string{"VolumeDriver"}, "Mountpoint": path, "Volume": volume}
+		switch request.URL.Path {
+		case "/VolumeDriver.Create":
+			createdNames.Store(volume.Name, true)
+			lo.Must0(os.Mkdir(path, 0o700))
+		case "/VolumeDriver.Remove":
+			lo.Must0(os.RemoveAll(path))
+		case "/VolumeDriver.Get":
+			if _, exists := createdNames.Load(volume.Name); !exists {
+				body["Err"] = "no such volume"
+			}
+		}
+		_ = json.NewEncoder(response).Encode(body)
+	})}
+	require.NoError(t, os.MkdirAll("/run/docker/plugins", 0o700))
+	// The engine asks every plugin that it has used about each new volume, so the server lasts as long as the process.
+	go server.Serve(lo.Must(net.Listen("unix", "/run/docker/plugins/"+name+".sock"))) //nolint:errcheck // It never ends.
+	return directory
+}
+
+func TestDockerKeepsTheAnonymousPluginVolumeAtAVolumePath(t *testing.T) {
+	f := newDockerFixture(t)
+	pluginName := filepath.Base(f.secretsDirectory)
+	directory, spec := startVolumePlugin(t, pluginName), f.createSpec("write=/data/file", "write=/other/scratch")
+	spec.Image = lo.Must(shared.registry.PushProgram("volumes:plugin", v1.Config{Volumes: map[string]struct{}{"/data": {}}}))
+	spec.Container = &api.ContainerSpec{Mounts: []*api.Mount{{Target: "/data", VolumeDriver: pluginName}, {Target: "/other", VolumeDriver: pluginName}}}
+	f.launchTask(1, spec)
+	f.expectExit(1, 0, "")
+	f.Remove(1)
+	// Prepare waits for the removal of the container with that ID.
+	require.NoError(t, f.Prepare(t.Context(), createTask(1, f.createSpec("wait"))))
+	files := lo.Must(filepath.Glob(directory + "/*/*"))
+	require.Len(t, files, 1)
+	require.Equal(t, "file", filepath.Base(files[0]))
+	lo.Must(shared.engine.VolumeRemove(t.Context(), filepath.Base(filepath.Dir(files[0])), client.VolumeRemoveOptions{}))
 }

@@ -49,10 +49,10 @@ func labelImageVolumes(r *record, image *localImage, specMounts []*api.Mount, ho
 	}
 }
 
-// isPlainAnonymousVolume reports whether requested is a writable volume without a name, a driver, options or labels.
+// isPlainAnonymousVolume reports whether requested is a writable volume without a name or labels.
 func isPlainAnonymousVolume(requested *mount.Mount) bool {
 	options := requested.VolumeOptions
-	return options != nil && requested.Source == "" && !requested.ReadOnly && options.DriverConfig == nil && len(options.Labels) == 0
+	return options != nil && requested.Source == "" && !requested.ReadOnly && len(options.Labels) == 0
 }
 
 // isUnlabeledImageVolume reports whether the anonymous volume at destination is an image volume of 0.3.0 or earlier.
@@ -120,7 +120,9 @@ func (d *Driver) partitionAnonymousVolumes(ctx context.Context, t *task) (kept, 
 			labels = requested.VolumeOptions.Labels
 		}
 		isImageVolume := labels[targetLabel] != "" || isUnlabeledImageVolume(&inspected.Container, point.Destination)
-		if isImageVolume && !isEmptyDirectory(point.Source) && !d.isOfRestartLoop(ctx, inspected.Container.State, labels) {
+		// The directory of a plugin's volume may be empty only because it is unmounted.
+		isEmpty := point.Driver == "local" && isEmptyDirectory(point.Source)
+		if isImageVolume && !isEmpty && !d.isOfRestartLoop(ctx, inspected.Container.State, labels) {
 			kept = append(kept, point)
 		} else {
 			unneeded = append(unneeded, point)
