@@ -26,6 +26,9 @@ type adoption struct {
 
 func (d *Driver) adoptContainers(ctx context.Context) error {
 	adoptions, err := d.listAdoptions(ctx)
+	if err == nil {
+		err = d.checkUnlistedContainers(adoptions)
+	}
 	if err != nil {
 		return err
 	}
@@ -67,6 +70,22 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 	}
 	d.removeOrphanedMarkers()
 	return errors.Join(d.removeOrphanedFiles(), d.removeOrphanedNetworkFiles())
+}
+
+// checkUnlistedContainers fails if a container that the engine does not list has a process. The driver would kill it as
+// one that the engine has lost, although another engine and another agent may run it.
+func (d *Driver) checkUnlistedContainers(adoptions []*adoption) error {
+	for _, adopted := range adoptions {
+		if adopted.summary.ID != "" {
+			continue
+		}
+		if pids, _ := d.listProcesses(adopted.task); len(pids) > 0 {
+			return fmt.Errorf("task %d runs as process %d, but the engine at %s lacks its container %.12s, so %s belongs to another engine; "+
+				"set $DOCKER_HOST to that engine, use an empty data directory for a second worker, or end that process",
+				adopted.ID, slices.Min(pids), d.config.Host, adopted.containerID, d.config.Directory)
+		}
+	}
+	return nil
 }
 
 // listAdoptions returns the worker's containers, and the started tasks whose container someone else has removed.

@@ -3,6 +3,7 @@ package docker
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -173,4 +174,17 @@ func TestHungRuntimeCountsAsAMissingEngine(t *testing.T) {
 	e.config.runtimeCheckTimeout, e.config.EngineTimeout = 100*time.Millisecond, 3*time.Second
 	e.restartAgent()
 	e.waitUntil("the report of the engine", e.GetTraits().LacksEngine.Load)
+}
+
+func TestCopyWithAnotherEngineDoesNotKillTheOriginalContainers(t *testing.T) {
+	original, other := newFakeEngine(t), newFakeEngine(t)
+	c := original.launchTask(createTask(1))
+	process := original.startProcess(c)
+	original.closeDriver()
+	config := original.config
+	config.Directory, config.Host = filepath.Join(t.TempDir(), "copy"), other.config.Host
+	require.NoError(t, os.CopyFS(config.Directory, os.DirFS(original.config.Directory)))
+	_, err := Open(t.Context(), config)
+	require.ErrorContains(t, err, "belongs to another engine")
+	require.True(t, isAlive(process))
 }
