@@ -1,4 +1,4 @@
-# LOSS-21: a copied directory displaced the real agent
+# LOSS-21: a copied directory displaced the real agent (partly fixed)
 
 **Found by:** an independent tester of earlier leads (a model).
 
@@ -20,6 +20,10 @@ since that looks like a move, and the race remains for a copy on a machine with 
 at up to 64 KiB/s for a key. Before it exits, the agent verifies those of three managers, and stops the tasks that the newest omits. Stopping all tasks would act
 without a certificate, and a copy on the same machine would stop the original's containers. `TestDisplacedAgentStopsOnlyTheTasksThatACurrentCertificateOmits` shows it.
 
-**What remains:** The managers cannot tell a copy from a move, so the original's tasks run beside their replacements until 15 s after it reaches three managers again. If
-it reaches only two, or a task is still assigned then, the agent exits and that task runs on.
+**Third fix:** An agent that reached only two managers exited, and its tasks ran on for good. While it has running tasks, it now keeps dialing until three managers have sent
+their assignment, or all four refuse it (`TestDisplacedAgentWaitsForAThirdManagerBeforeItExits`). The final stops also ignored the stop delay, and waited without a limit. They now follow the
+delay, and the wait ends 5 minutes after the grace period (`TestFinalStopsFollowTheStopDelay`, `TestFinalStopsTimeOutAfterTheGracePeriod`).
+
+**What remains:** The managers cannot tell a copy from a move, and a worker stops nothing without a certificate. The original's tasks thus run beside their replacements until 15 s
+after it reaches three managers again. If a task is still assigned then, or the managers are of 0.3.0 and send no assignment, the agent exits and that task runs on.
 `TestAgentThatACopyHasDisplacedLeavesNoTaskRunning` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -94,4 +95,53 @@ func TestDisplacedAgentStopsOnlyTheTasksThatACurrentCertificateOmits(t *testing.
 			})
 		})
 	}
+}
+
+// displaceAgent starts an agent that runs task 1 with spec. After a minute, the managers refuse it, and send an empty assignment.
+func (c *fakeCluster) displaceAgent(spec *api.TaskSpec) {
+	displacedAt, update := time.Now().Add(time.Minute), c.createAssignmentUpdate(9)
+	for _, manager := range c.managers {
+		manager.tamper = func(response *workerpb.WorkerResponse) bool {
+			if response.IsDuplicateAgent = time.Now().After(displacedAt); response.IsDuplicateAgent {
+				response.AssignmentUpdate = update
+			}
+			return true
+		}
+	}
+	c.expectedRunError = ErrDuplicateAgent
+	c.startAgent()
+	c.commitTasks([]testTask{{id: 1, spec: api.Encode(spec)}}, 0, 1, 2, 3)
+}
+
+func TestDisplacedAgentWaitsForAThirdManagerBeforeItExits(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.displaceAgent(&api.TaskSpec{Image: "nginx"})
+		c.setReachable(false, 2, 3)
+		advanceClock(time.Hour)
+		c.expectRunning(1)
+		c.setReachable(true, 2)
+		advanceClock(streampb.LeaseDuration)
+		c.expectRunning()
+	})
+}
+
+func TestFinalStopsFollowTheStopDelay(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.displaceAgent(&api.TaskSpec{StopDelayMs: new(uint32(120_000))})
+		advanceClock(3 * time.Minute)
+		c.expectRunning(1)
+		advanceClock(time.Minute)
+		c.expectRunning()
+	})
+}
+
+func TestFinalStopsTimeOutAfterTheGracePeriod(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.driver.ignoresStop = true
+		c.displaceAgent(&api.TaskSpec{StopGracePeriodMs: new(uint32(3_600_000))})
+		advanceClock(time.Hour)
+		require.False(t, c.hasRunReturned.Load())
+		advanceClock(10 * time.Minute)
+		require.True(t, c.hasRunReturned.Load())
+	})
 }

@@ -73,7 +73,7 @@ func (a *Agent) recordDuplicateRefusal(index int, refusal guard.Refusal) {
 			refusalCount++
 		}
 	}
-	if refusalCount >= certificate.Witnesses {
+	if refusalCount >= certificate.Witnesses && !a.awaitsFinalAssignment(now) {
 		a.endRun(ErrDuplicateAgent)
 	}
 }

@@ -81,9 +81,7 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 		return true
 	}
 	// The entry exists before the start, because the driver may report an exit before Start returns.
-	admitted := &task{Record: driver.Record{
-		Identity: identity, Status: driver.Status{TaskID: identity.ID}, StopDelay: driver.GetStopDelay(request.Spec),
-	}}
+	admitted := &task{Record: driver.NewRecord(identity, driver.Status{TaskID: identity.ID}, request.Spec)}
 	a.tasks[identity.ID] = admitted
 	isAuthorized := true
 	switch {

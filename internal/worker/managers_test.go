@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,7 @@ type fakeCluster struct {
 	stopAgent func()
 	// expectedRunError is set before the agent starts.
 	expectedRunError error
+	hasRunReturned   atomic.Bool
 
 	// mutex guards the managers.
 	mutex     sync.Mutex
@@ -108,7 +110,9 @@ func (c *fakeCluster) startAgent() {
 	agent := lo.Must(New(Config{Key: identity.Key, Trust: identity.Trust, DataDirectory: c.directory, Driver: c.driver, Network: c}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
+	c.hasRunReturned.Store(false)
 	group.Go(func() {
+		defer c.hasRunReturned.Store(true)
 		if err := agent.Run(ctx); !errors.Is(err, c.expectedRunError) {
 			c.t.Errorf("Run returned %v, expected %v", err, c.expectedRunError)
 		}

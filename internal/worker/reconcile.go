@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -44,6 +43,8 @@ type slotKey struct {
 }
 
 func (t *task) getSlot() slotKey { return slotKey{t.Service, t.Slot} }
+
+func (t *task) isRunning() bool { return t.phase == phaseLaunched && !t.Status.Exited }
 
 func getIdentity(assigned *workerpb.AssignedTask) driver.Identity {
 	return driver.Identity{
@@ -117,43 +118,6 @@ func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 	return a.startAssignedTasks(assignment, occupiedSlots)
 }
 
-// stopReplacedTasks stops the tasks of a displaced agent that the worker's assignment omits, and waits for their exits
-// until ctx ends. The agent has closed its streams at endedAt.
-func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) {
-	var replaced []*task
-	remainingCount := 0
-	a.mutex.Lock()
-	assignment, err := a.guard.AuthorizeFinalStops(a.refusals, endedAt)
-	for _, known := range a.tasks {
-		if known.phase != phaseLaunched || known.Status.Exited {
-			continue
-		}
-		isKept := true
-		if err == nil {
-			_, isKept = isAssigned(assignment, known.Identity)
-		}
-		if isKept {
-			remainingCount++
-		} else {
-			replaced = append(replaced, known)
-		}
-	}
-	a.mutex.Unlock()
-	if remainingCount > 0 {
-		a.config.Logger.Error("no certificate allows this agent to stop its tasks, so they keep running until this machine "+
-			"joins under another name, or an agent with --stop-tasks-on-exit has run", "task_count", remainingCount)
-	}
-	for _, known := range replaced {
-		a.config.Logger.Warn("stopping a task that was replaced after another agent took over", "task", known.ID, "service", known.Service)
-		a.config.Driver.Stop(known.ID)
-	}
-	_ = wait.Until(ctx, minRetryInterval, func() bool {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		return !slices.ContainsFunc(replaced, func(known *task) bool { return !known.Status.Exited })
-	})
-}
-
 // callDriver is a running agent's only path to a call that prepares, starts, stops or removes a task. It runs call, without the mutex,
 // only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new
 // pass.
@@ -182,7 +146,7 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 		if known.phase == phasePreparing || known.phase == phaseStarting {
 			known.cancelPrepare()
 		}
-		if known.phase == phaseLaunched && !known.Status.Exited && !known.isStopping && !unpreparedSlots[known.getSlot()] &&
+		if known.isRunning() && !known.isStopping && !unpreparedSlots[known.getSlot()] &&
 			!time.Now().Before(known.stopAt) {
 			if !a.callDriver(assignment, func(d driver.Driver) { d.Stop(id) }) {
 				return false
@@ -235,7 +199,7 @@ func (a *Agent) getUnpreparedSlots(assignment *workerpb.Assignment) map[slotKey]
 // latter.
 func (a *Agent) getOccupiedSlots() (slots map[slotKey]bool, isStartingOmittedTask bool) {
 	for _, known := range a.tasks {
-		if known.isOmitted && (known.phase == phaseStarting || known.phase == phaseLaunched && !known.Status.Exited) {
+		if known.isOmitted && (known.phase == phaseStarting || known.isRunning()) {
 			if slots == nil {
 				slots = map[slotKey]bool{}
 			}

@@ -95,8 +95,13 @@ type Task struct {
 type Record struct {
 	Identity
 	Status Status
-	// StopDelay is GetStopDelay of the task's spec. It may be 0 for a task that has exited.
-	StopDelay time.Duration
+	// StopDelay and StopGracePeriod are those of the task's spec. They may be 0 for a task that has exited.
+	StopDelay, StopGracePeriod time.Duration
+}
+
+// NewRecord returns the record of a task with spec, which may be nil.
+func NewRecord(identity Identity, status Status, spec *api.TaskSpec) Record {
+	return Record{Identity: identity, Status: status, StopDelay: GetStopDelay(spec), StopGracePeriod: GetStopGracePeriod(spec)}
 }
 
 // ExitCodeUnknown is the exit code of a task that failed without an exit status of its own.

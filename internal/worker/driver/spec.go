@@ -23,7 +23,7 @@ func GetStopDelay(spec *api.TaskSpec) time.Duration {
 
 // GetStopGracePeriod returns the time between a task's stop signal and SIGKILL.
 func GetStopGracePeriod(spec *api.TaskSpec) time.Duration {
-	if spec.StopGracePeriodMs == nil {
+	if spec == nil || spec.StopGracePeriodMs == nil {
 		return defaultStopGracePeriod
 	}
 	return time.Duration(spec.GetStopGracePeriodMs()) * time.Millisecond

@@ -214,7 +214,7 @@ func (d *Driver) Attach(report func(driver.Status)) (records []driver.Record, _ 
 	d.report = report
 	for _, t := range d.tasks {
 		if t.hasBeenStarted {
-			records = append(records, driver.Record{Identity: t.getIdentity(), Status: t.status, StopDelay: t.StopDelay})
+			records = append(records, driver.Record{Identity: t.getIdentity(), Status: t.status, StopDelay: t.StopDelay, StopGracePeriod: t.StopGracePeriod})
 		} else {
 			d.removeTask(t)
 		}

@@ -48,8 +48,7 @@ func (d *Driver) Start(task driver.Task) driver.Status {
 	defer d.mutex.Unlock()
 	record, found := d.records[task.ID]
 	if !found {
-		record = driver.Record{Identity: task.Identity, Status: driver.Status{TaskID: task.ID, Started: true, Healthy: true}}
-		record.StopDelay = driver.GetStopDelay(task.Spec)
+		record = driver.NewRecord(task.Identity, driver.Status{TaskID: task.ID, Started: true, Healthy: true}, task.Spec)
 		d.records[task.ID] = record
 	}
 	return record.Status

@@ -140,8 +140,7 @@ func (d *Driver) Attach(report func(driver.Status)) ([]driver.Record, error) {
 	var records []driver.Record
 	for _, t := range d.tasks {
 		record := t.getRecord()
-		record.StopDelay = driver.GetStopDelay(t.spec)
-		records = append(records, record)
+		records = append(records, driver.NewRecord(record.Identity, record.Status, t.spec))
 	}
 	return records, nil
 }
