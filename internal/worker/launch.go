@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,7 +37,8 @@ type launcher struct {
 // update. It reports whether assignment stayed authorized.
 func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlots map[slotKey]bool) bool {
 	a.lacksSpec = false
-	usedFetches := map[*secretFetch]bool{}
+	usedFetches, occupiedSources := map[*secretFetch]bool{}, a.listOccupiedSources()
+	isOccupiedSource := func(source string) bool { return slices.Contains(occupiedSources, source) }
 	for _, assigned := range assignment.Tasks {
 		known, isAuthorized := a.tasks[assigned.Id], true
 		switch {
@@ -45,7 +47,7 @@ func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlot
 		case known.phase != phasePrepared || known.isOmitted:
 		case assigned.Held:
 			a.recordStatus(driver.Status{TaskID: known.ID, Prepared: true})
-		case !occupiedSlots[known.getSlot()]:
+		case !occupiedSlots[known.getSlot()] && !slices.ContainsFunc(known.WritableSources, isOccupiedSource):
 			isAuthorized = a.startTask(assignment, known)
 		}
 		if !isAuthorized {

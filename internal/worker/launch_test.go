@@ -203,3 +203,28 @@ func TestOmissionAndShutdownCancelAPendingStart(t *testing.T) {
 		}
 	})
 }
+
+func TestStartWaitsForAnUnassignedWriterOfItsVolume(t *testing.T) {
+	createWriter := func(id uint64, volumeName string) testTask {
+		settings := &api.ContainerSpec{Mounts: []*api.Mount{{Source: volumeName, Target: "/data"}}}
+		return testTask{id: id, slot: uint32(id), spec: api.Encode(&api.TaskSpec{Runtime: api.Runtime_RUNTIME_CONTAINER.Enum(), Container: settings})}
+	}
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.driver.traits, c.driver.ignoresStop = &driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER}, true
+		c.driver.prepare = func(context.Context, uint64) error { return nil }
+		c.startAgent()
+		c.commitTasks([]testTask{createWriter(1, "data")}, 0, 1, 2, 3)
+		c.stopAgent()
+		c.commitTasks([]testTask{createWriter(2, "data"), createWriter(3, "other")}, 0, 1, 2, 3)
+		c.startAgent()
+		advanceClock(streampb.LeaseDuration)
+		c.expectRunning(1, 3)
+		c.driver.ExitTask(1, 0, "")
+		advanceClock(0)
+		c.expectRunning(2, 3)
+
+		// The managers know task 3, so they decide whether it may overlap with task 4.
+		c.commitTasks([]testTask{createWriter(2, "data"), createWriter(4, "other")}, 0, 1, 2, 3)
+		c.expectRunning(2, 3, 4)
+	})
+}

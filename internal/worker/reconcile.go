@@ -32,6 +32,9 @@ type task struct {
 	cancelPrepare context.CancelFunc
 	// isOmitted is set once an authorized assignment lacks the task, and isStopping once the driver was told to stop it.
 	isOmitted, isStopping bool
+	// isUnconfirmed is set for an adopted task until an authorized assignment has it. After a restore or a new join, the
+	// managers do not know such a task.
+	isUnconfirmed bool
 	// stopAt is the end of the stop delay of an omitted task.
 	stopAt time.Time
 }
@@ -66,7 +69,7 @@ func (a *Agent) adoptTasks(records []driver.Record) {
 		if early, found := a.tasks[record.ID]; found {
 			record.Status = record.Status.Merge(early.Status)
 		}
-		a.tasks[record.ID] = &task{Record: record}
+		a.tasks[record.ID] = &task{Record: record, isUnconfirmed: true}
 	}
 }
 
@@ -140,6 +143,7 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 	for id, known := range a.tasks {
 		hasID, hasIdentity := isAssigned(assignment, known.Identity)
 		if hasIdentity && !known.isOmitted {
+			known.isUnconfirmed = false
 			continue
 		}
 		a.markOmitted(known)
@@ -193,6 +197,17 @@ func (a *Agent) getUnpreparedSlots(assignment *workerpb.Assignment) map[slotKey]
 		}
 	}
 	return slots
+}
+
+// listOccupiedSources returns the volumes and host paths of the running tasks that the managers may not know, and so cannot
+// have ordered before another writer.
+func (a *Agent) listOccupiedSources() (sources []string) {
+	for _, known := range a.tasks {
+		if known.isUnconfirmed && known.isRunning() {
+			sources = append(sources, known.WritableSources...)
+		}
+	}
+	return sources
 }
 
 // getOccupiedSlots returns the slots in which an omitted task runs or is being started, and whether there is one of the

@@ -163,3 +163,16 @@ func TestDockerKeepsTheAnonymousPluginVolumeAtAVolumePath(t *testing.T) {
 	require.Equal(t, "file", filepath.Base(files[0]))
 	lo.Must(shared.engine.VolumeRemove(t.Context(), filepath.Base(filepath.Dir(files[0])), client.VolumeRemoveOptions{}))
 }
+
+func TestDockerAdoptedTaskHasItsWritableSources(t *testing.T) {
+	f, hostDirectory := newDockerFixture(t), t.TempDir()
+	name := filepath.Base(f.secretsDirectory)
+	f.launchContainer(1, &api.ContainerSpec{Mounts: []*api.Mount{
+		{Source: name, Target: "/data"},
+		{Source: name + "-input", Target: "/input", ReadOnly: true},
+		{Type: api.MountType_MOUNT_TYPE_BIND, Source: hostDirectory + "/", Target: "/host"},
+	}}, "print=ready", "wait")
+	f.waitForOutput(1, "ready")
+	require.ElementsMatch(t, []string{name, hostDirectory}, lo.Must(f.Attach(f.recordStatus))[0].WritableSources)
+	require.ElementsMatch(t, []string{name, hostDirectory}, f.restartAgent()[1].WritableSources)
+}

@@ -97,11 +97,16 @@ type Record struct {
 	Status Status
 	// StopDelay and StopGracePeriod are those of the task's spec. They may be 0 for a task that has exited.
 	StopDelay, StopGracePeriod time.Duration
+	// WritableSources holds at least the result of ListWritableSources.
+	WritableSources []string
 }
 
 // NewRecord returns the record of a task with spec, which may be nil.
 func NewRecord(identity Identity, status Status, spec *api.TaskSpec) Record {
-	return Record{Identity: identity, Status: status, StopDelay: GetStopDelay(spec), StopGracePeriod: GetStopGracePeriod(spec)}
+	return Record{
+		Identity: identity, Status: status,
+		StopDelay: GetStopDelay(spec), StopGracePeriod: GetStopGracePeriod(spec), WritableSources: ListWritableSources(spec),
+	}
 }
 
 // ExitCodeUnknown is the exit code of a task that failed without an exit status of its own.

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"path"
 	"strconv"
 	"time"
 
@@ -27,6 +28,16 @@ func GetStopGracePeriod(spec *api.TaskSpec) time.Duration {
 		return defaultStopGracePeriod
 	}
 	return time.Duration(spec.GetStopGracePeriodMs()) * time.Millisecond
+}
+
+// ListWritableSources returns the volume names and host paths in which a task with spec writes data that is not disposable.
+func ListWritableSources(spec *api.TaskSpec) (sources []string) {
+	for _, mount := range spec.GetContainer().GetMounts() {
+		if mount.Source != "" && !mount.ReadOnly && mount.ResolveScope() != api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+			sources = append(sources, path.Clean(mount.Source))
+		}
+	}
+	return sources
 }
 
 // ListVariables returns the KEY=VALUE entries that tell a task its identity.

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,6 +106,11 @@ func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ er
 		t := d.newTask(r)
 		t.containerID, isAdopted[r.ID] = containerID, true
 		t.failure = d.loadFailure(t)
+		for _, point := range summary.Mounts {
+			if point.RW {
+				t.writableSources = append(t.writableSources, cmp.Or(point.Name, point.Source))
+			}
+		}
 		adoptions = append(adoptions, &adoption{task: t, summary: summary})
 		delete(stored, containerID)
 	}

@@ -214,7 +214,10 @@ func (d *Driver) Attach(report func(driver.Status)) (records []driver.Record, _ 
 	d.report = report
 	for _, t := range d.tasks {
 		if t.hasBeenStarted {
-			records = append(records, driver.Record{Identity: t.getIdentity(), Status: t.status, StopDelay: t.StopDelay, StopGracePeriod: t.StopGracePeriod})
+			records = append(records, driver.Record{
+				Identity: t.getIdentity(), Status: t.status,
+				StopDelay: t.StopDelay, StopGracePeriod: t.StopGracePeriod, WritableSources: t.writableSources,
+			})
 		} else {
 			d.removeTask(t)
 		}

@@ -17,6 +17,8 @@ import (
 type task struct {
 	record
 	containerID string
+	// writableSources is that of driver.Record.
+	writableSources []string
 	// ctx ends when the container has exited, or at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
