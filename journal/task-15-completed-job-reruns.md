@@ -1,4 +1,4 @@
-# TASK-15: a job that completed while the agent was down ran again
+# TASK-15: a job that completed while the agent was down ran again (partly fixed)
 
 **Found by:** independent testers of the host and of earlier leads (models).
 
@@ -14,6 +14,10 @@ events. The supervisor allocates its exit file before the start, and overwrites 
 **Cost and limits:** The engine keeps 256 events, in memory. Without the event nothing on the machine has the exit code, and the task fails with `the
 container was removed from the engine`. A copy-on-write file system may still refuse the overwrite.
 
-**What remains:** The engine stores the same state for a job that has completed and for one that exited with 0 at its shutdown. Telling them apart needs a
-process that outlives the agent, which was not attempted.
-`TestCompletionWithoutAnAgentOutlastsARestartOfTheEngine` is expected to fail.
+**Second fix:** The engine stores the same state for a job that has completed and for one that exited with 0 at its shutdown. The driver therefore starts an exit watcher, a process that
+outlives the agent and records completions by the driver's own rule. Giving the engine SIGKILL as the stop signal would also tell the two apart, but end every graceful stop at a shutdown.
+`TestCompletionWithoutAnAgentOutlastsARestartOfTheEngine` and `TestWatcherTakesNoExitDuringAShutdownForACompletion` show it. On a real cluster, the job ran twice before and once after.
+The watcher costs one process with 6 MB of private memory.
+
+**What remains:** If the watcher is killed with the agent, as when the agent runs in a container, nothing sees the exit.
+`TestCompletionWithoutAnAgentOrWatcherOutlastsARestartOfTheEngine` is expected to fail.

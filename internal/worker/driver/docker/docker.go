@@ -2,7 +2,7 @@
 //
 // The engine stores its tasks: record.go describes the labels, and markers.go the files that add to them. prepare.go,
 // image.go, files.go and container.go turn a spec into a container, and start.go starts it. supervise.go, health.go and
-// exit.go follow it until its exit, and logs.go copies its output.
+// exit.go follow it until its exit, as watcher.go does while no agent runs, and logs.go copies its output.
 package docker
 
 import (
@@ -51,6 +51,8 @@ type Config struct {
 	// procDirectory is /proc.
 	procDirectory string
 	lacksRouter   bool
+	// lacksWatcher keeps a test from starting an exit watcher.
+	lacksWatcher bool
 	// runtimeCheckTimeout, unless 0, replaces the constant in a test.
 	runtimeCheckTimeout time.Duration
 }
@@ -63,6 +65,8 @@ type Driver struct {
 	lock   *flock.Flock
 	logs   *logstore.Store
 	router *overlay.Router
+	// watcher is nil if it could not be started.
+	watcher *exitWatcher
 
 	imageAccess  *imageAccessStore
 	pullWatchdog pullWatchdog
@@ -135,6 +139,11 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	if !config.lacksWatcher {
+		if err := d.startWatcher(); err != nil {
+			config.Logger.Warn("cannot start the exit watcher; a job that completes while the agent is down may run again", "error", err)
+		}
+	}
 	d.problem.Store(d.findProblem(""))
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
 	d.background.Go(func() { d.removeLevel2Bridge(d.ctx) })
@@ -179,6 +188,9 @@ func (d *Driver) Close() error {
 	defer d.mutex.Unlock()
 	for _, t := range d.tasks {
 		t.lockedFiles.Unlock()
+	}
+	if d.watcher != nil {
+		d.releaseWatcher()
 	}
 	var routerErr error
 	if d.router != nil {

@@ -82,7 +82,7 @@ func newFakeEngine(t *testing.T) *fakeEngine {
 		images: map[string]image.InspectResponse{localImageName: {ID: "sha256:local"}}, info: system.Info{DockerRootDir: t.TempDir()},
 		config: Config{
 			Directory: filepath.Join(t.TempDir(), "containers"), Host: "unix://" + socketDirectory + "/socket", SecretsDirectory: t.TempDir(),
-			procDirectory: t.TempDir(), lacksRouter: true,
+			procDirectory: t.TempDir(), lacksRouter: true, lacksWatcher: true,
 		},
 	}
 	e.setBootID("first boot")

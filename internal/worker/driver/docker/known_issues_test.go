@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
-func TestCompletionWithoutAnAgentOutlastsARestartOfTheEngine(t *testing.T) {
+func TestCompletionWithoutAnAgentOrWatcherOutlastsARestartOfTheEngine(t *testing.T) {
 	e := newFakeEngine(t)
 	c := e.launchTask(createTask(1))
 	e.closeDriver()

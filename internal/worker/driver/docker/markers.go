@@ -57,14 +57,19 @@ func (d *Driver) saveRecord(t *task) {
 // loadRecords returns the records of saveRecord by container ID. isComplete is false if the directory of the markers
 // was missing, so that containers may have been started without one.
 func (d *Driver) loadRecords() (records map[string]record, isComplete bool, _ error) {
-	entries, err := os.ReadDir(d.getMarkerDirectory())
+	records, err := d.readRecords()
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := os.Mkdir(d.getMarkerDirectory(), 0o700); err != nil {
 			d.config.Logger.Warn("cannot create the directory for the state of the tasks", "error", err)
 		}
 		return nil, false, nil
 	}
-	records = map[string]record{}
+	return records, true, err
+}
+
+func (d *Driver) readRecords() (map[string]record, error) {
+	entries, err := os.ReadDir(d.getMarkerDirectory())
+	records := map[string]record{}
 	for _, entry := range entries {
 		if containerID, isRecord := strings.CutSuffix(entry.Name(), string(markerStarted)); isRecord {
 			content, readErr := os.ReadFile(d.getMarkerPath(containerID, markerStarted))
@@ -75,7 +80,7 @@ func (d *Driver) loadRecords() (records map[string]record, isComplete bool, _ er
 			err = errors.Join(err, readErr)
 		}
 	}
-	return records, true, err
+	return records, err
 }
 
 func (d *Driver) removeMarkers(t *task) {
