@@ -69,10 +69,10 @@ func TestVolumesOfAnImageAreProtected(t *testing.T) {
 		"no longer named":      {image, named, anonymous, generated},
 		"no longer a job":      {image, "job: true", "", generated},
 		"still anonymous":      {image, anonymous, anonymous, anonymous},
-		"plugin with options": {requested: plugin, expected: addSource(plugin)},
-		"shared plugin": {requested: shared, expected: addSource(shared)},
-		"quota": {requested: quota, expected: addSource(quota)},
-		"device": {requested: device, expected: device},
+		"plugin with options":  {requested: plugin, expected: addSource(plugin)},
+		"shared plugin":        {requested: shared, expected: addSource(shared)},
+		"quota":                {requested: quota, expected: addSource(quota)},
+		"device":               {requested: device, expected: device},
 		"named volume":         {requested: named, expected: named},
 	} {
 		var current *api.ServiceSpec

@@ -133,7 +133,7 @@ func (d *Driver) watchContainer(t *task) {
 			waiter := d.getEngine().ContainerWait(d.ctx, t.containerID, client.ContainerWaitOptions{})
 			select {
 			case <-waiter.Result:
-			case <-waiter.Error:
+			case <-waiter.Error: //nolint:errcheck // The inspection decides.
 			}
 			seen, err = d.observeContainer(d.ctx, t)
 		}
