@@ -186,7 +186,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-18-restore-of-older-backup](loss-18-restore-of-older-backup.md): The restore of a backup from before an upgrade loses volumes.
 - [loss-19-backup-path](loss-19-backup-path.md): `backup create` replaced a private key.
 - [loss-20-container-not-adopted](loss-20-container-not-adopted.md): a restarted agent overlooked its own container.
-- [loss-21-copy-displaces-agent](loss-21-copy-displaces-agent.md): a copied directory displaced the real agent.
+- [loss-21-copy-displaces-agent](loss-21-copy-displaces-agent.md): a copied directory displaced the real agent (partly fixed).
 - [loss-22-clone-holds-lease](loss-22-clone-holds-lease.md): a clone with the same boot ID held a lease beside the original.
 - [loss-23-claim-limit](loss-23-claim-limit.md): Volume locations grow past their limit.
 - [loss-24-lost-worker-directory](loss-24-lost-worker-directory.md): the steps for a lost worker directory start a second writer.
@@ -209,6 +209,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-42-scale-up-after-takeover-by-fewer-replicas](loss-42-scale-up-after-takeover-by-fewer-replicas.md): two writers after a takeover by fewer replicas.
 - [loss-43-takeover-with-two-writers](loss-43-takeover-with-two-writers.md): two writers after a takeover within one stack.
 - [loss-44-takeover-with-two-writers](loss-44-takeover-with-two-writers.md): two writers if equal variables have another order.
+- [loss-45-anonymous-plugin-volume](loss-45-anonymous-plugin-volume.md): an anonymous mount with a volume driver at a `VOLUME` path lost its data.
+- [loss-46-unassigned-writer](loss-46-unassigned-writer.md): after a restore or a new join, a renamed service wrote its volume beside its old container.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -250,7 +252,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-12-rotation-resumes-update](task-12-rotation-resumes-update.md): new registry credentials resumed a failed update.
 - [task-13-credentials-limit](task-13-credentials-limit.md): registry credentials could not be rotated after 16 versions.
 - [task-14-global-job-runs-again](task-14-global-job-runs-again.md): a completed global job ran again.
-- [task-15-completed-job-reruns](task-15-completed-job-reruns.md): a job that completed while the agent was down ran again.
+- [task-15-completed-job-reruns](task-15-completed-job-reruns.md): a job that completed while the agent was down ran again (partly fixed).
 - [task-16-global-runtime](task-16-global-runtime.md): a global service got no task when it changed to containers.
 - [task-17-replica-limit](task-17-replica-limit.md): a lower maximum of replicas per worker never converged.
 - [task-18-hung-engine-hides-exit](task-18-hung-engine-hides-exit.md): a hung engine hid a dead container.
@@ -285,6 +287,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-48-pending-host-start-runs-twice](task-48-pending-host-start-runs-twice.md): a start that times out runs twice.
 - [task-49-sigterm-during-a-start](task-49-sigterm-during-a-start.md): SIGTERM did not end the agent during a pending start.
 - [task-50-cause-of-a-failed-start](task-50-cause-of-a-failed-start.md): a restarted agent forgot why a start had failed.
+- [task-51-copy-killed-the-original-containers](task-51-copy-killed-the-original-containers.md): an agent on a copied directory killed the original's containers.
 - [task-52-credentials-reference-moves](task-52-credentials-reference-moves.md): a rotation of registry credentials replaced all tasks.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
