@@ -27,6 +27,9 @@ return to 0.3.0 until level 4 is active. Heartbeat replies now carry the level, 
 **Cost:** Only `docker volume rm` removes such a volume, and `docker system df` omits it.
 `docker volume rm` can report a volume as in use for 5 minutes after a crash.
 
+**Tried and rejected:** On Docker 20.10, a created container that holds the volume protects it from `docker volume prune`, but not from `docker system prune --volumes`.
+A running one protects it from both. Either makes `docker volume rm` fail, and the agent never learns when a volume is no longer needed.
+
 **What remains:** The engine cannot add an option to an existing volume. Creating it again around its data would need writes in the engine's own directory,
 where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, those created by hand, but the task does not start
 empty. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.

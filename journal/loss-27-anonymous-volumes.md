@@ -28,6 +28,10 @@ got none, so its data was deleted. A relative `VOLUME data` got none either, so 
 hidden volume that the engine adds for a relative path (`TestDockerKeepsTheDataOfAnAnonymousMountAtAVolumePath`, `TestDockerLimitsTheKeptVolumesOfARelativeVolumePath`).
 A container of 0.3.0 does not record a mount's scope, so even its disposable volume at such a path is kept (`TestUnlabeledImageVolumesAreRecognized`).
 
+**Tried and rejected:** A prototype let the agent mount a volume named after the slot at each such path. On two real workers, the data outlasted a crash and a stop-first update.
+A start-first update then moved the slot, which started empty. After a drain brought it back, it served the first worker's outdated data without a message. The agent also cannot tell
+a job from a service. A fix needs the managers to pin the slot.
+
 **What remains:** Without a generated mount, the next task still starts empty.
 A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
 slot. An existing service gets its volume with its next image, because adding a mount replaces the task, and would itself lose the data.

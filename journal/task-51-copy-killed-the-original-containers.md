@@ -1,8 +1,8 @@
 # TASK-51: an agent on a copied directory killed the original's containers
 
-**Found by:** an independent tester of recent fixes (a model), as a lead.
+**Found by:** an independent tester of recent fixes (a model), as a lead. A developer (a model) reproduced it on a real cluster.
 
-**How it showed:** The copy ran in the same PID namespace, with another engine.
+**How it showed:** The copy ran in the same PID namespace, with another engine. The original's task failed with `exit status 137`.
 
 **Cause:** The copied markers named containers that this engine lacked. The driver took their processes for ones that its engine had lost, and killed them.
 A wrong `$DOCKER_HOST` has the same effect.
