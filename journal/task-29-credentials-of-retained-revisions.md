@@ -15,4 +15,10 @@ already kept the version after such a rollback. `stack deploy` did not, and now 
 
 **Another registry.** A tester of this fix (a model) found two rollbacks that could not pull after an update to another registry. A later write of the credentials
 reached the fallback, and `stack deploy` wrote them before its deploy. They now reach only revisions in the current image's registry, and such a deploy writes them
-afterwards (`TestNewRegistryCredentialsReachNoRevisionInAnotherRegistry`, `TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy`).
+afterwards (`TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy`).
+
+**Both exceptions were too wide.** An independent tester of the operator's tools (a model) found rollbacks that restored a revoked password: after
+`service update --with-registry-auth` had retried a paused update within one registry, and after the rotation of a `--registry-secret` with two registries.
+A new version is now withheld only from a revision in another registry, and only if the secret is `SERVICE-registry-auth` or was written with the update
+(`TestRollbackUndoesOnlyTheRegistryCredentialsThatCameWithAnotherRegistry`, `TestNewRegistryCredentialsReachAnotherRegistryUnlessTheyHoldOnlyOne`).
+`service update --rollback` ignored both flags for credentials, and now refuses them.

@@ -21,14 +21,15 @@ func setSecretVersion(current *api.ServiceSpec, name string, version uint64, dig
 }
 
 // rollEarlierCredentials gives a new version of registry credentials to the fallback and the retained revisions of s, whose tasks
-// may yet have to pull from the registry of the current image. It returns the cost of the changed specs.
+// may yet have to pull. It returns the cost of the changed specs.
 func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, version uint64, digest []byte, cause *api.Cause) (cost int) {
-	// Credentials that come with an update may be those of another registry, so its rollback undoes them.
-	if o.store.IsBelowLevel4() || bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId) {
+	if o.store.IsBelowLevel4() {
 		return 0
 	}
+	// The service's own registry secret holds only the current image's registry, and so may credentials that come with an update.
+	isForOneRegistry := name == s.GetName()+api.RegistrySecretSuffix || bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId)
 	rollSpec := func(earlier *api.ServiceSpec) (_ *api.ServiceSpec, isChanged bool) {
-		if earlier.GetTask().GetRegistryHost() != s.Config.Spec.GetTask().GetRegistryHost() {
+		if isForOneRegistry && earlier.GetTask().GetRegistryHost() != s.Config.Spec.GetTask().GetRegistryHost() {
 			return earlier, false
 		}
 		rolled := setSecretVersion(earlier, name, version, digest)

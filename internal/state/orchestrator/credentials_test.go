@@ -27,26 +27,33 @@ func TestNewRegistryCredentialsReachTheRevisionsBeforeAnUnfinishedUpdate(t *test
 	}
 }
 
-func TestRollbackUndoesTheRegistryCredentialsThatCameWithItsUpdate(t *testing.T) {
-	s, service := newCredentialsSimulation(t, 3)
-	service.Task.Image = "v2"
-	s.runBlock(func(o *Orchestrator) {
-		id := s.nextCommandID()
-		_, err := o.DeployService(id, &api.DeployService{Spec: service}, s.resolveSecret)
-		s.requireNoError(err)
-		s.secretVersions["key"]++
-		version, digest, _ := s.resolveSecret("key")
-		o.RollSecret(id, "key", version, digest)
-	})
-	s.requireNoError(s.rollBackWeb(0))
-	require.EqualValues(t, 1, s.getService("web").Spec.Task.Secrets[0].Version)
+func TestRollbackUndoesOnlyTheRegistryCredentialsThatCameWithAnotherRegistry(t *testing.T) {
+	for image, expectedVersion := range map[string]uint64{"v2": 2, "registry.example/v2": 1} {
+		s, service := newCredentialsSimulation(t, 3)
+		service.Task.Image = image
+		s.runBlock(func(o *Orchestrator) {
+			id := s.nextCommandID()
+			_, err := o.DeployService(id, &api.DeployService{Spec: service}, s.resolveSecret)
+			s.requireNoError(err)
+			o.RollSecret(id, "key", 2, []byte{2})
+		})
+		s.secretVersions["key"] = 2
+		s.requireNoError(s.rollBackWeb(0))
+		require.Equal(t, expectedVersion, s.getService("web").Spec.Task.Secrets[0].Version, image)
+	}
 }
 
-func TestNewRegistryCredentialsReachNoRevisionInAnotherRegistry(t *testing.T) {
-	s, service := newCredentialsSimulation(t, 3)
-	s.deployImage(service, "registry.example/v2")
-	s.failTaskOfImage("registry.example/v2")
-	s.updateSecret()
-	s.requireNoError(s.rollBackWeb(0))
-	require.EqualValues(t, 1, s.getService("web").Spec.Task.Secrets[0].Version)
+func TestNewRegistryCredentialsReachAnotherRegistryUnlessTheyHoldOnlyOne(t *testing.T) {
+	for name, expectedVersion := range map[string]uint64{"logins": 2, "web" + api.RegistrySecretSuffix: 1} {
+		s, service := newCredentialsSimulation(t, 3)
+		s.secretVersions[name], service.Task.Secrets[0].Name = 1, name
+		s.deployService(service)
+		s.runUntilSettled()
+		s.deployImage(service, "registry.example/v2")
+		s.failTaskOfImage("registry.example/v2")
+		s.secretVersions[name] = 2
+		s.runBlock(func(o *Orchestrator) { o.RollSecret(s.nextCommandID(), name, 2, []byte{2}) })
+		s.requireNoError(s.rollBackWeb(0))
+		require.Equal(t, expectedVersion, s.getService("web").Spec.Task.Secrets[0].Version, name)
+	}
 }

@@ -147,7 +147,7 @@ func newServiceUpdateCommand(a *app.App) *cobra.Command {
 	rollback := command.Flags().Bool("rollback", false, "return to the previous revision")
 	expectedVersion := command.Flags().Uint64("if-version", 0, "reject the update unless the service has this version")
 	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(*cobra.Command, []string) error {
-		if *rollback && (editor.HasEdits() || *expectedVersion != 0) {
+		if *rollback && (editor.HasEdits() || image.withRegistryAuth || image.registrySecret != nil || *expectedVersion != 0) {
 			return fmt.Errorf("--rollback cannot be combined with other changes")
 		}
 		return nil
