@@ -81,8 +81,7 @@ func (s *State) migrateLevel2Access(request *request) {
 
 // findPartialMatch returns a name in use that starts with the prefix of scope, and that scope does not cover.
 func (s *State) findPartialMatch(scope spec.Scope) (name string, found bool) {
-	if scope.Covers(scope.Prefix + "0") {
-		// The prefix is empty or ends a part.
+	if !scope.ExcludesPartialMatches() {
 		return "", false
 	}
 	name, found = findUncoveredKey(scope, s.getStore().ServicesByName.Ascend(scope.Prefix))

@@ -22,6 +22,9 @@ func (s Scope) Covers(name string) bool {
 	return isSeparator(s.Prefix[len(s.Prefix)-1]) || isSeparator(remainder[0])
 }
 
+// ExcludesPartialMatches reports whether some name starts with the prefix and is not covered.
+func (s Scope) ExcludesPartialMatches() bool { return !s.Covers(s.Prefix + "0") }
+
 // CoversStack reports whether s covers the names of all services of stack, which start with the stack's name and "_".
 func (s Scope) CoversStack(stack string) bool { return s.Covers(stack + "_") }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // NewFeatureLevelCommand returns `quorate feature-level`.
@@ -41,11 +42,24 @@ func NewFeatureLevelCommand(a *app.App) *cobra.Command {
 	}
 }
 
+const raiseAdvice = "upgrade all managers and workers to this release, and run `quorate feature-level 4`"
+
 // checkRaise refuses the migrations that lose the completions of level 1. They are replayed from logs, so they cannot be corrected.
 func checkRaise(currentLevel, level uint32) error {
 	if currentLevel == 1 && (level == 2 || level == 3) {
-		return fmt.Errorf("a raise from level 1 to level %d can mark completed replicas as failed, so that they run again: "+
-			"upgrade all managers and workers to this release, and run `quorate feature-level 4`", level)
+		return fmt.Errorf("a raise from level 1 to level %d can mark completed replicas as failed, so that they run again: %s", level, raiseAdvice)
+	}
+	return nil
+}
+
+// checkRaiseToLevel3 refuses the migration from level 2 if it can narrow the prefix of a deployer. That migration is replayed
+// too, and has no event for a volume or a network that leaves a prefix.
+func checkRaiseToLevel3(operators []*api.Operator) error {
+	for _, operator := range operators {
+		if operator.Role == api.Role_ROLE_DEPLOYER && (spec.Scope{Prefix: operator.ServicePrefix}).ExcludesPartialMatches() {
+			return fmt.Errorf("a raise from level 2 to level 3 can take volumes and networks out of the prefix %q of operator %q without an event: %s",
+				operator.ServicePrefix, operator.Name, raiseAdvice)
+		}
 	}
 	return nil
 }
@@ -55,6 +69,12 @@ func raiseFeatureLevel(ctx context.Context, conn *app.Connection, level uint32) 
 	cluster, err := conn.GetCluster(ctx)
 	if err == nil {
 		err = checkRaise(cluster.FeatureLevel, level)
+	}
+	if err == nil && cluster.FeatureLevel == 2 && level == 3 {
+		var result *api.QueryResult
+		if result, err = conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS}); err == nil {
+			err = checkRaiseToLevel3(result.Operators)
+		}
 	}
 	if err != nil {
 		return err
