@@ -366,7 +366,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
 - [tool-13-interrupted-join](tool-13-interrupted-join.md): an interrupted join lost the enrolment.
 - [tool-14-downgrade-after-drain](tool-14-downgrade-after-drain.md): a drained worker that returns to 0.2.0 starts no container.
-- [tool-15-raise-narrows-prefix](tool-15-raise-narrows-prefix.md): the raise narrowed a prefix without an event.
+- [tool-15-raise-narrows-prefix](tool-15-raise-narrows-prefix.md): the raise narrowed a prefix without an event (partly fixed).
 - [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): A manager with a hung disk stayed ready and `voting`.
 - [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage is refused if one survivor had been offline (open).
 - [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.

@@ -52,6 +52,7 @@ var knownIssues = []knownIssue{
 	{id: "HALT-17", test: "internal/manager/slow_uplink_test.go:TestBlockThatOutlastsTheViewTimeoutCommits"},
 	{id: "CLIENT-32", scripts: []script{{path: "operations/global-job-wait-misses-exchange.py", dependsOnTiming: true, isExtended: true}}},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
+	{id: "TOOL-15", test: "internal/state/foreign_names_test.go:TestRaiseToLevel3ReportsANetworkThatLeavesAPrefix"},
 	{id: "TOOL-25", test: "internal/manager/known_issues_test.go:TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
