@@ -136,6 +136,9 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 			p.getNetworkID(network),
 		), ""
 	}
+	if slices.ContainsFunc(task.Networks, func(network string) bool { return p.networks[network].isLarge }) {
+		elements[nftables.Element{Set: "large_network_tasks", Key: address}] = ""
+	}
 	isExternal, isKnown := p.findExternalAccess(task)
 	if isExternal {
 		elements[nftables.Element{Set: "external_tasks", Key: address}] = ""
