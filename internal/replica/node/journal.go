@@ -37,8 +37,12 @@ type signingJournal struct {
 	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that the journal lacks, or 0.
 	// It has signed nothing in a later epoch, so a reconfiguration ends a rejoin too.
 	rejoinEpoch uint64
-	// manifests describe the newest snapshots that the manager has stored.
+	// manifests describe the snapshots for which the manager can vouch without its data.
 	manifests []*peerpb.SnapshotManifest
+	// manifestHeights are their heights, and syncedManifestHeights those at syncedSequence. The elements are immutable.
+	manifestHeights, syncedManifestHeights []uint64
+	// pinnedHeights has, for each peer, the height of the highest manifest whose snapshot it was last known to store.
+	pinnedHeights [certificate.ManagerCount]uint64
 
 	// pending is the encoding of the next record, and spareBuffer that of the last one.
 	pending, spareBuffer []byte
@@ -71,6 +75,7 @@ func (j *signingJournal) readRecord(encoded []byte) error {
 	}
 	j.sequence, j.rejoinEpoch = record.Sequence, record.RejoinEpoch
 	j.restoredBlocks, j.restoredRecords = append(j.restoredBlocks, record.Blocks...), append(j.restoredRecords, record.Signing...)
+	copy(j.pinnedHeights[:], record.PinnedHeights)
 	for _, manifest := range record.Snapshots {
 		j.addManifest(manifest)
 	}
@@ -98,7 +103,7 @@ func (j *signingJournal) takePending() []byte {
 	j.sequence++
 	j.appendPending(&peerpb.JournalRecord{
 		FormatVersion: journalFormatVersion, Sequence: j.sequence, ClusterId: j.clusterID[:],
-		RejoinEpoch: j.rejoinEpoch, ManagerName: j.managerName,
+		RejoinEpoch: j.rejoinEpoch, ManagerName: j.managerName, PinnedHeights: j.pinnedHeights[:],
 	})
 	encoded := j.pending
 	j.pending, j.spareBuffer, j.mustWrite, j.pendingSignedCount = j.spareBuffer[:0], encoded, false, 0
@@ -126,7 +131,7 @@ func (j *signingJournal) getOldestManifestHeight() uint64 {
 	if len(j.manifests) < journaledManifests {
 		return 0
 	}
-	return lo.Min(listManifestHeights(j.manifests[len(j.manifests)-journaledManifests:]))
+	return lo.Min(j.manifestHeights[len(j.manifests)-journaledManifests:])
 }
 
 func listManifestHeights(manifests []*peerpb.SnapshotManifest) []uint64 {
@@ -138,7 +143,7 @@ func listManifestHeights(manifests []*peerpb.SnapshotManifest) []uint64 {
 }
 
 // addManifest reports whether manifest is new. It keeps the last journaledManifests, and as many highest ones. The two sets differ after
-// a start from an old data directory, when the peers may have only the highest snapshots.
+// a start from an old data directory, when the peers may have only the highest snapshots. It also keeps those at pinnedHeights.
 func (j *signingJournal) addManifest(manifest *peerpb.SnapshotManifest) bool {
 	if j.hasManifest(manifest) {
 		return false
@@ -152,8 +157,9 @@ func (j *signingJournal) addManifest(manifest *peerpb.SnapshotManifest) bool {
 		heightLimit = slices.Sorted(slices.Values(heights))[firstIndex-1]
 	}
 	j.manifests = lo.Filter(j.manifests, func(_ *peerpb.SnapshotManifest, index int) bool {
-		return index >= firstIndex || heights[index] > heightLimit
+		return index >= firstIndex || heights[index] > heightLimit || slices.Contains(j.pinnedHeights[:], heights[index])
 	})
+	j.manifestHeights = listManifestHeights(j.manifests)
 	return true
 }
 
@@ -216,7 +222,7 @@ func (n *Node) writeJournal() {
 		n.appendSummary()
 		write, journal.summaryBytes, journal.rotationSync = journal.file.Rotate, len(journal.pending), 0
 	}
-	core, signedCount := n.core, journal.pendingSignedCount
+	core, signedCount, manifestHeights := n.core, journal.pendingSignedCount, journal.manifestHeights
 	encoded := journal.takePending()
 	journal.writeStartedAt = n.now
 	n.runInBackground(func() func() {
@@ -225,7 +231,7 @@ func (n *Node) writeJournal() {
 			if n.stopOnError(err) {
 				return
 			}
-			journal.syncedSequence = journal.sequence
+			journal.syncedSequence, journal.syncedManifestHeights = journal.sequence, manifestHeights
 			if signedCount > 0 && n.core == core {
 				core.ConfirmSynced(signedCount)
 			}

@@ -39,7 +39,7 @@ const (
 	// summaries are a small part of what is written.
 	journalAmplification  = 16
 	maxJournalGrowthBytes = 32 << 20
-	// journaledManifests is the number of its own snapshots for which a manager can vouch after a loss of its data.
+	// journaledManifests is the number of its newest snapshots for which a manager can vouch after a loss of its data.
 	// The log is kept from the oldest of them.
 	journaledManifests = 4
 
@@ -65,6 +65,8 @@ const (
 	retainedSnapshots = 2
 	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each requester.
 	maxOffers = retainedSnapshots + peerIndexCount
+	// maxListedHeights limits each list of heights in a ping. It exceeds the snapshots and the manifests that are retained.
+	maxListedHeights = 32
 	// maxOfferAncestors is the longest proof of an offer. A longer one is left out.
 	maxOfferAncestors = 4096
 	// pinDuration is how long after its last request a peer keeps a snapshot and the log after it from removal.

@@ -125,6 +125,8 @@ type peerState struct {
 	resendAt, startupReplyAt time.Time
 	source                   syncSource
 	client                   syncClient
+	// manifestHeights is from the peer's last ping.
+	manifestHeights []uint64
 }
 
 // Err returns why the Node has stopped, or nil. A stopped Node signs and sends nothing.

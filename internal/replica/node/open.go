@@ -154,6 +154,7 @@ func (n *Node) checkJournal(content *logContent, loss error) error {
 			return err
 		}
 	}
+	journal.syncedManifestHeights = journal.manifestHeights
 	if journal.syncedSequence = journal.sequence; mark.isRetired {
 		return nil
 	}

@@ -53,6 +53,7 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 		// A peer that has missed the start-up check may be the only one that can expose a stale journal.
 		Starting: !n.recovery.check.replied.Contains(peer),
 	}
+	ping.SnapshotHeights, ping.ManifestHeights = n.snapshots.listHeights(), n.journal.syncedManifestHeights
 	if state := &n.peers[peer]; state.pingSentAtUs != 0 {
 		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()
 	}
@@ -92,6 +93,7 @@ func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMe
 	state.pingSentAtUs, state.pingArrivedAt = ping.SentAtUs, arrivedAt
 	n.policy.RecordPing(arrivedAt, peer, ping.Voting)
 	state.source.recordHeight(arrivedAt, ping.Height, n.getCommittedHeight())
+	n.receiveSnapshotHeights(peer, ping)
 	if n.core != nil && n.core.Managers().Epoch() == message.Epoch {
 		n.core.ReceivePing(arrivedAt, peer, ping)
 	}

@@ -153,7 +153,7 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 
 // listOffers returns the offers of the snapshots above height, without the proofs of more than maxAncestorCount.
 func (n *Node) listOffers(height uint64, maxAncestorCount int) (offers []*peerpb.SnapshotOffer) {
-	for _, info := range n.snapshots.stored {
+	for _, info := range n.listOfferedSnapshots() {
 		offer := info.offer
 		if len(offer.Proof.GetAncestors()) > maxAncestorCount {
 			offer = &peerpb.SnapshotOffer{Manifest: offer.Manifest}

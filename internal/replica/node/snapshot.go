@@ -79,10 +79,14 @@ func (n *Node) startSnapshotJob() {
 	}
 	store.queued, store.isWriting = nil, true
 	n.runInBackground(func() func() {
-		err := store.writeFile(task.info.checkpoint.Height, task.info.offer, func(w io.Writer) error {
-			return n.config.Application.WriteSnapshot(task.state, w)
-		})
+		writeState := func(w io.Writer) error { return n.config.Application.WriteSnapshot(task.state, w) }
+		err := store.writeFile(task.info.checkpoint.Height, task.info.offer, writeState)
+		// The manager goes on voting without the file, so it must be able to vouch for a peer's copy.
+		hasManifest := err == nil || completeManifest(task.info.offer.Manifest, io.Discard, writeState) == nil
 		return func() {
+			if hasManifest {
+				n.journal.storeManifest(task.info.offer.Manifest)
+			}
 			if store.isWriting = false; err != nil {
 				// The log still holds everything, and the next snapshot tries again.
 				n.config.Logger.Error("writing a snapshot failed", "height", task.info.checkpoint.Height, "error", err)
@@ -93,7 +97,7 @@ func (n *Node) startSnapshotJob() {
 	})
 }
 
-// addSnapshot records a durable snapshot, and removes the older snapshots and log that no peer is still reading.
+// addSnapshot records a durable snapshot, and removes the older snapshots and log that no peer is reading or may need.
 func (n *Node) addSnapshot(info *snapshotInfo, retainedCount int) {
 	store := &n.snapshots
 	index, found := slices.BinarySearchFunc(store.stored, info, func(first, second *snapshotInfo) int {
@@ -103,10 +107,11 @@ func (n *Node) addSnapshot(info *snapshotInfo, retainedCount int) {
 		store.stored = slices.Insert(store.stored, index, info)
 	}
 	n.journal.storeManifest(info.offer.Manifest)
-	pinnedHeights := n.listPinnedHeights()
+	vouchedHeights := slices.DeleteFunc(n.listVouchedHeights(), n.exceedsPinLimit)
+	pinnedHeights := append(slices.DeleteFunc(n.listPinnedHeights(), n.exceedsPinLimit), vouchedHeights...)
 	// A start falls back to the older snapshot if the newer one is damaged, and then needs the log after it.
 	fallback := store.stored[max(len(store.stored)-retainedSnapshots, 0)]
-	retainedHeight := min(n.journal.getOldestManifestHeight(), fallback.checkpoint.Height)
+	retainedHeight := slices.Min(append(vouchedHeights, n.journal.getOldestManifestHeight(), fallback.checkpoint.Height))
 	n.log.retainedBytes = sumSizes(n.log.listFinalAbove(retainedHeight))
 	n.compactLog(slices.Min(append(pinnedHeights, retainedHeight)))
 	for index := len(store.stored) - retainedCount - 1; index >= 0; index-- {
@@ -121,17 +126,20 @@ func (n *Node) addSnapshot(info *snapshotInfo, retainedCount int) {
 	}
 }
 
-// listPinnedHeights returns the heights from which peers are catching up, unless that retains too much of the log.
+// listPinnedHeights returns the heights from which peers are catching up.
 func (n *Node) listPinnedHeights() []uint64 {
 	var heights []uint64
 	for peer := range n.peers {
-		client := &n.peers[peer].client
-		if n.now.Sub(client.pinnedAt) <= pinDuration &&
-			sumSizes(n.log.listFinalAbove(client.pinnedHeight)) <= max(maxPinnedBytes, n.snapshots.getNewestSize()) {
+		if client := &n.peers[peer].client; n.now.Sub(client.pinnedAt) <= pinDuration {
 			heights = append(heights, client.pinnedHeight)
 		}
 	}
 	return heights
+}
+
+// exceedsPinLimit reports whether the log above height is too large to retain for a peer.
+func (n *Node) exceedsPinLimit(height uint64) bool {
+	return sumSizes(n.log.listFinalAbove(height)) > max(maxPinnedBytes, n.snapshots.getNewestSize())
 }
 
 // restoreSnapshots installs the newest usable snapshot, or else the genesis. It returns the paths of the unusable ones.

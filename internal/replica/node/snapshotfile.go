@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -55,6 +56,10 @@ type snapshotStore struct {
 
 func (s *snapshotStore) getPath(height uint64) string {
 	return s.fs.PathJoin(s.directory, fmt.Sprintf("%016x%s", height, snapshotSuffix))
+}
+
+func (s *snapshotStore) listHeights() []uint64 {
+	return lo.Map(s.stored, func(info *snapshotInfo, _ int) uint64 { return info.checkpoint.Height })
 }
 
 func (s *snapshotStore) getNewestHeight() uint64 {
@@ -103,23 +108,31 @@ func (s *snapshotStore) removeUnfinishedFiles() error {
 	return err
 }
 
-// writeFile stores what writeState writes, and completes the manifest of offer with its size and chunk digests.
+// writeFile stores what writeState writes, and completes the manifest of offer.
 func (s *snapshotStore) writeFile(height uint64, offer *peerpb.SnapshotOffer, writeState func(io.Writer) error) error {
 	file, err := storage.CreateSnapshot(s.fs, s.getPath(height))
 	if err != nil {
 		return err
 	}
 	defer file.Abort()
-	chunks := &chunkHasher{chunkBytes: offer.Manifest.ChunkSize, hasher: sha256.New()}
-	if err := writeState(io.MultiWriter(file, chunks)); err != nil {
+	if err := completeManifest(offer.Manifest, file, writeState); err != nil {
 		return err
 	}
-	offer.Manifest.Size, offer.Manifest.ChunkDigests = chunks.size, chunks.finishDigests()
 	encoded := api.Encode(offer)
 	if _, err := file.Write(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded)))); err != nil {
 		return err
 	}
 	return file.Commit()
+}
+
+// completeManifest sets the size and the chunk digests of manifest from what writeState writes to output.
+func completeManifest(manifest *peerpb.SnapshotManifest, output io.Writer, writeState func(io.Writer) error) error {
+	chunks := &chunkHasher{chunkBytes: manifest.ChunkSize, hasher: sha256.New()}
+	if err := writeState(io.MultiWriter(output, chunks)); err != nil {
+		return err
+	}
+	manifest.Size, manifest.ChunkDigests = chunks.size, chunks.finishDigests()
+	return nil
 }
 
 func readOffer(file *io.SectionReader) (*snapshotInfo, error) {

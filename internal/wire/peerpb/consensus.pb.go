@@ -455,9 +455,13 @@ type Ping struct {
 	// The sender's round trip to each manager. 0 means unknown.
 	RoundTripsUs []uint32 `protobuf:"varint,9,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	// If not 0, the receiver returns this random value at once in PeerMessage.pong.
-	ProbeNonce    uint64 `protobuf:"fixed64,10,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbeNonce uint64 `protobuf:"fixed64,10,opt,name=probe_nonce,json=probeNonce,proto3" json:"probe_nonce,omitempty"`
+	// The heights of the snapshots that the sender stores, and of the manifests that are durable in its signing journal.
+	// Release 0.3.0 sends neither.
+	SnapshotHeights []uint64 `protobuf:"varint,11,rep,packed,name=snapshot_heights,json=snapshotHeights,proto3" json:"snapshot_heights,omitempty"`
+	ManifestHeights []uint64 `protobuf:"varint,12,rep,packed,name=manifest_heights,json=manifestHeights,proto3" json:"manifest_heights,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -558,6 +562,20 @@ func (x *Ping) GetProbeNonce() uint64 {
 		return x.ProbeNonce
 	}
 	return 0
+}
+
+func (x *Ping) GetSnapshotHeights() []uint64 {
+	if x != nil {
+		return x.SnapshotHeights
+	}
+	return nil
+}
+
+func (x *Ping) GetManifestHeights() []uint64 {
+	if x != nil {
+		return x.ManifestHeights
+	}
+	return nil
 }
 
 // StartupReply tells a starting manager what a peer knows of it.
@@ -1517,7 +1535,7 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x05Block\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12?\n" +
-	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\xbe\x02\n" +
+	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\x94\x03\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\x17\n" +
@@ -1531,7 +1549,9 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x0eround_trips_us\x18\t \x03(\rR\froundTripsUs\x12\x1f\n" +
 	"\vprobe_nonce\x18\n" +
 	" \x01(\x06R\n" +
-	"probeNonce\"\xa3\x01\n" +
+	"probeNonce\x12)\n" +
+	"\x10snapshot_heights\x18\v \x03(\x04R\x0fsnapshotHeights\x12)\n" +
+	"\x10manifest_heights\x18\f \x03(\x04R\x0fmanifestHeights\"\xa3\x01\n" +
 	"\fStartupReply\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x124\n" +
 	"\bproposal\x18\x02 \x01(\v2\x18.quorate.v1.SignedHeaderR\bproposal\x12&\n" +

@@ -34,10 +34,13 @@ type JournalRecord struct {
 	// The uncommitted blocks on which the signatures depend.
 	Blocks  []*Block         `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	Signing []*SigningRecord `protobuf:"bytes,6,rep,name=signing,proto3" json:"signing,omitempty"`
-	// Snapshots that the manager has stored. After a loss of its data, it accepts one of them from a single peer.
+	// Snapshots that the manager has taken. After a loss of its data, it accepts one of them from a single peer.
 	Snapshots []*SnapshotManifest `protobuf:"bytes,7,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// The name of the manager that keeps the journal. Empty while it is in no manager set, and in release 0.2.0.
-	ManagerName   string `protobuf:"bytes,8,opt,name=manager_name,json=managerName,proto3" json:"manager_name,omitempty"`
+	ManagerName string `protobuf:"bytes,8,opt,name=manager_name,json=managerName,proto3" json:"manager_name,omitempty"`
+	// For each manager index, the height of the manifest that is kept because that peer stores the snapshot, or 0. Empty
+	// up to release 0.3.0.
+	PinnedHeights []uint64 `protobuf:"varint,9,rep,packed,name=pinned_heights,json=pinnedHeights,proto3" json:"pinned_heights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +129,13 @@ func (x *JournalRecord) GetManagerName() string {
 		return x.ManagerName
 	}
 	return ""
+}
+
+func (x *JournalRecord) GetPinnedHeights() []uint64 {
+	if x != nil {
+		return x.PinnedHeights
+	}
+	return nil
 }
 
 // CommitRecord marks logged blocks as final.
@@ -293,7 +303,7 @@ var File_internal_wire_peerpb_replica_proto protoreflect.FileDescriptor
 const file_internal_wire_peerpb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/wire/peerpb/replica.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a$internal/wire/peerpb/consensus.proto\"\xd3\x02\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a$internal/wire/peerpb/consensus.proto\"\xfa\x02\n" +
 	"\rJournalRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -303,7 +313,8 @@ const file_internal_wire_peerpb_replica_proto_rawDesc = "" +
 	"\x06blocks\x18\x05 \x03(\v2\x11.quorate.v1.BlockR\x06blocks\x123\n" +
 	"\asigning\x18\x06 \x03(\v2\x19.quorate.v1.SigningRecordR\asigning\x12:\n" +
 	"\tsnapshots\x18\a \x03(\v2\x1c.quorate.v1.SnapshotManifestR\tsnapshots\x12!\n" +
-	"\fmanager_name\x18\b \x01(\tR\vmanagerName\"\xe7\x01\n" +
+	"\fmanager_name\x18\b \x01(\tR\vmanagerName\x12%\n" +
+	"\x0epinned_heights\x18\t \x03(\x04R\rpinnedHeights\"\xe7\x01\n" +
 	"\fCommitRecord\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12!\n" +
 	"\fblock_hashes\x18\x02 \x03(\fR\vblockHashes\x12%\n" +
