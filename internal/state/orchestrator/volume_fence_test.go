@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -37,4 +38,18 @@ func TestForcedRemovalOfADownWorkerStartsNoSecondWriter(t *testing.T) {
 			s.requireWorker("db2", "worker-1")
 		})
 	}
+}
+
+func TestWaitAfterARestoreNamesTheWorkersThatExtendIt(t *testing.T) {
+	s := newContainerSimulation(t, 9)
+	s.runBlock((*Orchestrator).PrepareRestore)
+	s.setWorkersDown(true, 1, 2, 3, 4, 5, 6, 7, 8)
+	s.deployService(makeNamedSpec("db", sharedMount))
+	s.runFor(2 * restoreGraceMs / 1000)
+	s.requirePending("db", "8 of 9 workers are down; move them to this cluster or, if those machines are off, drain or remove them; the wait then ends in 5m")
+	for index := 1; index <= 8; index++ {
+		s.setAvailability(fmt.Sprint("worker-", index), drain)
+	}
+	s.runFor(restoreGraceMs / 1000)
+	s.requireWorker("db", "worker-0")
 }

@@ -59,8 +59,7 @@ func (u *volumeUse) explainDelay() string {
 	case !u.mount.IsWritable:
 		return ""
 	case u.mount.IsShared && u.store.IsInRestoreGrace():
-		return fmt.Sprintf("a task of the cluster before the restore may still write volume %s; the wait ends in %s",
-			name, u.formatRemainingTime(u.store.Recovery.EndClockMs))
+		return fmt.Sprintf("a task of the cluster before the restore may still write volume %s; %s", name, u.explainRestoreGraceEnd())
 	}
 	for _, claim := range u.store.ListFencedClaims(u.volume) {
 		isOwn := claim.Owner == u.revision.Template.GetOwner() && claim.Slot == u.number
@@ -72,6 +71,19 @@ func (u *volumeUse) explainDelay() string {
 		}
 	}
 	return u.explainTransfer()
+}
+
+// explainRestoreGraceEnd names no fixed end while workers are down, because they extend the grace period.
+func (u *volumeUse) explainRestoreGraceEnd() string {
+	remainingTime := u.formatRemainingTime(u.store.Recovery.EndClockMs)
+	switch {
+	case u.store.AreEvictionsPaused():
+		return fmt.Sprintf("%d of %d workers are down; move them to this cluster or, if those machines are off, drain or remove them; the wait then ends in %s",
+			u.store.Totals.DownWorkers, u.store.Workers.Len(), remainingTime)
+	case u.store.Totals.DownWorkers > 0:
+		return "the wait ends in " + remainingTime + ", unless another worker returns"
+	}
+	return "the wait ends in " + remainingTime
 }
 
 func (u *volumeUse) explainFenceEnd(claim *store.Claim) string {
