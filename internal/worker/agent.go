@@ -9,6 +9,7 @@
 //   - Package guard decides which assignment is authorized, and for how long. Its state is private to it.
 //   - stream.go passes the messages of one manager to the guard, and peer.go bounds what they can cost.
 //   - reconcile.go and launch.go are the only code that stops or starts a task. They ask the guard before each action.
+//   - unknown_key.go also stops the writers of shared volumes if three managers do not know the worker.
 //   - secrets.go combines secret shares, and logs.go verifies the grant of each log request.
 //   - enrolment.go and succession.go decide when the worker gives up its key or moves to a restored cluster.
 //   - Package network/discovery verifies the names, endpoints and routes that directory.go requests.
@@ -203,8 +204,11 @@ func (a *Agent) Run(parent context.Context) error {
 			a.enterEpoch(ctx, trust)
 			return nil
 		},
-		Serve:   a.serveManager,
-		OnError: a.recordDialError,
+		Serve: a.serveManager,
+		OnError: func(index int, err error) {
+			a.recordDialError(index, err)
+			a.checkKeyRefusals(ctx, index, err)
+		},
 	})
 
 	endedAt := time.Now()
@@ -237,6 +241,9 @@ func (a *Agent) enterEpoch(ctx context.Context, trust *certificate.Trust) {
 	a.discardShares()
 	clear(a.dialErrors[:])
 	clear(a.refusals[:])
+	for index := range a.peers {
+		a.peers[index].keyUnknownSince = time.Time{}
+	}
 	a.mutex.Unlock()
 	a.config.Logger.Info("following a manager replacement", "epoch", trust.Current().Epoch())
 	if err := a.saveNewestTrust(); err != nil {

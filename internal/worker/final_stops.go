@@ -64,6 +64,7 @@ func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) {
 	}
 	var stops sync.WaitGroup
 	for _, known := range replaced {
+		a.config.Logger.Warn("stopping a task that was replaced after another agent took over", "task", known.ID, "service", known.Service)
 		stops.Go(func() { a.stopReplacedTask(ctx, known) })
 	}
 	stops.Wait()
@@ -71,7 +72,6 @@ func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) {
 
 // stopReplacedTask stops t after its stop delay, and waits for its exit. The end of ctx ends both waits.
 func (a *Agent) stopReplacedTask(ctx context.Context, t *task) {
-	a.config.Logger.Warn("stopping a task that was replaced after another agent took over", "task", t.ID, "service", t.Service)
 	a.mutex.Lock()
 	a.markOmitted(t)
 	a.mutex.Unlock()

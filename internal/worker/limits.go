@@ -24,6 +24,8 @@ const (
 	copyDelay = 3 * time.Second
 	// duplicateAgentTimeout is how long two managers refuse an agent as a duplicate before it exits.
 	duplicateAgentTimeout = 15 * time.Second
+	// unknownKeyTimeout is how long three managers refuse the worker's key before it stops the writers of shared volumes.
+	unknownKeyTimeout = 10 * time.Second
 	// finalStopTimeout is how long after its grace period a displaced agent waits for the exit of a task.
 	finalStopTimeout = 5 * time.Minute
 

@@ -53,6 +53,8 @@ type fakeManager struct {
 
 	isUnreachable bool
 	clockSkew     time.Duration
+	// refusal, unless nil, is the response to each greeting.
+	refusal error
 	// tamper may change or, by returning false, drop each response.
 	tamper                 func(*workerpb.WorkerResponse) bool
 	respondToSecretRequest func(*workerpb.SecretRequest) *workerpb.SecretReply
@@ -197,7 +199,10 @@ func (c *fakeCluster) getStatusUpdate(index int, taskID uint64) (newest *statepb
 
 func (m *fakeManager) serve(stream transport.Stream) {
 	defer stream.Close()
-	if link.Accept(stream, m.trust, func() error { return nil }) != nil {
+	m.cluster.mutex.Lock()
+	refusal := m.refusal
+	m.cluster.mutex.Unlock()
+	if link.Accept(stream, m.trust, func() error { return refusal }) != nil {
 		return
 	}
 	m.cluster.mutex.Lock()

@@ -126,6 +126,7 @@ func (a *Agent) openStream(s *managerStream) {
 	// Batched status updates go to the other streams first, so that this one gets none that its complete status already
 	// has.
 	a.sendStatus()
+	a.peers[s.index].keyUnknownSince = time.Time{}
 	// The refusal of a duplicate follows the opening of the stream, so only a heartbeat reply disproves it.
 	if a.streams[s.index] = s; !errors.Is(a.dialErrors[s.index], ErrDuplicateAgent) {
 		a.dialErrors[s.index] = nil

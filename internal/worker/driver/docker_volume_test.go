@@ -176,3 +176,15 @@ func TestDockerAdoptedTaskHasItsWritableSources(t *testing.T) {
 	require.ElementsMatch(t, []string{name, hostDirectory}, lo.Must(f.Attach(f.recordStatus))[0].WritableSources)
 	require.ElementsMatch(t, []string{name, hostDirectory}, f.restartAgent()[1].WritableSources)
 }
+
+func TestDockerAdoptedTaskKnowsWhetherItWritesASharedVolume(t *testing.T) {
+	f := newDockerFixture(t)
+	for id, scope := range map[uint64]api.MountScope{1: api.MountScope_MOUNT_SCOPE_SHARED, 2: api.MountScope_MOUNT_SCOPE_LOCAL} {
+		mount := &api.Mount{Type: api.MountType_MOUNT_TYPE_BIND, Source: t.TempDir(), Target: "/host", Scope: scope}
+		f.launchContainer(id, &api.ContainerSpec{Mounts: []*api.Mount{mount}}, "print=ready", "wait")
+		f.waitForOutput(id, "ready")
+	}
+	records := f.restartAgent()
+	require.True(t, records[1].WritesSharedVolume)
+	require.False(t, records[2].WritesSharedVolume)
+}

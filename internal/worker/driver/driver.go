@@ -99,6 +99,8 @@ type Record struct {
 	StopDelay, StopGracePeriod time.Duration
 	// WritableSources holds at least the result of ListWritableSources.
 	WritableSources []string
+	// WritesSharedVolume is set if a writable mount has the scope shared, or an unknown one.
+	WritesSharedVolume bool
 }
 
 // NewRecord returns the record of a task with spec, which may be nil.
@@ -106,6 +108,7 @@ func NewRecord(identity Identity, status Status, spec *api.TaskSpec) Record {
 	return Record{
 		Identity: identity, Status: status,
 		StopDelay: GetStopDelay(spec), StopGracePeriod: GetStopGracePeriod(spec), WritableSources: ListWritableSources(spec),
+		WritesSharedVolume: WritesSharedVolume(spec),
 	}
 }
 

@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 	"time"
 
@@ -38,6 +39,13 @@ func ListWritableSources(spec *api.TaskSpec) (sources []string) {
 		}
 	}
 	return sources
+}
+
+// WritesSharedVolume reports whether spec has a writable mount with the scope shared.
+func WritesSharedVolume(spec *api.TaskSpec) bool {
+	return slices.ContainsFunc(spec.GetContainer().GetMounts(), func(mount *api.Mount) bool {
+		return !mount.ReadOnly && mount.ResolveScope() == api.MountScope_MOUNT_SCOPE_SHARED
+	})
 }
 
 // ListVariables returns the KEY=VALUE entries that tell a task its identity.

@@ -229,6 +229,7 @@ func (d *Driver) Attach(report func(driver.Status)) (records []driver.Record, _ 
 			records = append(records, driver.Record{
 				Identity: t.getIdentity(), Status: t.status,
 				StopDelay: t.StopDelay, StopGracePeriod: t.StopGracePeriod, WritableSources: t.writableSources,
+				WritesSharedVolume: *cmp.Or(t.WritesSharedVolume, new(len(t.writableSources) > 0)),
 			})
 		} else {
 			d.removeTask(t)

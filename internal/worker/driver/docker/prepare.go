@@ -99,8 +99,9 @@ func (d *Driver) createRecord(request driver.Task, image *localImage) (record, e
 	return record{
 		FormatVersion: recordVersion, ID: request.ID, Service: request.Service, Slot: request.Slot, SpecHash: request.SpecHash,
 		StopSignal: strconv.Itoa(signal), StopDelay: driver.GetStopDelay(spec), StopGracePeriod: driver.GetStopGracePeriod(spec),
-		HasTerminal: spec.GetContainer().GetTty(),
-		HealthCheck: mergeHealthCheck(spec.HealthCheck, image.config), FilesDirectory: d.chooseFilesDirectory(spec),
+		WritesSharedVolume: new(driver.WritesSharedVolume(spec)),
+		HasTerminal:        spec.GetContainer().GetTty(),
+		HealthCheck:        mergeHealthCheck(spec.HealthCheck, image.config), FilesDirectory: d.chooseFilesDirectory(spec),
 	}, err
 }
 

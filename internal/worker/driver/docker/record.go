@@ -45,6 +45,8 @@ type record struct {
 	Attachment *overlay.Attachment `json:"attachment,omitempty"`
 	// Volumes are the container's named volumes.
 	Volumes []string `json:"volumes,omitempty"`
+	// WritesSharedVolume is the result of driver.WritesSharedVolume. Releases up to 0.3.0 omit it.
+	WritesSharedVolume *bool `json:"writes_shared_volume,omitempty"`
 	// BootID and EngineInstance are those with which the container was started or, in saveRecord's copy, last seen
 	// running. Each is empty if it is unknown.
 	BootID         string `json:"boot_id,omitempty"`
