@@ -211,6 +211,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-44-takeover-with-two-writers](loss-44-takeover-with-two-writers.md): two writers if equal variables have another order.
 - [loss-45-anonymous-plugin-volume](loss-45-anonymous-plugin-volume.md): an anonymous mount with a volume driver at a `VOLUME` path lost its data.
 - [loss-46-unassigned-writer](loss-46-unassigned-writer.md): after a restore or a new join, a renamed service wrote its volume beside its old container.
+- [loss-48-unknown-worker-after-restore](loss-48-unknown-worker-after-restore.md): a worker that joined after the backup remained a second writer.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -291,6 +292,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-50-cause-of-a-failed-start](task-50-cause-of-a-failed-start.md): a restarted agent forgot why a start had failed.
 - [task-51-copy-killed-the-original-containers](task-51-copy-killed-the-original-containers.md): an agent on a copied directory killed the original's containers.
 - [task-52-credentials-reference-moves](task-52-credentials-reference-moves.md): a rotation of registry credentials replaced all tasks.
+- [task-53-restore-grace-message](task-53-restore-grace-message.md): the wait after a restore named an end that never came.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
