@@ -485,8 +485,10 @@ type Gossip struct {
 	Commands []*api.SignedCommand `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The IDs of large commands that the sender holds, so that blocks need not carry them.
 	HeldCommands [][]byte `protobuf:"bytes,3,rep,name=held_commands,json=heldCommands,proto3" json:"held_commands,omitempty"`
-	// The IDs of commands that a block has omitted and the sender lacks.
+	// The IDs of commands that a block has omitted or a peer awaits, and that the sender lacks.
 	MissingCommands [][]byte `protobuf:"bytes,4,rep,name=missing_commands,json=missingCommands,proto3" json:"missing_commands,omitempty"`
+	// The IDs of large commands that the receiver has announced, and for which the sender times it as the leader.
+	AwaitedCommands [][]byte `protobuf:"bytes,5,rep,name=awaited_commands,json=awaitedCommands,proto3" json:"awaited_commands,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -549,6 +551,13 @@ func (x *Gossip) GetMissingCommands() [][]byte {
 	return nil
 }
 
+func (x *Gossip) GetAwaitedCommands() [][]byte {
+	if x != nil {
+		return x.AwaitedCommands
+	}
+	return nil
+}
+
 var File_internal_wire_statepb_block_proto protoreflect.FileDescriptor
 
 const file_internal_wire_statepb_block_proto_rawDesc = "" +
@@ -598,12 +607,13 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1a\n" +
 	"\bprepared\x18\a \x01(\bR\bprepared\x12\x18\n" +
-	"\afailing\x18\b \x01(\bR\afailing\"\xc1\x01\n" +
+	"\afailing\x18\b \x01(\bR\afailing\"\xec\x01\n" +
 	"\x06Gossip\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12#\n" +
 	"\rheld_commands\x18\x03 \x03(\fR\fheldCommands\x12)\n" +
-	"\x10missing_commands\x18\x04 \x03(\fR\x0fmissingCommandsB2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
+	"\x10missing_commands\x18\x04 \x03(\fR\x0fmissingCommands\x12)\n" +
+	"\x10awaited_commands\x18\x05 \x03(\fR\x0fawaitedCommandsB2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
 
 var (
 	file_internal_wire_statepb_block_proto_rawDescOnce sync.Once

@@ -214,6 +214,15 @@ func (m *Gossip) CloneVT() *Gossip {
 		}
 		r.MissingCommands = tmpContainer
 	}
+	if rhs := m.AwaitedCommands; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.AwaitedCommands = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -515,6 +524,15 @@ func (this *Gossip) EqualVT(that *Gossip) bool {
 	}
 	for i, vx := range this.MissingCommands {
 		vy := that.MissingCommands[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if len(this.AwaitedCommands) != len(that.AwaitedCommands) {
+		return false
+	}
+	for i, vx := range this.AwaitedCommands {
+		vy := that.AwaitedCommands[i]
 		if string(vx) != string(vy) {
 			return false
 		}
@@ -1021,6 +1039,15 @@ func (m *Gossip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AwaitedCommands) > 0 {
+		for iNdEx := len(m.AwaitedCommands) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AwaitedCommands[iNdEx])
+			copy(dAtA[i:], m.AwaitedCommands[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AwaitedCommands[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.MissingCommands) > 0 {
 		for iNdEx := len(m.MissingCommands) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MissingCommands[iNdEx])
@@ -1265,6 +1292,12 @@ func (m *Gossip) SizeVT() (n int) {
 	}
 	if len(m.MissingCommands) > 0 {
 		for _, b := range m.MissingCommands {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AwaitedCommands) > 0 {
+		for _, b := range m.AwaitedCommands {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2643,6 +2676,38 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MissingCommands = append(m.MissingCommands, make([]byte, postIndex-iNdEx))
 			copy(m.MissingCommands[len(m.MissingCommands)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedCommands", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AwaitedCommands = append(m.AwaitedCommands, make([]byte, postIndex-iNdEx))
+			copy(m.AwaitedCommands[len(m.AwaitedCommands)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
