@@ -176,6 +176,9 @@ func (h *volumeHistory) runVolumeBlock(apply func(*Orchestrator)) {
 		}
 		apply(o)
 	})
+	if h.isPerSlot {
+		h.oracle.updateFirstSlot()
+	}
 	h.oracle.processes = slices.DeleteFunc(h.oracle.processes, func(p *volumeProcess) bool {
 		return (p.killAtMs != 0 && p.killAtMs <= h.timeMs) || (p.isOmitted && !p.isRunning() && h.fleet.store.FindTask(p.id) == nil)
 	})

@@ -1,7 +1,6 @@
 package orchestrator
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -62,16 +61,4 @@ func TestHostPathOnARemovedWorkerBlocksNoSecondDatabase(t *testing.T) {
 	s.removeWorker("worker-0")
 	s.deployAndSettle(makeRenamedSpec("db2", secondMount, bindMount))
 	knownissue.ExpectFailure(t, "TASK-42", s.checkTasks(len(s.listAssignedTasks("db2")) == 1, "a task of db2"))
-}
-
-func TestOnlyReplicaHasTheLowestSlotWithDataAfterATransfer(t *testing.T) {
-	var failures []error
-	for _, seed := range []uint64{8323, 46337, 60448} {
-		h := newVolumeHistory(t, seed)
-		h.hasTransfers = true
-		if h.run(); len(h.oracle.violations) > 0 {
-			failures = append(failures, fmt.Errorf("seed %d violates %v", seed, h.oracle.violations))
-		}
-	}
-	knownissue.ExpectFailure(t, "LOSS-37", errors.Join(failures...))
 }

@@ -44,6 +44,8 @@ type volumeOracle struct {
 	dataChecker
 	processes []*volumeProcess
 	contents  map[string]*volumeContent
+	// firstSlot is the lowest slot number that the database has had before it first wrote a volume for each slot, or 0.
+	firstSlot uint32
 }
 
 func (o *volumeOracle) getContent(volume string) *volumeContent {
@@ -101,6 +103,7 @@ func (o *volumeOracle) startProcess(p *volumeProcess) {
 	if !p.isDatabase {
 		return
 	}
+	o.check(p.slot >= o.firstSlot, currentContent, "%v starts below slot %d, which has the first data", p, o.firstSlot)
 	for _, other := range o.processes {
 		isSameCopy := other.volume == p.volume && (p.isShared || other.worker == p.worker)
 		o.check(other == p || !other.isDatabase || !other.isRunning() || !isSameCopy, singleWriter, "%v starts beside %v", p, other)
@@ -112,6 +115,21 @@ func (o *volumeOracle) startProcess(p *volumeProcess) {
 	if p.id >= content.movedBeforeID {
 		content.newestVersion++
 		content.versions[p.worker], content.newestWorker = content.newestVersion, p.worker
+	}
+}
+
+// updateFirstSlot sets firstSlot from the slots of the database under all its names, until it has written a volume.
+func (o *volumeOracle) updateFirstSlot() {
+	for _, content := range o.contents {
+		if content.newestVersion > 0 {
+			return
+		}
+	}
+	for _, s := range o.simulation.fleet.store.Services.Ascend(0) {
+		index, sl := s.Slots.Seek(0)
+		if sl != nil && s.HasVolumes() && strings.HasPrefix(s.GetName(), "db") && (o.firstSlot == 0 || index < o.firstSlot) {
+			o.firstSlot = index + 1
+		}
 	}
 }
 

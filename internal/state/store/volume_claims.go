@@ -393,7 +393,8 @@ func (st *Store) AdmitsClaim(r *ParsedRevision, claim *Claim) bool {
 }
 
 // SeekClaimedSlot returns the lowest slot number from first on under which a task of template finds data, or 0. That is a
-// slot of its own name or else an idle one of another service, whose replica then keeps its number in a rename.
+// slot of its own name or else one of another service, whose replica then keeps its number in a rename. A volume for each slot
+// also counts while it is in use: a slot cannot change its number once that use has ended.
 func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint32) {
 	claims, owner := &st.Volumes.claims, template.GetOwner()
 	own := seekClaim(&claims.bySlot, owner.makeKey(), owner.makeSlotKey(first))
@@ -403,9 +404,9 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 		}
 	}
 	// A volume that all slots mount does not lead a replica away from the volume that its number selects.
-	keepsNumber := own != nil && slices.ContainsFunc(template.Data.Mounts, func(mount VolumeMount) bool {
-		return mount.IsPerSlot && st.FindClaim(mount.GetID(own.Slot), owner, own.Slot) != nil
-	})
+	numbered := st.findPerSlotClaim(template, number)
+	keepsNumber := numbered != nil
+	hasCurrentData := keepsNumber && numbered.ServiceId == template.ServiceID && numbered.IsWriter && !numbered.IsSuperseded()
 	var candidates []*Claim
 	for _, mount := range template.Data.Mounts {
 		index := &claims.byVolume
@@ -417,9 +418,16 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 		prefix := string(mount.patternID)
 		for other := range listFirstClaims(index, mount.patternID) {
 			c := seekClaim(index, prefix+other.Owner.makeKey(), prefix+other.Owner.makeSlotKey(first))
-			isInherited := c != nil && !c.Owner.IsGlobal && !c.IsJob && (c.IsWriter || !mount.IsWritable) &&
-				c.Attracts(template) && (st.IsIdle(c) || ((mount.IsPerSlot || own != nil) && !mount.IsShared && c.HasProgramOf(template)))
-			if isInherited && (own == nil || mount.IsPerSlot || (!keepsNumber && (own.IsSuperseded() || st.hasPassedOn(c.Owner, own)))) {
+			if c == nil || c.Owner.IsGlobal || c.IsJob || (!c.IsWriter && mount.IsWritable) || !c.Attracts(template) {
+				continue
+			}
+			isInherited := st.IsIdle(c)
+			if mount.IsPerSlot {
+				isInherited = isInherited || (c.IsWriter && !hasCurrentData)
+			} else if own != nil {
+				isInherited = (isInherited || c.HasProgramOf(template)) && !keepsNumber && (own.IsSuperseded() || st.hasPassedOn(c.Owner, own))
+			}
+			if isInherited {
 				candidates = append(candidates, c)
 			}
 		}
@@ -427,12 +435,29 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 	if own != nil {
 		candidates = append(candidates, own)
 	}
+	// The volumes that another program has for each slot do not lead away from those of this name or program.
+	isUnrelated := func(c *Claim) bool { return len(c.PatternHash) > 0 && c.Owner != owner && !c.HasProgramOf(template) }
+	if slices.ContainsFunc(candidates, func(c *Claim) bool { return len(c.PatternHash) > 0 && c.HasProgramOf(template) }) {
+		candidates = slices.DeleteFunc(candidates, isUnrelated)
+	} else if own != nil {
+		candidates = slices.DeleteFunc(candidates, func(c *Claim) bool { return isUnrelated(c) && !st.IsIdle(c) })
+	}
 	for _, c := range PreferSameProgram(candidates, template) {
 		if number == 0 || c.Slot < number {
 			number = c.Slot
 		}
 	}
 	return number
+}
+
+// findPerSlotClaim returns a claim of the slot with number on a volume of template that no other slot mounts, or nil.
+func (st *Store) findPerSlotClaim(template *Template, number uint32) *Claim {
+	for _, mount := range template.Data.Mounts {
+		if c := st.FindClaim(mount.GetID(number), template.GetOwner(), number); mount.IsPerSlot && c != nil {
+			return c
+		}
+	}
+	return nil
 }
 
 // hasPassedOn reports whether heir has taken over a claim of owner. The other slots of owner then belong to the same service
