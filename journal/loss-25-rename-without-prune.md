@@ -11,7 +11,8 @@ directory.
 
 **Fix.** A slot without a current copy waits while another service with its image and command writes the volume. With another program, its first
 task waits if it could get another copy of a named volume. Services that one command creates are exempt. Comparing creation times was not enough,
-because two commands can share a block.
+because two commands can share a block. A global service with a host path waits only if the environment, secrets and host ports are equal too, because
+no move could end its wait.
 
 **Tests.** `TestRenameWithoutRemovalWaitsForTheOldService`, `TestRenameWithAnotherProgramAndWithoutRemoval` and the random histories with transfers.
 
@@ -21,4 +22,3 @@ because two commands can share a block.
 not wait ([TASK-33](task-33-removed-service-blocks-host-path.md)). `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.
 By reading, a service with another program also joins the running writer without a wait if a job has written the same copy. A volume that was
 generated for an image's `VOLUME` has the service's name, so a renamed service gets a new one; an independent tester of the volumes (a model) saw that.
-A renamed global service with a bind mount runs beside its old name: `TestRenameOfAGlobalServiceWithAHostPathAndWithoutRemoval`.

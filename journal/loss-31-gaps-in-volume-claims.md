@@ -1,4 +1,4 @@
-# LOSS-31: nine gaps in the volume claims gave an empty volume or two writers (partly fixed)
+# LOSS-31: nine gaps in the volume claims gave an empty volume or two writers
 
 Found by an independent tester of the volumes (a model). The tests are in `internal/state/orchestrator/volume_return_test.go`.
 
@@ -16,5 +16,7 @@ Found by an independent tester of the volumes (a model). The tests are in `inter
 
 **Cost.** A service that is created again also waits for a selection if a removed one with its program has another copy.
 
-**Still open.** Such a backup stays where it is if it has a second local volume or the volume is external, because either may hold its own data.
-`TestBackupWithASecondVolumeThatPrecedesItsDatabase` is expected to fail.
+**Readers with other data.** At first, such a backup stayed on its copy if the volume was external or it had a second local one. Now the order of creation
+does not matter: it follows the writer, or stops and waits for a move if its second volume is on the old worker. That also stops a reader whose external
+volume is in fact shared, until the mount has that scope. The reader now moves when the writer's start is confirmed, so a writer that cannot start moves
+nothing. The tests are in `volume_readers_test.go`.

@@ -1,4 +1,4 @@
-# TASK-45: a service that shares a volume does not return (open)
+# TASK-45: a service that shares a volume does not return
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -6,8 +6,8 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Effect.** It stays pending, unlike in 0.3.0.
 
-**Cause,** by reading. `replacesRemovedService` applies only without a claim of the service's own, and a removed service's claim never gets `TakeoverByJob`.
+**Cause.** `replacesRemovedService` applied only without a claim of the service's own, and a removed service's claim never got `TakeoverByJob`.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The claim of an earlier service with the same name does not count as the service's own. A job leaves a removed service's claim current.
 
-**Test.** `TestKnownIssues` expects `transfers/sharing-service-never-returns.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestSharingServiceReturnsToItsVolume`.

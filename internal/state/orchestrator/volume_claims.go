@@ -64,7 +64,9 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 		next.IsAdopted = next.IsAdopted || t.AdoptedVolumeMask>>mount.Index&1 != 0
 		if c.store.WriteClaim(next); previous == nil {
 			c.store.EvictExcessOwner(next.Volume)
-			c.relocateReaders(s, t, mount)
+		}
+		if (previous == nil || previous.ProvisionalTaskId != 0) && next.ProvisionalTaskId == 0 {
+			c.relocateReaders(t, mount)
 		}
 	}
 	c.store.ReleaseClaims(s, t.Slot, t.Template)
@@ -75,17 +77,23 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32, mount *store.VolumeMount, w *store.Worker) (hasData bool) {
 	template := r.Template
 	var obsolete []*store.Claim
-	hasTakeover, sequence := false, uint64(store.TakeoverOfExistingService)
-	if r.Spec.GetJob() || c.store.FindClaim(mount.GetID(number), template.GetOwner(), number).IsTakenOverByJob(template.ServiceID) {
-		sequence = store.TakeoverByJob
-	}
+	hasTakeover, own := false, c.store.FindClaim(mount.GetID(number), template.GetOwner(), number)
+	isJobOrReturn := r.Spec.GetJob() || (own != nil && own.TakeoverSequence == store.TakeoverByJob)
 	for _, claim := range c.store.ListCounterparts(template, number, mount) {
 		if !c.store.IsIdle(claim) || (claim.IsWriter && !mount.IsWritable) {
 			continue
 		}
 		next := claim.Clone()
 		isSameCopy := mount.IsShared || claim.IsOn(w)
-		if isSameCopy && claim.HasProgramOf(template) && !c.store.HasService(claim.ServiceId) {
+		// A job does not succeed the service whose volume it uses, even if that service is removed.
+		staysCurrent := isJobOrReturn && !claim.IsJob && claim.IsCurrent()
+		sequence := uint64(store.TakeoverOfExistingService)
+		if isJobOrReturn {
+			sequence = store.TakeoverByJob
+		} else if !claim.HasProgramOf(template) {
+			sequence = store.TakeoverByOtherProgram
+		}
+		if isSameCopy && !staysCurrent && claim.HasProgramOf(template) && !c.store.HasService(claim.ServiceId) {
 			next.ProgramHash = nil
 		}
 		switch {
@@ -93,7 +101,7 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 			// The operator may have copied the data by hand, and directed its service to the copy.
 			maySucceed := mount.IsWritable && (claim.HasProgramOf(template) || !c.store.AdmitsClaim(r, claim))
 			next.IsContested = claim.IsContested || maySucceed
-		case c.store.HasService(claim.ServiceId):
+		case staysCurrent || c.store.HasService(claim.ServiceId):
 			next.TakeoverSequence, hasData = max(claim.TakeoverSequence, sequence), true
 		case claim.TakeoverSequence == 0 || claim.TakeoverSequence >= store.TakeoverByJob:
 			next.TakeoverSequence, hasTakeover, hasData = c.store.ServiceSequence, true, true
@@ -129,7 +137,9 @@ func (c *taskController) confirmClaims(t *store.Task) {
 	for _, claim := range c.listTaskClaims(t) {
 		next := claim.Clone()
 		next.IsConfirmed, next.ProvisionalTaskId = true, 0
-		c.store.WriteClaim(next)
+		if c.store.WriteClaim(next); claim.ProvisionalTaskId != 0 {
+			c.relocateReaders(t, t.Template.Data.FindMount(claim.Volume, t.Slot))
+		}
 	}
 }
 
@@ -191,8 +201,12 @@ func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, m
 	for _, claim := range o.store.ListCounterparts(r.Template, number, mount) {
 		next, isIdle := claim.Clone(), o.store.IsIdle(claim)
 		wasShared := own != nil && string(claim.WorkerKey) == string(own.WorkerKey)
+		// ListCopies omits the earlier names of a service that have used the same copy with another command.
+		isAlternative := slices.ContainsFunc(copies, func(listed *store.Claim) bool {
+			return listed == claim || (string(listed.WorkerKey) == string(claim.WorkerKey) && claim.HasImageOf(r.Template) && !o.store.HasService(claim.ServiceId))
+		})
 		switch {
-		case claim.IsOn(target) || (!wasShared && !slices.Contains(copies, claim)):
+		case claim.IsOn(target) || (!wasShared && !isAlternative):
 		case wasShared && claim.TakeoverSequence != 0 && !o.store.HasService(claim.ServiceId):
 			// An earlier name of the service must not lead back to the outdated copy.
 			next.SetWorker(target)

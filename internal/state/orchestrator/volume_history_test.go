@@ -33,6 +33,8 @@ type volumeHistory struct {
 	previousDatabase *api.ServiceSpec
 	// wasPreviousRunning is set if previousDatabase was writing the volume when the transfer began.
 	wasPreviousRunning bool
+	// changesProgram lets renameDatabase change the command.
+	changesProgram bool
 }
 
 func newVolumeHistory(t reporter, seed uint64) *volumeHistory {
@@ -322,6 +324,9 @@ func (h *volumeHistory) renameDatabase(o *Orchestrator, name string, isGlobal bo
 	if h.db.Global || h.db.Replicas == nil {
 		h.db.Replicas = new(uint32(1))
 	}
+	if h.changesProgram {
+		h.db.Task.Command = []string{pickOne(h.random, "serve", "verbose")}
+	}
 	h.db.Name, h.db.Global, h.db.Placement = name, isGlobal && !h.isPerSlot && worker != "", nil
 	if h.db.Global {
 		h.db.Replicas, h.db.Placement = nil, &api.Placement{Constraints: []string{"node.hostname==" + worker}}
@@ -410,14 +415,22 @@ func (h *volumeHistory) submitCommand(o *Orchestrator) {
 			h.restoreBackup(o)
 		}
 	}
-	h.logf("%s global:%t replicas:%d mounts:%d", h.db.Name, h.db.Global, h.db.GetReplicas(), len(h.db.Task.Container.Mounts))
+	h.logf("%s %v global:%t replicas:%d mounts:%d", h.db.Name, h.db.Task.Command, h.db.Global, h.db.GetReplicas(), len(h.db.Task.Container.Mounts))
 }
 
-func TestRandomHistoriesOfSeveralServicesKeepEachVolume(t *testing.T) { checkVolumeHistories(t, false) }
+func TestRandomHistoriesOfSeveralServicesKeepEachVolume(t *testing.T) {
+	checkVolumeHistories(t, func(*volumeHistory) {})
+}
 
-func TestRandomHistoriesWithTransfersKeepEachVolume(t *testing.T) { checkVolumeHistories(t, true) }
+func TestRandomHistoriesWithTransfersKeepEachVolume(t *testing.T) {
+	checkVolumeHistories(t, func(h *volumeHistory) { h.hasTransfers = true })
+}
 
-func checkVolumeHistories(t *testing.T, hasTransfers bool) {
+func TestRandomHistoriesWithNewArgumentsKeepEachVolume(t *testing.T) {
+	checkVolumeHistories(t, func(h *volumeHistory) { h.changesProgram = true })
+}
+
+func checkVolumeHistories(t *testing.T, configure func(*volumeHistory)) {
 	shardCount := uint64(runtime.GOMAXPROCS(0))
 	for shard := range shardCount {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
@@ -426,10 +439,11 @@ func checkVolumeHistories(t *testing.T, hasTransfers bool) {
 			defer func() { t.Logf("last seed: %d", currentSeed) }()
 			for currentSeed = *firstSeed + shard; currentSeed < *firstSeed+*historyCount; currentSeed += shardCount {
 				h := newVolumeHistory(t, currentSeed)
-				h.hasTransfers = hasTransfers
+				configure(h)
 				if h.run(); len(h.oracle.violations) > 0 {
 					recorded := newVolumeHistory(t, currentSeed)
-					recorded.trace, recorded.hasTransfers = new(strings.Builder), hasTransfers
+					recorded.trace = new(strings.Builder)
+					configure(recorded)
 					recorded.run()
 					t.Fatalf("%s\nseed %d with {%v} violates %v", recorded.trace, currentSeed, h.mount, h.oracle.violations)
 				}

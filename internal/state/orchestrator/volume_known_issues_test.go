@@ -33,26 +33,9 @@ func TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval(t *testing.T) {
 	knownissue.ExpectFailure(t, "LOSS-25", s.checkTasks(s.listAssignedTasks("postgres")[0].GetWorker() == "worker-0", "postgres on worker-0"))
 }
 
-func TestBackupWithASecondVolumeThatPrecedesItsDatabase(t *testing.T) {
-	s, db := newContainerSimulation(t, 3), makeNamedSpec("db", localMount)
-	db.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-2"}}
-	s.deployAndSettle(makeNamedSpec("backup", readOnlyMount, &api.Mount{Source: "archive", Target: "/archive"}))
-	s.deployAndSettle(db)
-	tasks := s.listAssignedTasks("backup")
-	knownissue.ExpectFailure(t, "LOSS-31", s.checkTasks(len(tasks) == 0 || tasks[0].GetWorker() == "worker-2", "backup pending or on worker-2"))
-}
-
 func TestExchangeOfVolumesWithANewImage(t *testing.T) {
 	s, db := exchangeVolumesAndImages(t, "v2")
 	knownissue.ExpectFailure(t, "TASK-37", s.checkTasks(db.GetUpdatedTasks() == 3, "three updated tasks of db"))
-}
-
-func TestRenameOfAGlobalServiceWithAHostPathAndWithoutRemoval(t *testing.T) {
-	s, service := newContainerSimulation(t, 1), makeGlobalSpec("agent", "worker-0", bindMount)
-	s.deployAndSettle(service)
-	service.Name = "renamed"
-	s.deployAndSettle(service)
-	knownissue.ExpectFailure(t, "LOSS-25", s.checkTasks(len(s.listAssignedTasks("renamed")) == 0, "no task of renamed"))
 }
 
 func TestHostPathOnARemovedWorkerBlocksNoSecondDatabase(t *testing.T) {

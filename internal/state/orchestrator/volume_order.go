@@ -35,14 +35,16 @@ func (o *Orchestrator) orderByVolumeConstraints(services []foregroundService) []
 	return services
 }
 
-// relocateReaders restarts the readers of a named local volume on the worker of t, its first writer. Each of them has only created
-// an empty volume on a worker that the constraints of t exclude.
-func (c *taskController) relocateReaders(s *store.Service, t *store.Task, mount *store.VolumeMount) {
-	if !mount.IsWritable || mount.IsShared || mount.IsBind || s.IsGlobal() || s.Config.Spec.GetJob() {
+// relocateReaders restarts the readers of a named local volume on the worker of t, its first writer, once the claim of t can
+// no longer be withdrawn. Each of them has a copy that no task has written. One with a second local volume then waits for a move.
+func (c *taskController) relocateReaders(t *store.Task, mount *store.VolumeMount) {
+	s := c.store.FindService(t.Template.ServiceID)
+	hasSeveralCopies := s.IsGlobal() && (s.Slots.Len() > 1 || s.Scan.Cause != nil)
+	if !mount.IsWritable || mount.IsShared || mount.IsBind || s.Removed || hasSeveralCopies || s.Config.Spec.GetJob() {
 		return
 	}
 	w, claims := c.store.GetWorkerOf(t.ID), c.store.ListCounterparts(t.Template, t.Slot, mount)
-	if c.store.HasOtherWriterClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot) {
+	if c.store.HasOtherWriterClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot, w) {
 		return
 	}
 	for _, claim := range claims {
@@ -50,7 +52,7 @@ func (c *taskController) relocateReaders(s *store.Service, t *store.Task, mount 
 			continue
 		}
 		reader := c.store.FindService(claim.ServiceId)
-		if !reader.Config.Placement.Admits(w.Terms) || mayHaveOwnData(reader.Config.Template) {
+		if !reader.Config.Placement.Admits(w.Terms) {
 			continue
 		}
 		next := claim.Clone()
@@ -62,10 +64,4 @@ func (c *taskController) relocateReaders(s *store.Service, t *store.Task, mount 
 			c.discardData(c.store.FindTask(running.ID))
 		}
 	}
-}
-
-// mayHaveOwnData reports whether the reader with template has a second volume, or an external one that an operator may have filled.
-func mayHaveOwnData(template *store.Template) bool {
-	localMounts := slices.DeleteFunc(slices.Clone(template.Data.Mounts), func(mount store.VolumeMount) bool { return mount.IsShared })
-	return len(localMounts) != 1 || template.Spec.GetContainer().GetMounts()[localMounts[0].Index].GetExternal()
 }

@@ -145,3 +145,83 @@ func TestSharingServiceWithAnotherEnvironmentScalesUpAgain(t *testing.T) {
 	s.scaleService("db", 1)
 	s.requireWorker("db", "worker-1")
 }
+
+// newSharingSimulation returns web and queue, which have one program and write the same copy on worker-0, and an empty worker-1.
+func newSharingSimulation(t *testing.T) *simulation {
+	s := newContainerSimulation(t, 2)
+	s.deployServices(constrainSpec(makeRenamedSpec("web", localMount), "worker-0"), constrainSpec(makeRenamedSpec("queue", localMount), "worker-0"))
+	s.runUntilSettled()
+	s.deployServices(makeRenamedSpec("web", localMount), makeRenamedSpec("queue", localMount))
+	s.runUntilSettled()
+	return s
+}
+
+func TestSharingServiceReturnsToItsVolume(t *testing.T) {
+	t.Run("reverted rename", func(t *testing.T) {
+		s := newSharingSimulation(t)
+		for _, names := range [][2]string{{"queue", "consumer"}, {"consumer", "queue"}, {"queue", "consumer"}} {
+			s.replaceService(names[0], makeRenamedSpec(names[1], localMount))
+			s.runUntilSettled()
+			s.requireWorker(names[1], "worker-0")
+		}
+	})
+	t.Run("removal and job", func(t *testing.T) {
+		s := newSharingSimulation(t)
+		s.removeServiceAndSettle("queue")
+		s.completeJob(makeJobSpec(localMount))
+		s.removeServiceAndSettle("job")
+		s.deployAndSettle(makeRenamedSpec("queue", localMount))
+		s.requireWorker("queue", "worker-0")
+	})
+	t.Run("rename with a job", func(t *testing.T) {
+		s := newSharingSimulation(t)
+		s.runBlock(func(o *Orchestrator) {
+			s.requireNoError(o.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "queue"}))
+			s.submitDeploy(o, constrainSpec(makeJobSpec(localMount), "worker-0"))
+			s.submitDeploy(o, makeRenamedSpec("consumer", localMount))
+		})
+		s.runUntilSettled()
+		s.requireWorker("consumer", "worker-0")
+	})
+	t.Run("takeover by another program", func(t *testing.T) {
+		s := newSharingSimulation(t)
+		s.scaleService("queue", 0)
+		s.deployAndSettle(makeNamedSpec("other", localMount))
+		s.scaleService("queue", 1)
+		s.requireWorker("queue", "worker-0")
+	})
+	t.Run("alternating scaling", func(t *testing.T) {
+		s := newSharingSimulation(t)
+		for _, name := range []string{"queue", "web", "queue"} {
+			for _, replicas := range []uint32{2, 1} {
+				s.scaleService(name, replicas)
+				s.runUntilSettled()
+				s.require(s.getService(name).GetRunningTasks() == replicas, "%s has the tasks %v, expected %d running", name, s.listTasks(name), replicas)
+			}
+		}
+	})
+}
+
+func TestSharingOfAHostPathYieldsToTheNamedVolume(t *testing.T) {
+	firstMount := &api.Mount{Source: "first", Target: "/first"}
+	t.Run("rename", func(t *testing.T) {
+		s := newDatabaseSimulation(t, bindMount, firstMount)
+		s.deployAndSettle(makeRenamedSpec("db2", bindMount, secondMount))
+		s.removeServiceAndSettle("db")
+		s.replaceService("db2", makeRenamedSpec("db3", bindMount, secondMount))
+		s.runUntilSettled()
+		s.requireWorker("db3", "worker-1")
+	})
+	t.Run("second job", func(t *testing.T) {
+		s := newDatabaseSimulation(t, firstMount)
+		s.deployAndSettle(makeRenamedSpec("db2", secondMount))
+		first, second := makeJobSpec(firstMount), makeJobSpec(secondMount)
+		second.Name = "job2"
+		for _, job := range []*api.ServiceSpec{first, second} {
+			job.Task.Container.Mounts = append(job.Task.Container.Mounts, bindMount)
+		}
+		s.completeJob(first)
+		s.deployAndSettle(second)
+		s.requireWorker("job2", "worker-1")
+	})
+}

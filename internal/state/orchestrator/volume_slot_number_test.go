@@ -65,3 +65,14 @@ func TestSlotNumberStaysBesideAServiceWithALowerOne(t *testing.T) {
 		s.requireOnlySlot("db", 2)
 	}
 }
+
+func TestSlotNumberSurvivesARenameToANameWithAnotherVolume(t *testing.T) {
+	mount := makePerSlotMount("", false)
+	s := newScaledDownSimulation(t, mount)
+	s.deployAndSettle(makeRenamedSpec("earlier", secondMount))
+	s.requireOnlySlot("earlier", 1)
+	s.removeServiceAndSettle("earlier")
+	s.replaceService("db", makeRenamedSpec("earlier", mount))
+	s.runUntilSettled()
+	s.requireOnlySlot("earlier", 2)
+}

@@ -109,3 +109,30 @@ func TestTakeoverWithReorderedVariablesDelaysAScaleUp(t *testing.T) {
 	s.deployAndSettle(green)
 	s.requireWaitForGreen(1)
 }
+
+func TestTakeoverOutlastsTheFirstSlotOfTheReceiver(t *testing.T) {
+	s := newDatabaseSimulation(t, sharedMount)
+	s.scaleService("db", 0)
+	s.deployAndSettle(makeRenamedSpec("green", sharedMount))
+	for _, replicas := range []uint32{2, 1} {
+		s.scaleService("green", replicas)
+		s.runUntilSettled()
+	}
+	s.requireOnlySlot("green", 2)
+	s.scaleService("db", 1)
+	s.requirePending("db", "another service writes volume")
+}
+
+func TestTakeoverOfAHostPathByAGlobalServiceWaitsForTheRemoval(t *testing.T) {
+	s, service := newContainerSimulation(t, 1), makeGlobalSpec("agent", "worker-0", bindMount)
+	s.deployAndSettle(service)
+	sibling := service.CloneVT()
+	sibling.Name, sibling.Task.Env = "sibling", []string{"TENANT=second"}
+	s.deployAndSettle(sibling)
+	s.requireWorker("sibling", "worker-0")
+	service.Name = "renamed"
+	s.deployAndSettle(service)
+	s.requirePending("renamed", "another service writes volume")
+	s.removeServiceAndSettle("agent")
+	s.requireWorker("renamed", "worker-0")
+}

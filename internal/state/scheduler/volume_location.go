@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quorate/quorate/internal/state/store"
@@ -42,7 +43,7 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	if own != nil && own.IsShared() && sc.store.FindClaimedWorker(own) == nil {
 		own = nil
 	}
-	if own != nil && !own.IsSuperseded() {
+	if own != nil && own.IsCurrent() {
 		return append(sc.listRenamedCopies(r, mount, own), own), true
 	}
 	var readers []*store.Claim
@@ -66,11 +67,15 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	if remaining := slices.DeleteFunc(slices.Clone(copies), isGivenUp); len(remaining) > 0 {
 		copies = remaining
 	}
-	hasSameProgram := func(claim *store.Claim) bool { return claim.HasProgramOf(template) }
-	if len(copies) == 0 {
+	switch {
+	case len(copies) == 0:
 		copies = readers
-	} else if own != nil || !mount.IsBind || (slices.ContainsFunc(copies, hasSameProgram) && !sc.hasOwnVolume(template, number)) {
+	case own != nil || !mount.IsBind:
 		return copies, true
+	default:
+		if copies, isBinding = sc.selectHostPathCopies(r, number, copies); isBinding {
+			return copies, true
+		}
 	}
 	isElsewhere := func(claim *store.Claim) bool {
 		return string(claim.WorkerKey) != string(copies[0].WorkerKey) || sc.store.FindClaimedWorker(claim) == nil
@@ -81,33 +86,82 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	return copies, false
 }
 
-// hasOwnVolume reports whether the slot with number has written one of the named local volumes of template under its own
-// service name, and no other service since. It is then no other service under a new name.
-func (sc *Scheduler) hasOwnVolume(template *store.Template, number uint32) bool {
-	return slices.ContainsFunc(template.Data.Mounts, func(mount store.VolumeMount) bool {
-		if mount.IsBind || mount.IsShared {
-			return false
+// selectHostPathCopies is the end of ListCopies for a host path on which the slot with number has no claim.
+func (sc *Scheduler) selectHostPathCopies(r *store.ParsedRevision, number uint32, copies []*store.Claim) (_ []*store.Claim, isBinding bool) {
+	template, ownVolume := r.Template, sc.findOwnVolume(r.Template, number)
+	mayBeEarlierName := func(claim *store.Claim) bool {
+		if claim.IsJob || ownVolume == nil {
+			return !claim.IsJob
 		}
-		claim := sc.store.FindClaim(mount.GetID(number), template.GetOwner(), number)
-		return claim != nil && claim.IsWriter && !claim.IsSuperseded()
+		// A volume that is named after its service stays current while that service has another name.
+		return ownVolume.ServiceId != template.ServiceID && template.Data.FindMount(ownVolume.Volume, number).IsPerService &&
+			sc.isReleasedAfter(claim, ownVolume)
+	}
+	if slices.ContainsFunc(copies, func(claim *store.Claim) bool { return claim.HasProgramOf(template) && mayBeEarlierName(claim) }) {
+		// Of several such services, the one that has also written a named volume of r is the slot's earlier name.
+		return preferClaims(copies, func(claim *store.Claim) bool { return sc.findNamedVolume(template, claim.Owner, claim.Slot) != nil }), true
+	}
+	copies = preferClaims(copies, func(claim *store.Claim) bool { return !claim.IsJob })
+	copies = preferClaims(copies, func(claim *store.Claim) bool { return claim.HasImageOf(template) })
+	newest := slices.MaxFunc(copies, func(left, right *store.Claim) int {
+		return cmp.Compare(sc.store.GetReleaseTimeMs(left), sc.store.GetReleaseTimeMs(right))
 	})
+	copies = preferClaims(copies, func(claim *store.Claim) bool {
+		return claim.ServiceId == newest.ServiceId || !sc.isReleasedAfter(newest, claim)
+	})
+	isElsewhere := func(claim *store.Claim) bool { return string(claim.WorkerKey) != string(newest.WorkerKey) }
+	return copies, newest.HasImageOf(template) && mayBeEarlierName(newest) && !r.Spec.GetJob() && !slices.ContainsFunc(copies, isElsewhere)
+}
+
+// preferClaims returns those of claims for which isPreferred holds, or all if there is none.
+func preferClaims(claims []*store.Claim, isPreferred func(*store.Claim) bool) []*store.Claim {
+	if !slices.ContainsFunc(claims, isPreferred) {
+		return claims
+	}
+	return slices.DeleteFunc(claims, func(claim *store.Claim) bool { return !isPreferred(claim) })
+}
+
+func (sc *Scheduler) isReleasedAfter(claim, other *store.Claim) bool {
+	return sc.store.GetReleaseTimeMs(claim) > sc.store.GetReleaseTimeMs(other)
+}
+
+// findOwnVolume is findNamedVolume for the slot's own service name. With such a claim, it is no other service under a new name.
+func (sc *Scheduler) findOwnVolume(template *store.Template, number uint32) *store.Claim {
+	return sc.findNamedVolume(template, template.GetOwner(), number)
+}
+
+// findNamedVolume returns a current claim with which the slot of owner with number has written a named local volume of template, or nil.
+func (sc *Scheduler) findNamedVolume(template *store.Template, owner store.Owner, number uint32) *store.Claim {
+	for _, mount := range template.Data.Mounts {
+		if mount.IsBind || mount.IsShared {
+			continue
+		}
+		if claim := sc.store.FindClaim(mount.GetID(number), owner, number); claim != nil && claim.IsWriter && claim.IsCurrent() {
+			return claim
+		}
+	}
+	return nil
 }
 
 // listRenamedCopies returns the alternatives to own, if an earlier service of the same name has left that claim. The service of r
-// may be that one again, or another one with its program under a new name, unless that other one has been created again too.
+// may be that one again, or another one under a new name, unless that other one has been created again too.
 func (sc *Scheduler) listRenamedCopies(r *store.ParsedRevision, mount *store.VolumeMount, own *store.Claim) []*store.Claim {
 	if own.ServiceId == r.Template.ServiceID {
 		return nil
 	}
-	hasDataElsewhere := mount.IsBind && sc.hasOwnVolume(r.Template, own.Slot)
+	hasDataElsewhere := mount.IsBind && sc.findOwnVolume(r.Template, own.Slot) != nil
 	return slices.DeleteFunc(sc.store.ListCounterparts(r.Template, own.Slot, mount), func(claim *store.Claim) bool {
-		if hasDataElsewhere && sc.store.GetReleaseTimeMs(claim) <= sc.store.GetReleaseTimeMs(own) {
+		isNewer := sc.isReleasedAfter(claim, own)
+		if hasDataElsewhere && !isNewer {
 			// Unrelated services use the same host paths, and this one has not outlasted the slot's earlier service.
 			return true
 		}
 		current := sc.store.LookUpService(claim.Owner.ServiceName)
 		isRecreated := current != nil && current.ID != claim.ServiceId && current.ID != r.Template.ServiceID
-		return isRecreated || !claim.IsWriter || claim.IsJob || claim.IsSuperseded() || !claim.HasProgramOf(r.Template) ||
+		// A rename may change the program. For a host path, only the image then tells it from an unrelated service.
+		mayBeRenamed := claim.HasProgramOf(r.Template) ||
+			(isNewer && !sc.store.KeepsVolume(claim) && (!mount.IsBind || claim.HasImageOf(r.Template)))
+		return isRecreated || !claim.IsWriter || claim.IsJob || !claim.IsCurrent() || !mayBeRenamed ||
 			!sc.store.IsIdle(claim) || !sc.followsClaim(r, mount, claim) || !sc.store.AdmitsClaim(r, claim)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -23,6 +24,12 @@ func (u *volumeUse) isTakenOver() bool {
 func (u *volumeUse) isTakenOverByService() bool {
 	first := u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner())
 	return u.isTakenOver() && ((u.own != nil && u.own.TakeoverSequence != 0) || !first.IsTakenOverByJob(u.service.ID))
+}
+
+// isTakenOverBySameProgram is isTakenOver for a service with the slot's image and command.
+func (u *volumeUse) isTakenOverBySameProgram() bool {
+	isMarked := func(c *store.Claim) bool { return c != nil && c.TakeoverSequence == store.TakeoverOfExistingService }
+	return u.isTakenOver() && (isMarked(u.own) || isMarked(u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner())))
 }
 
 func (u *volumeUse) mayUseCopyOf(c *store.Claim) bool { return u.worker == nil || c.IsOn(u.worker) }
@@ -71,12 +78,12 @@ func (u *volumeUse) mayBeRenamed() bool {
 		return false
 	case u.mount.IsShared:
 		return (u.isTakenOverByService() || u.own == nil || u.own.ServiceId != u.service.ID || u.own.IsReleased) && !u.sharesVolume()
-	case u.mount.IsBind && (u.service.IsGlobal() || (u.own == nil && u.scheduler.hasOwnVolume(u.revision.Template, u.number))):
+	case u.mount.IsBind && u.own == nil && u.scheduler.findOwnVolume(u.revision.Template, u.number) != nil:
 		return false
 	case u.isTakenOverByService():
 		// A replica that writes the copy of another worker has not taken this one back.
 		return !u.store.HasAssignedWriter(u.volume, u.service.ID, u.worker)
-	case u.own != nil && !u.own.IsSuperseded():
+	case u.own != nil && u.own.IsCurrent():
 		return false
 	}
 	return !u.store.HasAssignedWriter(u.volume, u.service.ID, nil)
@@ -89,8 +96,21 @@ func (u *volumeUse) duplicatesService(other *store.Service, claim *store.Claim) 
 		// Each has its data elsewhere, and unrelated services use the same host paths.
 		return false
 	}
-	return !claim.IsJob && (!u.isCreatedWith(other) || u.isTakenOverByService()) && claim.HasProgramOf(u.revision.Template) &&
-		u.mayReplace(other, claim)
+	if u.mount.IsBind && u.service.IsGlobal() && !hasSameConfiguration(u.revision.Template, other.Config.Template) {
+		// No move could end the wait of a global service, and several instances of one agent often use the same host paths.
+		return false
+	}
+	if u.isCreatedWith(other) && (!u.isTakenOverBySameProgram() || !u.mayUseCopyOf(claim)) {
+		return false
+	}
+	return !claim.IsJob && claim.HasProgramOf(u.revision.Template) && u.mayReplace(other, claim)
+}
+
+// hasSameConfiguration reports whether two templates have the same environment, secrets and host ports.
+func hasSameConfiguration(template, other *store.Template) bool {
+	hasSameName := func(left, right *api.SecretReference) bool { return left.GetName() == right.GetName() }
+	return slices.Equal(listSortedVariables(template), listSortedVariables(other)) && slices.Equal(template.Ports, other.Ports) &&
+		slices.EqualFunc(template.Spec.GetSecrets(), other.Spec.GetSecrets(), hasSameName)
 }
 
 // writesOtherVolume reports whether template writes a volume that other does not mount, and whose name a rename would keep.
@@ -114,13 +134,13 @@ func (u *volumeUse) mayReplace(other *store.Service, claim *store.Claim) bool {
 // belong to the deploy that created the slot's service. A later one counts only if it left the copy of the active claim.
 func (u *volumeUse) replacesRemovedService(active *store.Claim) bool {
 	copies, _ := u.scheduler.ListCopies(u.revision, u.number, u.mount)
-	return u.own == nil && slices.ContainsFunc(copies, func(c *store.Claim) bool {
+	return (u.own == nil || u.own.ServiceId != u.service.ID) && slices.ContainsFunc(copies, func(c *store.Claim) bool {
 		delayMs := u.store.GetReleaseTimeMs(c) - u.service.CreatedAtMs
 		if delayMs < 0 || (delayMs > 0 && string(c.WorkerKey) != string(active.WorkerKey)) {
 			return false
 		}
 		return c.IsWriter && !c.IsJob && c.HasProgramOf(u.revision.Template) && !u.store.HasService(c.ServiceId) &&
-			!c.IsSuperseded() && !u.store.FindFirstClaim(c.Volume, c.Owner).IsSuperseded()
+			c.IsCurrent() && u.store.FindFirstClaim(c.Volume, c.Owner).IsCurrent()
 	})
 }
 
@@ -158,6 +178,8 @@ func (u *volumeUse) formatDuplicateHint() string {
 	switch {
 	case u.mount.IsShared:
 		return ", or remove this one and create it again to run both"
+	case u.service.IsGlobal() && u.mount.IsBind:
+		return ", or give this one another environment to run both"
 	case u.service.IsGlobal():
 		return ""
 	}

@@ -96,10 +96,15 @@ func (c *Claim) IsShared() bool { return len(c.SharedDriverHash) > 0 }
 // IsSuperseded reports whether another service has used the volume since the slot of c last did.
 func (c *Claim) IsSuperseded() bool { return c.IsContested || c.TakeoverSequence != 0 }
 
+// IsCurrent reports whether at most jobs have used the volume since the slot of c last did, and none of them another copy in its place.
+func (c *Claim) IsCurrent() bool {
+	return !c.IsContested && (c.TakeoverSequence == 0 || c.TakeoverSequence == TakeoverByJob)
+}
+
 // Attracts reports whether c can still decide the worker of a task of template. After a takeover it does so only for the
-// services that existed then, such as those of the same deploy, and for the return of its own program.
+// services that existed then, such as those of the same deploy, and for the return of its own image.
 func (c *Claim) Attracts(template *Template) bool {
-	return c.TakeoverSequence == 0 || template.ServiceID>>ServiceIndexBits <= c.TakeoverSequence || c.HasProgramOf(template)
+	return c.TakeoverSequence == 0 || template.ServiceID>>ServiceIndexBits <= c.TakeoverSequence || c.HasImageOf(template)
 }
 
 // HasProgramOf reports whether template has the image and the command of the service of c, as it does after a rename.
@@ -107,12 +112,22 @@ func (c *Claim) HasProgramOf(template *Template) bool {
 	return string(c.ProgramHash) == template.Data.programHash
 }
 
+// HasImageOf is HasProgramOf without the command.
+func (c *Claim) HasImageOf(template *Template) bool {
+	hash := template.Data.programHash
+	return hash != "" && strings.HasPrefix(string(c.ProgramHash), hash[:imageHashBytes])
+}
+
 // TakeoverOfExistingService is the TakeoverSequence of a claim whose service still existed. That service may yet be renamed, so
 // the claim attracts all later ones.
 const TakeoverOfExistingService = math.MaxUint64
 
-// TakeoverByJob replaces TakeoverOfExistingService if only a job has used the volume, and the services that have returned after it.
-const TakeoverByJob = TakeoverOfExistingService - 1
+// TakeoverByOtherProgram replaces TakeoverOfExistingService if no service that has used the volume has the claim's program.
+const TakeoverByOtherProgram = TakeoverOfExistingService - 1
+
+// TakeoverByJob is the TakeoverSequence if only a job has used the volume, and the services that have returned after it. The
+// claim's service may be removed.
+const TakeoverByJob = TakeoverOfExistingService - 2
 
 // IsTakenOverByJob reports whether c, which may be nil, is a claim of the service with serviceID and has TakeoverByJob.
 func (c *Claim) IsTakenOverByJob(serviceID uint64) bool {
@@ -221,10 +236,16 @@ func (st *Store) HasHigherClaimedSlot(c *Claim) bool {
 }
 
 // ListActiveWriterClaims returns the claims whose slots are meant to write volume. Of each service it reads
-// the claim of the slot with number, and the first.
+// the claim of the slot with number, the first claim, and those of its lowest slot and of one assigned writer.
 func (st *Store) ListActiveWriterClaims(volume VolumeID, number uint32, includesTakenOver bool) (active []*Claim) {
 	for first := range listFirstClaims(&st.Volumes.claims.byVolume, volume) {
-		for _, c := range [...]*Claim{st.FindClaim(volume, first.Owner, number), first} {
+		numbers := []uint32{number, first.Slot}
+		if s := st.LookUpService(first.Owner.ServiceName); s != nil {
+			lowestIndex, _ := s.Slots.Seek(0)
+			numbers = append(numbers, lowestIndex+1, st.findAssignedWriterSlot(volume, s.ID, nil))
+		}
+		for _, slotNumber := range slices.Compact(numbers) {
+			c := st.FindClaim(volume, first.Owner, slotNumber)
 			if c != nil && c.IsWriter && (c.TakeoverSequence == 0 || includesTakenOver) && !st.IsIdle(c) {
 				active = append(active, c)
 			}
@@ -257,10 +278,11 @@ func (st *Store) FindPredecessorService(template *Template) (serviceID uint64) {
 }
 
 // HasOtherWriterClaim reports whether a slot other than that of owner with number has written volume. It reads the first claim of
-// each owner.
-func (st *Store) HasOtherWriterClaim(volume VolumeID, owner Owner, number uint32) bool {
+// each owner, and ignores the jobs and the provisional claims on w.
+func (st *Store) HasOtherWriterClaim(volume VolumeID, owner Owner, number uint32, w *Worker) bool {
 	for c := range listFirstClaims(&st.Volumes.claims.byVolume, volume) {
-		if c.IsWriter && (c.Owner != owner || c.Slot != number) {
+		isIgnored := c.IsOn(w) && (c.IsJob || c.ProvisionalTaskId != 0)
+		if c.IsWriter && !isIgnored && (c.Owner != owner || c.Slot != number) {
 			return true
 		}
 	}
@@ -399,14 +421,18 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 	claims, owner := &st.Volumes.claims, template.GetOwner()
 	own := seekClaim(&claims.bySlot, owner.makeKey(), owner.makeSlotKey(first))
 	if own != nil {
-		if number = own.Slot; number == first {
-			return number
-		}
+		number = own.Slot
 	}
 	// A volume that all slots mount does not lead a replica away from the volume that its number selects.
 	numbered := st.findPerSlotClaim(template, number)
 	keepsNumber := numbered != nil
 	hasCurrentData := keepsNumber && numbered.ServiceId == template.ServiceID && numbered.IsWriter && !numbered.IsSuperseded()
+	// The other volumes of an earlier service with this name do not select among the volumes for each slot.
+	mayYield := own != nil && own.ServiceId != template.ServiceID && !keepsNumber &&
+		slices.ContainsFunc(template.Data.Mounts, func(mount VolumeMount) bool { return mount.IsPerSlot })
+	if number == first && !mayYield {
+		return number
+	}
 	var candidates []*Claim
 	for _, mount := range template.Data.Mounts {
 		index := &claims.byVolume
@@ -435,14 +461,20 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 	if own != nil {
 		candidates = append(candidates, own)
 	}
-	// The volumes that another program has for each slot do not lead away from those of this name or program.
-	isUnrelated := func(c *Claim) bool { return len(c.PatternHash) > 0 && c.Owner != owner && !c.HasProgramOf(template) }
-	if slices.ContainsFunc(candidates, func(c *Claim) bool { return len(c.PatternHash) > 0 && c.HasProgramOf(template) }) {
+	// The volumes that another image has for each slot do not lead away from those of this name or image.
+	isUnrelated := func(c *Claim) bool { return len(c.PatternHash) > 0 && c.Owner != owner && !c.HasImageOf(template) }
+	if slices.ContainsFunc(candidates, func(c *Claim) bool { return len(c.PatternHash) > 0 && c.HasImageOf(template) }) {
 		candidates = slices.DeleteFunc(candidates, isUnrelated)
 	} else if own != nil {
 		candidates = slices.DeleteFunc(candidates, func(c *Claim) bool { return isUnrelated(c) && !st.IsIdle(c) })
 	}
-	for _, c := range PreferSameProgram(candidates, template) {
+	if mayYield && slices.ContainsFunc(candidates, func(c *Claim) bool { return c != own }) {
+		candidates, number = slices.DeleteFunc(candidates, func(c *Claim) bool { return c == own }), 0
+	}
+	preferred := PreferSameProgram(candidates, template)
+	// A rename that changes the command may leave lower slots whose volumes the new command has not used yet.
+	sameImage := slices.DeleteFunc(slices.Clone(candidates), func(c *Claim) bool { return len(c.PatternHash) == 0 || !c.HasImageOf(template) })
+	for _, c := range slices.Concat(preferred, sameImage) {
 		if number == 0 || c.Slot < number {
 			number = c.Slot
 		}

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -60,12 +59,15 @@ func hashVolumeName(name string) VolumeID {
 	return VolumeID(hash[:volumeHashBytes])
 }
 
+// imageHashBytes is the length of the prefix of a program's hash that depends only on its image.
+const imageHashBytes = volumeHashBytes / 2
+
 func hashProgram(taskSpec *api.TaskSpec) string {
 	image, _, _ := strings.Cut(taskSpec.GetImage(), "@")
 	if colon := strings.LastIndexByte(image, ':'); colon > strings.LastIndexByte(image, '/') {
 		image = image[:colon]
 	}
-	return string(hashVolumeName(strings.Join(slices.Concat([]string{image}, taskSpec.GetCommand()), "\x00")))
+	return string(hashVolumeName(image)[:imageHashBytes] + hashVolumeName(strings.Join(taskSpec.GetCommand(), "\x00"))[imageHashBytes:])
 }
 
 // FindMount returns a mount of volume in the slot with number, a writable one if there is any, or nil.

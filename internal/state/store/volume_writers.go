@@ -38,9 +38,16 @@ func (v *volumes) indexWriter(t *Task, w *Worker, isPresent bool) {
 // HasAssignedWriter reports whether an assigned task of the service with serviceID writes volume on w or, if w is nil,
 // anywhere.
 func (st *Store) HasAssignedWriter(volume VolumeID, serviceID uint64, w *Worker) bool {
+	return st.findAssignedWriterSlot(volume, serviceID, w) != 0
+}
+
+// findAssignedWriterSlot returns the slot number of one task for which HasAssignedWriter holds, or 0.
+func (st *Store) findAssignedWriterSlot(volume VolumeID, serviceID uint64, w *Worker) uint32 {
 	prefix := makeWriterPrefix(volume, serviceID, false, w)
-	key, _, _ := st.Volumes.writers.Seek(prefix)
-	return strings.HasPrefix(key, prefix)
+	if key, t, _ := st.Volumes.writers.Seek(prefix); strings.HasPrefix(key, prefix) {
+		return t.Slot
+	}
+	return 0
 }
 
 // FindOnlyWriter returns the task of the service with serviceID that may write volume, or nil unless there is exactly one.

@@ -1,0 +1,88 @@
+package orchestrator
+
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+func addArgument(service *api.ServiceSpec) *api.ServiceSpec {
+	service.Task.Command = append(service.Task.Command, "verbose")
+	return service
+}
+
+func makeGlobalJobSpec(mount *api.Mount) *api.ServiceSpec {
+	job := makeJobSpec(mount)
+	job.Global, job.Replicas = true, nil
+	return job
+}
+
+func (s *simulation) completeJob(job *api.ServiceSpec) {
+	s.deployAndSettle(job)
+	for _, info := range s.listAssignedTasks(job.Name) {
+		s.exitTask(s.fleet.store.FindTask(info.GetId()), 0)
+	}
+}
+
+func TestNewestCopyOfAHostPathAttractsARenameWithANewArgument(t *testing.T) {
+	for _, isWorkerRemoved := range []bool{false, true} {
+		s := newContainerSimulation(t, 3)
+		s.completeJob(makeGlobalJobSpec(bindMount))
+		s.removeServiceAndSettle("job")
+		s.deployAndSettle(constrainSpec(makeRenamedSpec("db", bindMount), "worker-2"))
+		if isWorkerRemoved {
+			s.removeWorker("worker-2")
+		}
+		s.replaceService("db", addArgument(makeRenamedSpec("database", bindMount)))
+		if s.runFor(60); isWorkerRemoved {
+			s.requirePending("database", "has been removed")
+		} else {
+			s.requireWorker("database", "worker-2")
+		}
+	}
+}
+
+func TestNewestCopyDelaysARenameToAnEarlierName(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, bindMount} {
+		for _, change := range []string{"argument", "job"} {
+			t.Run(change+" "+mount.Source, func(t *testing.T) {
+				s, db := newDatabaseSimulation(t, mount), makeRenamedSpec("db", mount)
+				s.deployAndSettle(constrainSpec(makeRenamedSpec("next", mount), "worker-1"))
+				s.removeServiceAndSettle("db")
+				if s.removeServiceAndSettle("next"); change == "job" {
+					s.deployAndSettle(constrainSpec(makeNamedSpec("load"), "worker-0"))
+					s.completeJob(makeJobSpec(mount))
+				} else {
+					addArgument(db)
+				}
+				s.deployAndSettle(db)
+				s.requirePending("db", "different copies")
+			})
+		}
+	}
+}
+
+func TestNewestCopyOfAHostPathThatTheEarlierNameLacked(t *testing.T) {
+	logMount := &api.Mount{Source: "{{.Service.Name}}-logs", Target: "/logs"}
+	s := newDatabaseSimulation(t, logMount)
+	s.removeServiceAndSettle("db")
+	s.deployAndSettle(constrainSpec(makeRenamedSpec("next", logMount, bindMount), "worker-1"))
+	s.removeServiceAndSettle("next")
+	s.deployAndSettle(makeRenamedSpec("db", logMount, bindMount))
+	s.requirePending("db", "on two workers")
+}
+
+func TestNewestCopyIsNotThatOfAGlobalJob(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, bindMount} {
+		for _, isRemoved := range []bool{false, true} {
+			s := newDatabaseSimulation(t, mount)
+			if s.scaleService("db", 0); isRemoved {
+				s.removeServiceAndSettle("db")
+			}
+			s.completeJob(makeGlobalJobSpec(mount))
+			s.removeServiceAndSettle("job")
+			s.deployAndSettle(makeRenamedSpec("db", mount))
+			s.requireWorker("db", "worker-0")
+		}
+	}
+}

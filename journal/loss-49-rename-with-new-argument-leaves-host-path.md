@@ -1,0 +1,17 @@
+# LOSS-49: a rename with a new argument started on an empty host path
+
+Found by an independent tester of the volumes (a model).
+
+**Trigger.** One deploy renames a database with `--prune` and adds an argument. A removed job has used its host path on another worker.
+
+**Cause.** The claims of other programs counted only if all of them named one existing worker.
+
+**Fix.** `selectHostPathCopies` prefers services to jobs, then the same image, then the claims that were released last. A claim's program hash now begins
+with a hash of the image alone. The same image binds the slot, also to a removed worker.
+
+**Tried.** Binding only the claims that the same deploy releases failed the random histories within 20 seeds: a renamed service may start much later.
+
+**Cost.** [TASK-42](task-42-transfer-rules-block-sharing.md) now also affects a service with another command.
+
+**Tests.** `TestNewestCopyOfAHostPathAttractsARenameWithANewArgument` and `TestRandomHistoriesWithNewArgumentsKeepEachVolume`. The latter showed
+the same mistake in `Claim.Attracts`, in the slot numbers and in `service move`.
