@@ -195,13 +195,13 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (partly fixed).
 - [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers.
 - [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
-- [loss-31-gaps-in-volume-claims](loss-31-gaps-in-volume-claims.md): eight gaps in the volume claims gave an empty volume or two writers (partly fixed).
+- [loss-31-gaps-in-volume-claims](loss-31-gaps-in-volume-claims.md): nine gaps in the volume claims gave an empty volume or two writers.
 - [loss-32-raise-forgets-drained-global-volume](loss-32-raise-forgets-drained-global-volume.md): the raise forgets a global service's volume on a drained worker.
 - [loss-33-raise-leaves-stopped-volume-unconfirmed](loss-33-raise-leaves-stopped-volume-unconfirmed.md): a service with 0 replicas at the raise starts without its volume.
 - [loss-34-rename-abandons-image-volume](loss-34-rename-abandons-image-volume.md): a rename abandoned the volume that was generated for an image.
 - [loss-35-generated-mount-outlasts-image](loss-35-generated-mount-outlasts-image.md): a generated mount could not be removed, and hid other files.
 - [loss-36-wipe-check-before-catch-up](loss-36-wipe-check-before-catch-up.md): a manager without data passed the check before a wipe.
-- [loss-37-slot-number-after-transfer](loss-37-slot-number-after-transfer.md): the only replica keeps a higher slot after a transfer (open).
+- [loss-37-slot-number-after-transfer](loss-37-slot-number-after-transfer.md): a new slot missed the number of its volume.
 - [loss-38-removed-service-ends-rename-wait](loss-38-removed-service-ends-rename-wait.md): a removed service ends the wait of a rename.
 - [loss-39-rename-with-image-volume-loses-host-path](loss-39-rename-with-image-volume-loses-host-path.md): a rename leaves a host path's data behind if the image has a `VOLUME`.
 - [loss-40-job-changes-slot-number](loss-40-job-changes-slot-number.md): a job between two scalings changes the slot number.
@@ -212,6 +212,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-45-anonymous-plugin-volume](loss-45-anonymous-plugin-volume.md): an anonymous mount with a volume driver at a `VOLUME` path lost its data.
 - [loss-46-unassigned-writer](loss-46-unassigned-writer.md): after a restore or a new join, a renamed service wrote its volume beside its old container.
 - [loss-48-unknown-worker-after-restore](loss-48-unknown-worker-after-restore.md): a worker that joined after the backup remained a second writer.
+- [loss-49-rename-with-new-argument-leaves-host-path](loss-49-rename-with-new-argument-leaves-host-path.md): a rename with a new argument started on an empty host path.
+- [loss-50-rename-to-earlier-name](loss-50-rename-to-earlier-name.md): four renames to an earlier name got outdated or empty data.
+- [loss-51-takeover-in-a-higher-slot](loss-51-takeover-in-a-higher-slot.md): a scale-up started a second writer beside a receiver without slot 1.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -284,7 +287,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-42-transfer-rules-block-sharing](task-42-transfer-rules-block-sharing.md): the rules of volume transfers blocked services that share a volume on purpose (partly fixed).
 - [task-43-host-network-job-runs-twice](task-43-host-network-job-runs-twice.md): a job on the host's network ran twice after containerd hung.
 - [task-44-advised-mount-removal-is-rejected](task-44-advised-mount-removal-is-rejected.md): the managers rejected the mount removal that the command line advised.
-- [task-45-sharing-service-never-returns](task-45-sharing-service-never-returns.md): a service that shares a volume does not return (open).
+- [task-45-sharing-service-never-returns](task-45-sharing-service-never-returns.md): a service that shares a volume does not return.
 - [task-46-backup-draws-database-to-full-worker](task-46-backup-draws-database-to-full-worker.md): a backup draws its database to a full worker (open).
 - [task-47-rollback-of-completed-move-cannot-pull](task-47-rollback-of-completed-move-cannot-pull.md): a rollback to another registry cannot pull.
 - [task-48-pending-host-start-runs-twice](task-48-pending-host-start-runs-twice.md): a start that times out runs twice.
@@ -293,6 +296,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-51-copy-killed-the-original-containers](task-51-copy-killed-the-original-containers.md): an agent on a copied directory killed the original's containers.
 - [task-52-credentials-reference-moves](task-52-credentials-reference-moves.md): a rotation of registry credentials replaced all tasks.
 - [task-53-restore-grace-message](task-53-restore-grace-message.md): the wait after a restore named an end that never came.
+- [task-54-stalls-of-sharing-services](task-54-stalls-of-sharing-services.md): five plain uses of a common volume stayed pending.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.

@@ -36,8 +36,6 @@ const (
 
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
-	{id: "LOSS-37", test: "internal/state/orchestrator/volume_known_issues_test.go:TestOnlyReplicaHasTheLowestSlotWithDataAfterATransfer"},
-	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
 	{id: "LOSS-25", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval"},
 	{id: "LOSS-13", test: "internal/worker/driver/docker_volume_test.go:TestDockerPruneKeepsAVolumeOfAnEarlierRelease"},
 	{id: "LOSS-27", test: "client/images/volumes_test.go:TestVolumesOfAnUnresolvedImageAreProtected"},
@@ -58,7 +56,6 @@ var knownIssues = []knownIssue{
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
 	{id: "TASK-7", scripts: []script{{path: "operations/eviction-after-outage.py", dependsOnTiming: true, isExtended: true}}},
 	{id: "TASK-46", scripts: []script{{path: "transfers/backup-draws-database-to-full-worker.sh", dependsOnTiming: true}}},
-	{id: "TASK-45", scripts: []script{{path: "transfers/sharing-service-never-returns.sh", dependsOnTiming: true}}},
 	{id: "TASK-42", test: "internal/state/orchestrator/volume_known_issues_test.go:TestHostPathOnARemovedWorkerBlocksNoSecondDatabase"},
 	{id: "TASK-37", test: "internal/state/orchestrator/volume_known_issues_test.go:TestExchangeOfVolumesWithANewImage"},
 	{id: "TASK-38", test: "internal/state/orchestrator/volume_known_issues_test.go:TestGlobalSlotKeepsItsMemoryInTheRestartDelay"},
