@@ -2,17 +2,35 @@
 
 Found by a developer (a model).
 
-**Trigger.** A block outlasts the view timeout on a slow link, or links lose 30% of packets.
+**How it showed.** With uplinks of 1 Mbit/s, one secret of 90 KiB stopped all commits for 43 s. At 256 kbit/s it had no receipt after 50 s.
 
-**Effect.** The block is sent again at each timeout, and almost nothing commits.
+**Cause.** Every timeout repeated bytes that were still queued, and so caused the next timeout. Each follower sent each new leader the whole command, a
+block was served again after 200 ms, votes were repeated every 500 ms, and pings alone took 15 KB/s. The verification in `internal/manager/admission.go`
+also ran without `panics.Recover`.
 
-**Cause.** See [order-pacing.md](order-pacing.md) and [catch-up-under-attack-and-loss.md](catch-up-under-attack-and-loss.md). One commit gap of 3.3 s
-is unexplained. The verification in `internal/manager/admission.go` also ran without `panics.Recover`.
+**Fix.** Followers forward the ID of a large command (level 4). The probes that measure round trips now also show which bytes have arrived, and
+[repetitions wait for them](../docs/internals/network.md#bulk-data). All of that only delays messages, so it cannot affect safety. A panic in a parallel
+verification reaches the stream that caused it.
 
-**Fix.** A panic in a parallel verification now reaches the stream that caused it (`TestPanicInAParallelChunkReachesTheCaller`). No fix of the stalls was
-attempted.
+These are the seconds for three rounds of secrets on real processes, with `tbf` on each uplink. Each is one run.
 
-**Test.** `TestBlockThatOutlastsTheViewTimeoutCommits` is expected to fail, in virtual time. With uplinks of 8 KiB/s, a command of 64 KiB needs 24 s to reach all
-managers, and has no receipt after 2 minutes. At 16 KiB/s, 19 of 20 runs stalled. In one more, a small command committed first, and the cluster recovered without the limit.
-The simulator, which limits
-only what a manager receives, showed no stall. Packet loss has no test.
+| uplink | secrets | before | after |
+| --- | --- | --- | --- |
+| 1 Mbit/s | 1 of 90 KiB | 1.6, 2.4, 46 | 0.5, 2.1, 6.2 |
+| 512 kbit/s | 1 of 90 KiB | 7.4, refused | 0.7, 4.2, 9.3 |
+| 256 kbit/s | 1 of 90 KiB | over 50 | 20, 9.5, 15 |
+| 256 kbit/s | 4 of 500 KiB | over 50 | 16, over 50 |
+| 256 kbit/s | 40 of 7 KiB | over 50 | 34, with refusals |
+| 128 kbit/s | 1 of 64 KiB | over 50 | 42, 49, refused |
+
+**Tried.** Timeouts of 4 s while two links are congested helped at 12 KiB/s in virtual time, but not at 8 or 16 KiB/s, and were not kept.
+
+**What remains.** An idle manager sends about 600 kbit/s if it can. On links that are slower, or on which a block takes longer than 4 s, commits can still
+pause for over 10 s. Nothing was tried for [30% loss](catch-up-under-attack-and-loss.md), which has no test, or for one [gap of 3.3 s](order-pacing.md).
+
+**Cost.** A large command that its client has not delivered to the leader takes one more round trip, and a faulty leader can restart its time once. After a
+partition that breaks no stream, repetitions resume up to 1 s later.
+
+**Tests.** `TestRepetitionsDoNotSaturateSlowUplinks` (32 KiB/s; 0 of 10 runs passed before, and 240 of 240 after), `TestLeaderGetsALargeCommandOnlyIfItReportsItMissing`,
+`TestQueuedBulkMessageOfAPeerIsNotQueuedAgain` and `TestPanicInAParallelChunkReachesTheCaller`. `TestBlockThatOutlastsTheViewTimeoutCommits` (8 KiB/s) is
+expected to fail.

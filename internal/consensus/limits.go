@@ -43,8 +43,12 @@ const (
 	// time, up to maxServeInterval.
 	minServeInterval = 200 * time.Millisecond
 	maxServeInterval = 4 * time.Second
+	// maxTransitTime is after how long a served block counts as lost, even if no later probe has returned.
+	maxTransitTime = 30 * time.Second
 	// resendInterval is the time between repetitions of a manager's votes while nothing commits.
 	resendInterval = 500 * time.Millisecond
+	// congestedResendInterval replaces it for a peer whose link is congested.
+	congestedResendInterval = 8 * time.Second
 	// salvageRequestLifetime is for how long after a call of SalvageBlocks its blocks are fetched and kept.
 	salvageRequestLifetime = 2 * time.Second
 )

@@ -187,6 +187,10 @@ func (c *Core) isProposalDue(parent *block) bool {
 	if !c.isDue(c.policy.GetNextProposalTime()) {
 		return false
 	}
+	// Further blocks would wait behind the uncommitted ones, and delay the votes for those.
+	if parent != c.root && c.policy.IsNetworkCongested(c.now) {
+		return false
+	}
 	return c.application.HasWork(parent.execution.State) || (!c.selectRejoinNonce().IsZero() && c.isTermOver())
 }
 

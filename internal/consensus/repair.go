@@ -30,7 +30,11 @@ func (c *Core) ReceivePing(arrivedAt time.Time, from int, ping *peerpb.Ping) {
 // resendPeriodically repairs what a peer has discarded, for example while it was far behind.
 func (c *Core) resendPeriodically(to PeerSet) {
 	for index := range certificate.ManagerCount {
-		if peer := &c.peers[index]; to.Contains(index) && index != c.self && c.isDue(peer.resentAt.Add(resendInterval)) {
+		peer := &c.peers[index]
+		if !to.Contains(index) || index == c.self || !c.isDue(peer.resentAt.Add(resendInterval)) {
+			continue
+		}
+		if !c.policy.IsCongested(c.now, index) || c.isDue(peer.resentAt.Add(congestedResendInterval)) {
 			peer.resentAt = c.now
 			c.ResendState(index)
 		}

@@ -23,6 +23,12 @@ func (r *serveRecord) admitCopy(now time.Time) bool {
 	return true
 }
 
+// isCopyInTransit reports whether the last copy of target that peer was served may still be queued on their link.
+func (c *Core) isCopyInTransit(peer int, target *block) bool {
+	servedAt := target.served[peer].at
+	return c.now.Sub(servedAt) < maxTransitTime && c.policy.IsInTransit(peer, servedAt)
+}
+
 func (c *Core) findRecentBlock(hash certificate.Hash) *block {
 	for _, final := range slices.Backward(c.recent) {
 		if final.hash == hash {
@@ -52,7 +58,7 @@ func (c *Core) serveBlocks(to int, hash certificate.Hash, count uint32) {
 	for target := requested; target != nil; target = c.findServableBlock(target.header.ParentHash) {
 		isFull := len(messages) >= int(min(count, maxFetchedBlocks)) || proofBytes >= maxFetchedProofBytes ||
 			payloadBytes+len(target.payload) > maxFetchedPayloadBytes
-		if isFull || !target.served[to].admitCopy(c.now) {
+		if isFull || c.isCopyInTransit(to, target) || !target.served[to].admitCopy(c.now) {
 			break
 		}
 		message := c.buildPagedBlock(to, target)

@@ -204,6 +204,17 @@ func (m *Manager) forwardCommands(commands []*state.Command, peerMask uint32) {
 	}
 }
 
+func (m *Manager) forwardStalledCommands(now time.Time) {
+	stalled := m.pool.ListStalled(now)
+	if len(stalled) == 0 {
+		return
+	}
+	encoded := api.Encode(&statepb.Gossip{Commands: stalled})
+	for peer := range certificate.ManagerCount {
+		m.replica.OfferGossip(peer, encoded)
+	}
+}
+
 // canSignCommands reports whether key belongs to an operator or a join token in the committed state.
 func (m *Manager) canSignCommands(key certificate.PublicKey) bool {
 	committed := m.states.GetLatest()
@@ -232,9 +243,12 @@ func (m *Manager) receiveGossip(from int, encoded []byte) (cost time.Duration, _
 	if err != nil {
 		return link.EstimateMaxDecodeTime(len(encoded)), err
 	}
-	announcementCount := len(gossip.HeldCommands) + len(gossip.MissingCommands)
+	announcementCount := len(gossip.HeldCommands) + len(gossip.MissingCommands) + len(gossip.AwaitedCommands)
 	cost = link.EstimateDecodeTime(len(encoded), fieldCount) + time.Duration(announcementCount)*announcementTime
 	err = m.receiveAnnouncements(from, gossip)
+	if err == nil && gossip.AwaitedCommands != nil {
+		err = m.receiveAwaitedCommands(from, gossip.AwaitedCommands)
+	}
 	if err == nil && gossip.Report != nil {
 		err = m.receiveReport(from, gossip.Report)
 	}

@@ -98,7 +98,12 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 		return parent.isFull || slices.Contains(parent.saturatedSigners, signer) || parent.state.IsByteBudgetLow(signer)
 	})
 	if len(commands) > 0 {
-		gossip = api.Encode(&statepb.Gossip{Commands: commands})
+		message := &statepb.Gossip{Commands: commands}
+		// A leader of an earlier release would ignore the IDs.
+		if !parent.state.IsBelowLevel4() {
+			message.Commands, message.AwaitedCommands = a.pool.OmitLeaderCopies(view, commands)
+		}
+		gossip = api.Encode(message)
 	}
 	signedAt, isPending := a.reports.GetOwnArrival(parent.state)
 	reportDueAt := signedAt.Add(report.MaxPiggybackDelay)

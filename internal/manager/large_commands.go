@@ -3,6 +3,7 @@ package manager
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -48,6 +49,26 @@ func (m *Manager) receiveAnnouncements(from int, gossip *statepb.Gossip) error {
 	return nil
 }
 
+// receiveAwaitedCommands treats the pending commands with encodedIDs as forwarded by peer, and requests the others.
+func (m *Manager) receiveAwaitedCommands(peer int, encodedIDs [][]byte) error {
+	ids, err := parseCommandIDs(encodedIDs)
+	if err != nil {
+		return err
+	}
+	commands, missing := m.pool.FindAwaited(ids)
+	if m.pool.MarkAwaited(peer, commands) {
+		m.replica.NotifyWork()
+	}
+	m.reportMissingCommands(peer, missing)
+	return nil
+}
+
+func (m *Manager) reportMissingCommands(peer int, ids [][]byte) {
+	if ids != nil {
+		m.replica.GossipToPeer(peer, api.Encode(&statepb.Gossip{MissingCommands: ids}))
+	}
+}
+
 func parseCommandIDs(encoded [][]byte) ([]certificate.Hash, error) {
 	if len(encoded) > validity.MaxPayloadCommands {
 		return nil, fmt.Errorf("gossip has %d command IDs, limit %d", len(encoded), validity.MaxPayloadCommands)
@@ -64,8 +85,12 @@ func parseCommandIDs(encoded [][]byte) ([]certificate.Hash, error) {
 
 func (m *Manager) forwardLargeCommands(now time.Time) {
 	for peer, commands := range m.pool.ListLargeToForward(now) {
-		if len(commands) > 0 && peer != m.replica.GetStatus().Index {
-			m.replica.GossipToPeer(peer, api.Encode(&statepb.Gossip{Commands: commands}))
+		if peer == m.replica.GetStatus().Index {
+			continue
+		}
+		// With one command in each message, the transport can drop a copy whose predecessor is still queued.
+		for single := range slices.Chunk(commands, 1) {
+			m.replica.OfferGossip(peer, api.Encode(&statepb.Gossip{Commands: single}))
 		}
 	}
 }
@@ -76,8 +101,6 @@ func (a application) ShortenPayload(peer int, payload []byte) ([]byte, []*peerpb
 
 func (a application) RestorePayload(peer int, shortened []byte, omitted []*peerpb.OmittedCommand) ([]byte, error) {
 	payload, missing, err := a.pool.RestoreCommands(peer, shortened, omitted)
-	if missing != nil {
-		a.replica.GossipToPeer(peer, api.Encode(&statepb.Gossip{MissingCommands: missing}))
-	}
+	a.reportMissingCommands(peer, missing)
 	return payload, err
 }

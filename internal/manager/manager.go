@@ -268,9 +268,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 						m.metrics.overloadedScans.Inc()
 					}
 				}
-				if stalled := m.pool.ListStalled(now); len(stalled) > 0 {
-					m.replica.Gossip(api.Encode(&statepb.Gossip{Commands: stalled}))
-				}
+				m.forwardStalledCommands(now)
 			}
 		}
 		m.sendReadiness(m.clients.list()...)

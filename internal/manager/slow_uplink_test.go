@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/verify/knownissue"
@@ -37,35 +39,46 @@ func (l bufferedListener) Accept() (net.Conn, error) {
 	return addSendBuffer(l.t, func(context.Context, string) (net.Conn, error) { return l.Listener.Accept() })(l.t.Context(), "")
 }
 
-// The leader needs 24 s to send the block to its three peers.
-func TestBlockThatOutlastsTheViewTimeoutCommits(t *testing.T) {
-	const specBytes, linkBytesPerSecond, timeout = 64 << 10, 8 << 10, 2 * time.Minute
+// deployOnSlowUplinks executes commandCount commands of 64 KiB, one after the other, and returns the first error.
+func deployOnSlowUplinks(t *testing.T, start testcluster.StartFunc, linkBytesPerSecond, commandCount int) (err error) {
+	const specBytes, timeout = 64 << 10, 2 * time.Minute
+	var uplinks [certificate.ManagerCount]netem.Uplink
+	// The virtual clock stops when the test ends, so the uplinks must have sent their queues by then.
+	t.Cleanup(func() { time.Sleep(24 * time.Hour) })
+	cluster := start(testcluster.Options{
+		ConfigureManager: func(index int, config *manager.Config) {
+			config.Listener = uplinks[index].WrapListener(bufferedListener{config.Listener, t})
+		},
+		WrapDial: func(index int, dial transport.DialFunc) transport.DialFunc {
+			return uplinks[index].WrapDial(addSendBuffer(t, dial))
+		},
+	})
+	operation := newDeployOperation(0)
+	cluster.Apply(operation)
+	for index := range uplinks {
+		uplinks[index].SetRate(linkBytesPerSecond)
+	}
+	operation.GetDeployService().Spec.Task.Env = []string{"DATA=" + strings.Repeat("x", specBytes)}
+	for count := 0; count < commandCount && err == nil; count++ {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		err = cluster.Client.Execute(ctx, operation).Err
+		cancel()
+	}
+	return err
+}
+
+// The leader needs 6 s to send the block to its three peers.
+func TestRepetitionsDoNotSaturateSlowUplinks(t *testing.T) {
 	t.Parallel()
 	runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) {
-		var uplinks [certificate.ManagerCount]netem.Uplink
-		// The virtual clock stops when the test ends, so the uplinks must have sent their queues by then.
-		t.Cleanup(func() { time.Sleep(24 * time.Hour) })
-		cluster := start(testcluster.Options{
-			ConfigureManager: func(index int, config *manager.Config) {
-				config.Listener = uplinks[index].WrapListener(bufferedListener{config.Listener, t})
-			},
-			WrapDial: func(index int, dial transport.DialFunc) transport.DialFunc {
-				return uplinks[index].WrapDial(addSendBuffer(t, dial))
-			},
-		})
-		operation := newDeployOperation(0)
-		cluster.Apply(operation)
-		for index := range uplinks {
-			uplinks[index].SetRate(linkBytesPerSecond)
-		}
-		operation.GetDeployService().Spec.Task.Env = []string{"DATA=" + strings.Repeat("x", specBytes)}
-		// The order of goroutines may let one command commit, so all of several must.
-		var violation error
-		for count := 0; count < 5 && violation == nil; count++ {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			violation = cluster.Client.Execute(ctx, operation).Err
-			cancel()
-		}
-		knownissue.ExpectFailure(t, "HALT-17", violation)
+		require.NoError(t, deployOnSlowUplinks(t, start, 32<<10, 5))
+	})
+}
+
+// The leader needs 24 s. The order of goroutines lets about every second command commit, so all of many must.
+func TestBlockThatOutlastsTheViewTimeoutCommits(t *testing.T) {
+	t.Parallel()
+	runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) {
+		knownissue.ExpectFailure(t, "HALT-17", deployOnSlowUplinks(t, start, 8<<10, 100))
 	})
 }

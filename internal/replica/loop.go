@@ -104,7 +104,9 @@ func (l *eventLoop) runNode() error {
 		wakeAt := l.node.Step(now)
 		if now.Sub(describedAt) >= describeInterval {
 			describedAt = now
-			l.replica.description.Store(&description{status: l.node.Describe(), statistics: *l.statistics, trust: l.replica.GetStatus().Trust})
+			l.replica.description.Store(&description{
+				status: l.node.Describe(), statistics: *l.statistics, trust: l.replica.GetStatus().Trust, congestedPeers: l.node.ListCongestedPeers(),
+			})
 		}
 		if !resumeAt.IsZero() && resumeAt.Before(wakeAt) {
 			wakeAt = resumeAt

@@ -39,9 +39,10 @@ func classifyMessage(message *peerpb.PeerMessage) trafficKind {
 
 // description is what the event loop last published about its node. It is immutable.
 type description struct {
-	status     *api.ManagerStatus
-	statistics consensus.Statistics
-	trust      *certificate.Trust
+	status         *api.ManagerStatus
+	statistics     consensus.Statistics
+	trust          *certificate.Trust
+	congestedPeers consensus.PeerSet
 }
 
 func (d *description) findPeer(index int) *api.PeerStatus {

@@ -33,6 +33,8 @@ type network struct {
 type link struct {
 	isConnected, isVoting bool
 	lastSeenAt            time.Time
+	// deliveredUntil is when the last probe that has returned was sent.
+	deliveredUntil time.Time
 	// samples holds the last durations, by their number modulo sampleCount.
 	samples    [sampleCount]time.Duration
 	totalCount int
@@ -121,6 +123,7 @@ func (p *Policy) RecordRoundTrip(now time.Time, peer int, roundTrip time.Duratio
 	if p.self == NoPeer || peer == p.self {
 		return
 	}
+	p.network.links[peer].deliveredUntil = now.Add(-roundTrip)
 	p.recordSample(now, peer, max(roundTrip, time.Microsecond))
 	p.RecordReportedRoundTrips(p.self, p.ListRoundTrips())
 }
@@ -183,6 +186,29 @@ func (p *Policy) IsAvailable(now time.Time, peer int) bool {
 	link := &p.network.links[peer]
 	silence := now.Sub(link.lastSeenAt) - p.measurePause(link.lastSeenAt, now)
 	return link.isConnected && link.isVoting && silence < pingTimeout
+}
+
+// IsCongested reports whether the probes of peer have stopped returning in time. What it has been sent since is then
+// probably still queued, and a repetition would only lengthen that queue.
+func (p *Policy) IsCongested(now time.Time, peer int) bool {
+	return p.IsInTransit(peer, now.Add(-pingTimeout))
+}
+
+// IsNetworkCongested reports whether the links to two peers are congested, which the faulty manager cannot cause alone.
+func (p *Policy) IsNetworkCongested(now time.Time) bool {
+	congestedCount := 0
+	for peer := range p.peers {
+		if p.IsCongested(now, peer) {
+			congestedCount++
+		}
+	}
+	return congestedCount >= certificate.Witnesses
+}
+
+// IsInTransit reports whether peer returns probes, but has returned none that was sent after sentAt.
+func (p *Policy) IsInTransit(peer int, sentAt time.Time) bool {
+	deliveredUntil := p.network.links[peer].deliveredUntil
+	return !deliveredUntil.IsZero() && !deliveredUntil.After(sentAt)
 }
 
 // isOnlyUnavailablePeer reports whether peer has certainly failed. If others are unavailable too, the fault may be

@@ -14,6 +14,8 @@ import (
 type leaderCopy struct {
 	epoch, view uint64
 	sentAt      time.Time
+	// isOmitted is set if the leader was sent only the ID of the command.
+	isOmitted bool
 }
 
 // SetForwardingBudget makes the pool forward a command only if admitCopy, which charges for it, allows that. A peer drops
@@ -89,7 +91,7 @@ func (p *Pool) ForwardToLeader(
 		if previous := pending.entries[command.Body.Sequence-1]; previous != nil && previous.leaderCopy.sentAt.After(sentAt) {
 			sentAt = previous.leaderCopy.sentAt
 		}
-		selected.leaderCopy, commands = leaderCopy{epoch, view, sentAt}, append(commands, command.Signed)
+		selected.leaderCopy, commands = leaderCopy{epoch: epoch, view: view, sentAt: sentAt}, append(commands, command.Signed)
 		pending.unsentSequence = command.Body.Sequence + 1
 		recordTime(sentAt)
 	}

@@ -26,6 +26,8 @@ type largeCommand struct {
 	releasers     [certificate.ManagerCount]bool
 	forwardAt     time.Time
 	restoreCounts [certificate.ManagerCount]int
+	// needsCopy holds the peers that lacked the command when they were sent its ID as the leader.
+	needsCopy [certificate.ManagerCount]bool
 }
 
 // announcements holds the last maxAnnouncements to 2*maxAnnouncements command IDs that one peer has announced.
@@ -150,6 +152,7 @@ func (p *Pool) RecordAnnouncements(peer int, held, missing []certificate.Hash) {
 	for _, id := range missing {
 		delete(p.announced[peer].current, id)
 		delete(p.announced[peer].previous, id)
+		p.cancelOmittedCopy(peer, id)
 	}
 }
 

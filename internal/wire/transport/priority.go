@@ -48,3 +48,10 @@ func getPriority(message api.Message, size int) priority {
 	}
 	return priorityUrgent
 }
+
+// isIdempotent reports whether message is a bulk message of which one queued copy suffices. Fetched blocks and forwarded
+// commands are repeated after a timeout, which their transfer on a slow link outlasts.
+func isIdempotent(message api.Message, size int) bool {
+	peerMessage, _ := message.(*peerpb.PeerMessage)
+	return len(peerMessage.GetFetchedBlocks())+len(peerMessage.GetGossip()) > 0 && size > maxUnfragmentedBytes && getPriority(message, size) == priorityBulk
+}

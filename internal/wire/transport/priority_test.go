@@ -49,6 +49,17 @@ func TestVotesOvertakeBlocksAndBlocksOvertakeBulkData(t *testing.T) {
 	})
 }
 
+func TestQueuedBulkMessageOfAPeerIsNotQueuedAgain(t *testing.T) {
+	runOnNetwork(t, func(t *testing.T, n *network) {
+		dialed, accepted := openPair(t, n)
+		dialed.Send(&peerpb.PeerMessage{Epoch: 1, Gossip: make([]byte, largeMessageBytes)})
+		for _, epoch := range []uint64{2, 3, 2, 3, 4} {
+			dialed.Send(&peerpb.PeerMessage{Epoch: epoch, FetchedBlocks: []*peerpb.Block{{Payload: make([]byte, maxUnfragmentedBytes)}}})
+		}
+		require.Equal(t, []uint64{1, 2, 3, 4}, receiveEpochs(t, accepted, 4))
+	})
+}
+
 func TestSmallMessagesOfClientsAndWorkersOvertakeBulkData(t *testing.T) {
 	data := make([]byte, largeMessageBytes)
 	for name, test := range map[string]struct{ bulk, small, received api.Message }{

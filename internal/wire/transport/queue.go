@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 )
@@ -44,6 +45,19 @@ func (q *sendQueue) addMessage(level priority, size int, encode func(body []byte
 	}
 	q.frames.data = frames
 	return nil
+}
+
+// dropRepetition removes the newest bulk message if an equal one is queued before it, and reports whether it did.
+func (q *sendQueue) dropRepetition() bool {
+	waiting := &q.fragmented[priorityBulk]
+	lastIndex := len(waiting.messages) - 1
+	newest := waiting.messages[lastIndex]
+	if !slices.ContainsFunc(waiting.messages[:lastIndex], func(earlier *buffer) bool { return bytes.Equal(earlier.data, newest.data) }) {
+		return false
+	}
+	waiting.messages = slices.Delete(waiting.messages, lastIndex, lastIndex+1)
+	newest.release()
+	return true
 }
 
 // takeFrames removes and returns the whole messages, or nil.

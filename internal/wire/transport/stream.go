@@ -68,20 +68,20 @@ func (s *stream) PeerKey() certificate.PublicKey { return s.peerKey }
 
 func (s *stream) Send(message api.Message) {
 	size := message.SizeVT()
-	s.enqueueFrame(getPriority(message, size), size, func(body []byte) error {
+	s.enqueueFrame(getPriority(message, size), size, isIdempotent(message, size), func(body []byte) error {
 		_, err := message.MarshalToSizedBufferVT(body)
 		return err
 	})
 }
 
 func (s *stream) sendKeepalive() {
-	s.enqueueFrame(priorityUrgent, len(keepaliveMessage), func(body []byte) error {
+	s.enqueueFrame(priorityUrgent, len(keepaliveMessage), false, func(body []byte) error {
 		copy(body, keepaliveMessage)
 		return nil
 	})
 }
 
-func (s *stream) enqueueFrame(level priority, size int, encode func(body []byte) error) {
+func (s *stream) enqueueFrame(level priority, size int, isIdempotent bool, encode func(body []byte) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -101,6 +101,10 @@ func (s *stream) enqueueFrame(level priority, size int, encode func(body []byte)
 	if err := s.queue.addMessage(level, size, encode); err != nil {
 		s.wire.budget.releaseBytes(frameHeaderSize + size)
 		s.failLocked(fmt.Errorf("encode message: %w", err), s.limits.closeTimeout)
+		return
+	}
+	if isIdempotent && s.queue.dropRepetition() {
+		s.wire.budget.releaseBytes(frameHeaderSize + size)
 		return
 	}
 	s.queuedBytes += frameHeaderSize + size
