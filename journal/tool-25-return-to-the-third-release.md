@@ -1,14 +1,15 @@
-# TOOL-25: at level 2, one rejected command keeps a manager from returning to 0.3.0 (open)
+# TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0
 
 Found by an independent tester of the fixes (a model).
 
-**Trigger.** All four managers have been upgraded from 0.3.0 at level 2. A command above 2 KiB then uses messages of level 3, and a manager returns to 0.3.0.
+**How it showed.** All four managers had been upgraded from 0.3.0 at level 2, and a command above 2 KiB used messages of level 3. A manager that then
+returned to 0.3.0 exited with "this build replays the log differently".
 
-**Effect.** Release 0.3.0 exits with "this build replays the log differently", and changes nothing.
+**Cause.** Once no manager reported an earlier release, commands got the charge of 0.2.0: see [HALT-18](halt-18-charge-of-later-fields.md).
 
-**Cause.** Once no manager reports an earlier release, commands get the charge of 0.2.0: see [HALT-18](halt-18-charge-of-later-fields.md).
+**Fix.** The state of level 2 can have no new field, but every release stores the sequence number of each manager's last report, which only has to rise.
+This release makes it odd while the charge is that of 0.3.0. If the reported levels do not decide, two odd numbers do, so one faulty manager cannot.
 
-**Why it stays.** The state of level 2 cannot record from which release the upgrade began, and the other default would break the return to 0.2.0. Leaving such
-a command out of blocks would stall its session without a rejection.
+**Test.** `TestPreviousReleaseReplaysALevel2BlockOfFourUpgradedManagers`, for both releases and each step of the upgrade.
 
-**Expected failure.** `TestThirdReleaseReplaysALevel2BlockOfFourUpgradedManagers`.
+**Cost.** None. A replacement clears the reports, so a block before the first two reports of the new epoch still has the charge of 0.2.0.

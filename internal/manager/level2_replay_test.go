@@ -40,6 +40,22 @@ func TestLiveBlockAtLevel2HasTheStateHashOfTheOtherManagers(t *testing.T) {
 	}
 }
 
+// OverrideCharge stands for the earlier release.
+func TestPreviousReleaseReplaysALevel2BlockOfFourUpgradedManagers(t *testing.T) {
+	for _, level := range []uint32{2, 3} {
+		chain := newMixedChain(t, level, level, level, level)
+		for count := range 3 * certificate.ManagerCount {
+			signer := count % certificate.ManagerCount
+			sequence := chain.State.MarkReportSequence(chain.State.GetReportSequence(signer)+1, 0)
+			chain.Execute(state.Block{Reports: []state.Report{{Signer: signer, Body: &statepb.Report{Sequence: sequence, FeatureLevel: state.FeatureLevel}}}})
+			command := signLevel3Command(chain, uint64(count+1))
+			replayed, _ := chain.State.Execute(state.Block{Height: chain.State.Height() + 1, Commands: []*state.Command{chain.State.OverrideCharge(command, level)}})
+			chain.Execute(state.Block{Commands: []*state.Command{command}})
+			require.Equal(t, replayed.Hash(), chain.State.Hash(), "upgrade from level %d, report %d", level, count)
+		}
+	}
+}
+
 func TestReplayAtLevel2FindsTheChargeOfEachBlock(t *testing.T) {
 	const blockCount = 3
 	// The first overrideCount blocks are those of the release with chargeLevel, whereas the reports name the other one.
