@@ -54,3 +54,14 @@ func TestRaisedLimitsShelterNoSlowLeaderUnlessAnotherWasSlowToo(t *testing.T) {
 	}
 	require.Greater(t, f.runTerm(2, 50*millisecond), 3*minSlowTerm, "after a slow term of another manager")
 }
+
+// Manager 3 is faulty, and seconds each false alarm of manager 0. It then leads, and stalls.
+func TestSecondedFalseAlarmsGiveTheFaultyManagerNoLongerTimeout(t *testing.T) {
+	measureStall := func(f *fixture) time.Duration {
+		f.startTerm(3)
+		return f.measureTimeout(f.awaitWork())
+	}
+	ordinaryStall := measureStall(newFixture(0))
+	require.Positive(t, ordinaryStall)
+	require.LessOrEqual(t, measureStall(newRaisedFixture(t)), 2*ordinaryStall)
+}

@@ -40,9 +40,11 @@ func (p *Policy) getBlockDelay(parentCost, commitDelay time.Duration) time.Durat
 	return p.network.roundTrips[p.self][p.view.leader] + wait + p.getMargin()
 }
 
-// applyBackoff returns limit, raised for the terms that have failed recently. A single failure raises nothing.
+// applyBackoff returns limit, raised for the terms that have failed recently. A single failure raises nothing. A series
+// of failures that the current leader has seconded counts as one, or a faulty manager could raise its own limits.
 func (p *Policy) applyBackoff(limit time.Duration) time.Duration {
-	return min(doubleDuration(limit, backoffShift*(max(p.failedTermCount, 1)-1)), p.maxTimeout)
+	ignoredCount := max(p.peers[p.view.leader].secondedCount, 1)
+	return min(doubleDuration(limit, backoffShift*(max(p.failedTermCount, ignoredCount)-ignoredCount)), p.maxTimeout)
 }
 
 // doubleDuration doubles duration count times, without an overflow.

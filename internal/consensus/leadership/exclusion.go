@@ -3,6 +3,8 @@ package leadership
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 )
 
@@ -34,6 +36,19 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 	if p.IsAvailable(now, p.view.leader) && !complainers[p.view.leader] && !p.isBanned(p.view.leader) {
 		p.failedTermCount++
 		p.failedTermCount = min(p.failedTermCount, maxFailedTerms)
+		p.recordSeconders(complainers)
+	}
+}
+
+// recordSeconders updates each secondedCount after a failed term.
+func (p *Policy) recordSeconders(complainers [certificate.ManagerCount]bool) {
+	isEachNeeded := lo.Count(complainers[:], true) == certificate.Witnesses
+	for peer := range p.peers {
+		if record := &p.peers[peer]; isEachNeeded && complainers[peer] && peer != p.self {
+			record.secondedCount = min(record.secondedCount+1, p.failedTermCount)
+		} else {
+			record.secondedCount = 0
+		}
 	}
 }
 

@@ -51,6 +51,8 @@ type peerRecord struct {
 	turnaround time.Duration
 	// starvedAt is when it last requested many blocks of one view as a follower.
 	starvedAt time.Time
+	// secondedCount is the number of the latest failed terms that would not have ended without its complaint.
+	secondedCount uint64
 
 	excludedAt      time.Time
 	exclusionReason string
