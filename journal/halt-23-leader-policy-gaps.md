@@ -1,4 +1,4 @@
-# HALT-23: gaps in the judgment of a leader (open)
+# HALT-23: gaps in the judgment of a leader (partly fixed)
 
 Found by a reviewer of the code (a model).
 
@@ -10,6 +10,10 @@ Found by a reviewer of the code (a model).
 end of a term is not judged, a deposed successor returns the lead, a large block excuses the next leader, and a leader can queue blocks at its
 followers.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** An honest leader gives each signer one command before any gets a second. So full blocks now excuse the omission of a signer for only 1 s, unless
+the first commands of the other signers fill them.
 
-**Expected failure.** `TestLeaderThatFillsItsBlocksIsTimedForACensoredCommand` shows the case of full blocks. The others were not reproduced.
+**Tests.** `TestLeaderThatFillsItsBlocksIsTimedForACensoredCommand` and `TestOnlyTheFirstCommandOfEachSignerDisplacesOtherSigners`.
+
+**What remains.** Full blocks still excuse the omission of a command of 8 KiB or more, and enough colluding keys can fill the first round. No fix of the other
+causes was attempted. `TestLeaderProposesAForwardedCommandWhoseRivalExpires` is expected to fail.

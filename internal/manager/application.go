@@ -21,6 +21,10 @@ type blockState struct {
 	// saturatedSigners had as many commands in the block as an honest leader includes.
 	saturatedSigners []certificate.PublicKey
 	isFull           bool
+	// For a full block, includedSigners holds the signers of its commands. isFirstRoundFull says that the first command of
+	// each fills it, which is the only reason for an honest leader to omit a signer.
+	includedSigners  map[certificate.PublicKey]bool
+	isFirstRoundFull bool
 }
 
 // blockEffects is what the execution of a block passes on to its commit.
@@ -97,6 +101,14 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, func(signer certificate.PublicKey) bool {
 		return parent.isFull || slices.Contains(parent.saturatedSigners, signer) || parent.state.IsByteBudgetLow(signer)
 	})
+	if parent.isFull {
+		unservedAt := a.pool.FindOldestUnserved(parent.state, view, now, func(signer certificate.PublicKey) bool {
+			return parent.isFirstRoundFull || parent.includedSigners[signer] || parent.state.IsByteBudgetLow(signer)
+		})
+		if dueAt := unservedAt.Add(maxFullBlockDelay); !unservedAt.IsZero() && dueAt.Before(oldest) {
+			oldest = dueAt
+		}
+	}
 	if len(commands) > 0 {
 		message := &statepb.Gossip{Commands: commands}
 		// A leader of an earlier release would ignore the IDs.

@@ -53,8 +53,11 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 		a.statusUpdateDeferral.RecordExecution(height, time.Since(start))
 	}
 
-	isFull := isBlockFull(parent, block.Commands) || len(payload) > validity.MaxPayloadBytes-api.MaxCommandBytes
+	isFull := isBlockFull(parent, block.Commands) || isPayloadFull(len(payload))
 	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
+	if isFull {
+		execution.State.includedSigners, execution.State.isFirstRoundFull = describeFirstRound(parent, block.Commands, len(payload))
+	}
 	execution.ResultsRoot = effects.ResultsTree.Root()
 	execution.IsSaturated = isFull || len(saturatedSigners) > 0
 	for _, report := range block.Reports {
@@ -75,6 +78,25 @@ func isBlockFull(parent *state.State, commands []*state.Command) bool {
 		fieldCount += parent.CountFields(command)
 	}
 	return len(commands) == validity.MaxPayloadCommands || fieldCount > validity.MaxPayloadFields-api.MaxMessageFields
+}
+
+func isPayloadFull(payloadBytes int) bool {
+	return payloadBytes > validity.MaxPayloadBytes-api.MaxCommandBytes
+}
+
+// describeFirstRound returns the signers of commands, and whether their block of payloadBytes is full with only the first
+// command of each.
+func describeFirstRound(parent *state.State, commands []*state.Command, payloadBytes int) (signers map[certificate.PublicKey]bool, isFull bool) {
+	signers = map[certificate.PublicKey]bool{}
+	var firstCommands []*state.Command
+	for _, command := range commands {
+		if signers[command.Signer] {
+			payloadBytes -= command.Signed.SizeVT()
+		} else {
+			signers[command.Signer], firstCommands = true, append(firstCommands, command)
+		}
+	}
+	return signers, isBlockFull(parent, firstCommands) || isPayloadFull(payloadBytes)
 }
 
 // validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
@@ -14,6 +16,8 @@ import (
 type leaderCopy struct {
 	epoch, view uint64
 	sentAt      time.Time
+	// firstSentAt is sentAt before any restart.
+	firstSentAt time.Time
 	// isOmitted is set if the leader was sent only the ID of the command.
 	isOmitted bool
 }
@@ -91,11 +95,28 @@ func (p *Pool) ForwardToLeader(
 		if previous := pending.entries[command.Body.Sequence-1]; previous != nil && previous.leaderCopy.sentAt.After(sentAt) {
 			sentAt = previous.leaderCopy.sentAt
 		}
-		selected.leaderCopy, commands = leaderCopy{epoch: epoch, view: view, sentAt: sentAt}, append(commands, command.Signed)
+		selected.leaderCopy, commands = leaderCopy{epoch: epoch, view: view, sentAt: sentAt, firstSentAt: sentAt}, append(commands, command.Signed)
 		pending.unsentSequence = command.Body.Sequence + 1
 		recordTime(sentAt)
 	}
 	return commands, oldest
+}
+
+// FindOldestUnserved returns since when a signer has waited for a turn in the blocks of view up to parent, although their
+// leader holds its command, or zero. isServed says which signers have had that turn in parent, or could have had none.
+func (p *Pool) FindOldestUnserved(parent *state.State, view uint64, now time.Time, isServed func(certificate.PublicKey) bool) (oldest time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for key, pending := range p.sampleSessions {
+		signer, head := p.backlogs[key.Signer], p.findHead(parent, key, pending)
+		if isServed(key.Signer) {
+			signer.servedAt = now
+		} else if head != nil && head.leaderCopy.isOfView(parent.Managers().Epoch, view) {
+			since := lo.Latest(head.leaderCopy.firstSentAt, head.arrival, signer.servedAt)
+			oldest = lo.Earliest(cmp.Or(oldest, since), since)
+		}
+	}
+	return oldest
 }
 
 func (c leaderCopy) isOfView(epoch, view uint64) bool { return c.epoch == epoch && c.view == view }

@@ -62,6 +62,8 @@ type backlog struct {
 	largeBytes   int
 	// lastTurn is the Pool's turnCount when a command of the signer was last sent to a leader.
 	lastTurn uint64
+	// servedAt is when FindOldestUnserved last found the signer served.
+	servedAt time.Time
 	// releasedBytes is the part of largeBytes that each peer has released with MarkAwaited.
 	releasedBytes [certificate.ManagerCount]int
 }
