@@ -18,7 +18,8 @@ const (
 	// maxKeyBytes limits the messages that all accepted streams of one key hold together.
 	maxKeyBytes = 256 << 20
 	// Clients and workers also share maxSharedBytes, beyond the keyReserveBytes that hold one message of each key.
-	maxSharedBytes  = 1 << 30
+	// With its decoded copy and the growth of the heap between collections, each byte takes about four.
+	maxSharedBytes  = 256 << 20
 	keyReserveBytes = api.MaxMessageBytes + 4<<20
 	// budgetUnitBytes is the granularity of those limits.
 	budgetUnitBytes = 32 << 10

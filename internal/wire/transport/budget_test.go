@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // The heap grows to twice its live size, so maxAdmittedBytes take half of the 2 GiB that docs/deployment.md recommends for a manager.
@@ -44,9 +42,5 @@ func TestConcurrentUploadsAreThrottledWithinTheMemoryOfAManager(t *testing.T) {
 			}
 		}
 	})
-	var violation error
-	if admittedBytes > maxAdmittedBytes {
-		violation = fmt.Errorf("the server admits %d MiB of uploads at once, expected at most %d", admittedBytes>>20, maxAdmittedBytes>>20)
-	}
-	knownissue.ExpectFailure(t, "HALT-24", violation)
+	require.LessOrEqual(t, admittedBytes, maxAdmittedBytes)
 }
