@@ -17,9 +17,13 @@ My first version timed that wait as a missing block. That timeout has a cap, so 
 exceeded the simulator's bound on memory. The wait is now timed like one for a commit. New seeds then found that relaying the header of an empty block
 with a false payload hash got the honest relay accused, so such a header is relayed only once its block is held.
 
-**What remains.** The tie can form before the loss of the follower is noticed, which takes up to 1 s. A view also stays undecided if the leader's closing vote
-conflicts with the chain of both followers. That case could be decided safely, but needs a new rule for justifications, and so a feature level. In both cases
-`status` names the cause, and [a salvage](loss-17-salvage.md) has the commands of the followers' branches.
+**Second fix.** At any time during a rejoin, the leader could also tie a view with a closing vote that conflicted with the chain of both followers. That fork
+proves it faulty, so each commit has two honest followers among its signers, and one of these two. From feature level 4, the higher block of the two is
+therefore the base. The model has the rule, and `TestConflictingClosingVoteOfTheLeaderCausesNoTieDuringARejoin` shows the case. A manager whose state
+has not reached the raise yet refuses such a justification, and suspects its sender.
+
+**What remains.** The tie can form before the loss of the follower is noticed, which takes up to 1 s. Comparing headers at all times
+would add a message delay to every commit, and was not tried. `status` names the cause, and [a salvage](loss-17-salvage.md) has the commands of the followers' branches.
 
 **Tests.** `TestEquivocationCausesNoTieWhileAFollowerIsDownOrRejoining` and `TestStatusNamesATieThatFormedBeforeTheLossOfAJournal` in the simulator.
 `TestManagerThatLostAVoteDoesNotVoteInThatViewAgain` now starts its partition after the votes, because the followers would otherwise not cast them.
@@ -36,7 +40,7 @@ virtual time on the reference network, with one seed at 150 commands/s, while on
 
 The stored strategies of the faulty manager never claim to be unavailable, so their figures do not include this.
 
-**New seeds,** with this and all other changes to consensus for feature level 4: 20,000 random schedules, 20,000 more with `smalllimits`, 3,000 composed ones and
+**New seeds,** with the first fix: 20,000 random schedules, 20,000 more with `smalllimits`, 3,000 composed ones and
 2,000 paced ones, from seed 91,000,000 on, without a failure.
 
-**Expected failure.** `TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal` shows the first of the remaining cases.
+**Expected failure.** `TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal` shows the remaining case.

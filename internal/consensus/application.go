@@ -59,6 +59,8 @@ type Application[State, Effects any] interface {
 	ForwardWork(parent State, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool)
 	// GetRoundTrips returns the round trips between the managers that state certifies.
 	GetRoundTrips(state State) roundtrip.Matrix
+	// IsBelowLevel4 reports whether the feature level of state is below 4.
+	IsBelowLevel4(state State) bool
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution[State, Effects], error)
 	// EnterEpoch returns the state from which the epoch of managers starts. It has the same hashes as final, which is

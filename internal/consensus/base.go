@@ -17,6 +17,8 @@ type closingVote struct {
 	parentHash certificate.Hash
 }
 
+func (v *closingVote) isOfLeader() bool { return int(v.vote.Signer) == peerpb.GetLeader(v.vote.View) }
+
 // listBlocksAbove returns the part of the chain that extends anchor, which is at least as high as v.anchor. A chain
 // that conflicts with a committed block cannot commit, and counts as empty.
 func (v *closingVote) listBlocksAbove(anchor reference) []reference {
@@ -32,24 +34,30 @@ func (v *closingVote) listBlocksAbove(anchor reference) []reference {
 }
 
 // selectBase returns a block that extends every block that can commit in the view that three managers have closed with
-// votes. A zero base means that none can. isDecided is false if the leader is among the three and has signed a fork.
-func selectBase(votes [certificate.Quorum]*closingVote) (base reference, isDecided bool) {
+// votes. A zero base means that none can. isDecided is false if the leader is among the three, and the other two name a
+// fork. If isBelowLevel4, it is also false if only the leader's own vote conflicts with theirs.
+func selectBase(votes [certificate.Quorum]*closingVote, isBelowLevel4 bool) (base reference, isDecided bool) {
 	includesLeader := false
 	for _, closing := range votes {
-		includesLeader = includesLeader || int(closing.vote.Signer) == peerpb.GetLeader(closing.vote.View)
+		includesLeader = includesLeader || closing.isOfLeader()
 		if !base.Reaches(closing.anchor.Position) {
 			base = closing.anchor
 		}
 	}
-	var longest, longestShared []reference
-	isFork := false
+	var longest, longestShared, longestOfFollowers []reference
+	isFork, isForkOfFollowers := false, false
 	for index, closing := range votes {
 		chain, other := closing.listBlocksAbove(base), votes[(index+1)%len(votes)].listBlocksAbove(base)
 		sharedCount := 0
 		for sharedCount < min(len(chain), len(other)) && chain[sharedCount] == other[sharedCount] {
 			sharedCount++
 		}
-		isFork = isFork || sharedCount < min(len(chain), len(other))
+		hasConflict := sharedCount < min(len(chain), len(other))
+		isFork = isFork || hasConflict
+		isForkOfFollowers = isForkOfFollowers || hasConflict && !closing.isOfLeader() && !votes[(index+1)%len(votes)].isOfLeader()
+		if !closing.isOfLeader() && len(chain) > len(longestOfFollowers) {
+			longestOfFollowers = chain
+		}
 		if len(chain) > len(longest) {
 			longest = chain
 		}
@@ -63,8 +71,16 @@ func selectBase(votes [certificate.Quorum]*closingVote) (base reference, isDecid
 	if isFork {
 		selected = longestShared
 	}
+	isDecided = !isFork || !includesLeader
+	// The leader of a fork is faulty, so two honest followers have signed each commit, and any two followers include one.
+	if !isDecided && !isForkOfFollowers && !isBelowLevel4 {
+		selected, isDecided = longestOfFollowers, true
+	}
 	if len(selected) > 0 {
 		base = selected[len(selected)-1]
 	}
-	return base, !isFork || !includesLeader
+	return base, isDecided
 }
+
+// isBelowLevel4 reports whether a peer may run a release that refuses the bases of feature level 4.
+func (c *Core) isBelowLevel4() bool { return c.application.IsBelowLevel4(c.root.execution.State) }

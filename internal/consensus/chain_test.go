@@ -91,7 +91,11 @@ func TestThreeClosingVotesSelectTheBase(t *testing.T) {
 		{"a vote for a last block", map[int]string{1: "a", 2: "abc.", 3: "ab"}, "abc."},
 		{"a fork gives what two extend", map[int]string{0: "abcd", 2: "abce", 3: "ax"}, "abc"},
 		{"a fork of first blocks", map[int]string{0: "ab", 2: "xy", 3: ""}, skipped},
-		{"a fork with the leader", map[int]string{1: "axyz", 2: "ab", 3: ""}, undecided},
+		{"a fork with the leader at level 3", map[int]string{1: "axyz", 2: "ab", 3: ""}, undecided},
+		{"a fork of the leader's vote alone", map[int]string{1: "axyz", 2: "ab", 3: ""}, "ab"},
+		{"the higher follower beside such a fork", map[int]string{0: "a", 1: "axyz", 3: "abc"}, "abc"},
+		{"a fork of the followers with the leader", map[int]string{1: "axyz", 2: "ab", 3: "ax"}, undecided},
+		{"a fork of the followers around the leader", map[int]string{0: "ab", 1: "", 3: "ax"}, undecided},
 		{"different commits are no fork", map[int]string{1: "abcd@abc", 2: "ab", 3: "abcde@a"}, "abcde"},
 		{"the commit is the highest", map[int]string{0: "a", 2: "ab@abcd", 3: ""}, "abcd"},
 		{"a chain beside the commit does not count", map[int]string{1: "axyz", 2: "abc@ab", 3: "axy@a"}, "abc"},
@@ -99,6 +103,7 @@ func TestThreeClosingVotesSelectTheBase(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCluster(t)
 			c.members[0].SetVoting(false)
+			c.members[0].ledger.IsLevel3 = strings.HasSuffix(test.name, "at level 3")
 			for signer, description := range test.votes {
 				c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.signClosingVote(signer, description)})
 			}

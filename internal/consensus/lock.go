@@ -58,7 +58,7 @@ func (c *Core) formCertificates(current *round) {
 			continue
 		}
 		votes := []*peerpb.Vote{three[0].vote, three[1].vote, three[2].vote}
-		switch base, isDecided := selectBase([certificate.Quorum]*closingVote(three)); {
+		switch base, isDecided := selectBase([certificate.Quorum]*closingVote(three), c.isBelowLevel4()); {
 		case !isDecided:
 		case !base.hash.IsZero():
 			c.addLock(current, &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: votes}, vouchers: listVouchers(three, base)})

@@ -47,6 +47,10 @@ func (a erasedApplication[State, _]) GetRoundTrips(state OpaqueState) roundtrip.
 	return a.typed.GetRoundTrips(state.(State))
 }
 
+func (a erasedApplication[State, _]) IsBelowLevel4(state OpaqueState) bool {
+	return a.typed.IsBelowLevel4(state.(State))
+}
+
 func (a erasedApplication[State, _]) Execute(parent OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (OpaqueExecution, error) {
 	return eraseExecution(a.typed.Execute(parent.(State), managers, height, payload))
 }

@@ -240,7 +240,8 @@ func (c *Core) verifyClosingVotes(from int, received []*peerpb.Vote, view uint64
 	if slices.Contains(three[:], nil) {
 		return reference{}, nil, fmt.Errorf("certificate for view %d has a vote that does not close it", view)
 	}
-	base, isDecided := selectBase(three)
+	// After a loss of data, the journal can be ahead of the raise of the level.
+	base, isDecided := selectBase(three, from != FromLog && c.isBelowLevel4())
 	if !isDecided {
 		return reference{}, nil, fmt.Errorf("certificate for view %d counts the leader of a fork", view)
 	}

@@ -129,6 +129,8 @@ func (a application) GetRoundTrips(committed *blockState) roundtrip.Matrix {
 	return committed.state.GetRoundTrips()
 }
 
+func (a application) IsBelowLevel4(head *blockState) bool { return head.state.IsBelowLevel4() }
+
 func (a application) IsLearner(key certificate.PublicKey) bool {
 	committed := a.states.GetLatest()
 	return committed != nil && bytes.Equal(committed.State.Replacement().GetNewcomer().GetSigningKey(), key[:])

@@ -109,7 +109,7 @@ func (e *evaluation) findOutcomes(view int) set {
 			for second := range named[(absent+2)%managerCount].iterateMembers {
 				for third := range named[(absent+3)%managerCount].iterateMembers {
 					for commit := range shownCommits.iterateMembers {
-						outcomes |= e.decideOutcome([3]int{first, second, third}, commit, absent != getLeader(view), blocks)
+						outcomes |= e.decideOutcome([3]int{first, second, third}, commit, (getLeader(view)+managerCount-1-absent)%managerCount, blocks)
 					}
 				}
 			}
@@ -141,10 +141,11 @@ func (e *evaluation) findLocks(view int, named [managerCount]set) (locks set) {
 }
 
 // decideOutcome applies the decision table to three closing votes. The result is empty if they decide nothing.
-func (e *evaluation) decideOutcome(named [3]int, commit int, includesLeader bool, viewBlocks set) set {
-	var normalized, extendedOnce, extendedTwice set
-	hasUnlinkedVote := false
-	for _, index := range named {
+// leaderIndex is that of the leader's vote in named, or 3.
+func (e *evaluation) decideOutcome(named [3]int, commit, leaderIndex int, viewBlocks set) set {
+	var normalized, extendedOnce, extendedTwice, followerBlocks, followerAncestors set
+	hasUnlinkedVote, includesLeader := false, leaderIndex < len(named)
+	for voteIndex, index := range named {
 		needsLinks := e.getHeight(index) > e.getHeight(commit) && e.getParent(index) != commit && !e.isFirst(index)
 		hasUnlinkedVote = hasUnlinkedVote || needsLinks
 		if e.getHeight(index) <= e.getHeight(commit) || !e.extendsBlock(index, commit) || needsLinks && e.Variant == UnlinkedVoteNormalized {
@@ -153,14 +154,21 @@ func (e *evaluation) decideOutcome(named [3]int, commit int, includesLeader bool
 		normalized |= newSet(index)
 		extendedTwice |= extendedOnce & e.blocks[index].ancestors
 		extendedOnce |= e.blocks[index].ancestors
+		if voteIndex != leaderIndex {
+			followerBlocks |= newSet(index)
+			followerAncestors |= e.blocks[index].ancestors
+		}
 	}
 	highest, shared := e.getHighestBlock(normalized), e.getHighestBlock(extendedTwice&viewBlocks)
 	isFork := extendedOnce != e.blocks[highest].ancestors || hasUnlinkedVote && e.Variant == UnlinkedVoteIsFork
+	followersHighest := e.getHighestBlock(followerBlocks)
 	switch {
 	case e.Variant == AlwaysSharedBlock:
 		return newSet(shared)
 	case !isFork || e.Variant == AlwaysHighestBlock:
 		return newSet(highest)
+	case includesLeader && followerAncestors == e.blocks[followersHighest].ancestors && e.Variant != ForkResolvedWithLeader:
+		return newSet(followersHighest)
 	case includesLeader && e.Variant != ForkResolvedWithLeader || e.Variant == ForkNeverResolved:
 		return 0
 	case e.Variant == SkipAfterFork:

@@ -38,6 +38,12 @@ var consensusBugs = []plantedBug{
 		test:        "internal/consensus TestThreeClosingVotesSelectTheBase",
 	},
 	{
+		name: "two followers decide their own fork", file: "internal/consensus/base.go",
+		original:    "!isDecided && !isForkOfFollowers",
+		replacement: "!isDecided",
+		test:        "internal/consensus TestThreeClosingVotesSelectTheBase",
+	},
+	{
 		name: "the base is always the highest block", file: "internal/consensus/base.go",
 		original:    "selected = longestShared",
 		replacement: "selected = longest",

@@ -38,6 +38,21 @@ func TestEquivocationCausesNoTieWhileAFollowerIsDownOrRejoining(t *testing.T) {
 	}
 }
 
+func TestConflictingClosingVoteOfTheLeaderCausesNoTieDuringARejoin(t *testing.T) {
+	s := newScenario(t, 0)
+	x, conflicting := s.captureConflictingBlocks()
+	s.loseJournalOfA()
+	s.startAllProcesses()
+	for _, message := range []*peerpb.PeerMessage{{Block: conflicting}, {Vote: s.getSigner(managerZ).SignViewChange(1, x.Header)}} {
+		s.runFor(4 * scenarioLatency)
+		s.sendFromFaulty(managerB, message)
+		s.sendFromFaulty(managerC, message)
+	}
+	s.runFor(time.Second)
+	s.makeFaultyHonest()
+	s.requireLiveness()
+}
+
 // runTiedScenario ties a view. A may have voted for either block, so no rule can end it. The cluster needs a salvage.
 func runTiedScenario(t *testing.T) *scenario {
 	s := newScenario(t, 0)

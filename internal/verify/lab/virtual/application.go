@@ -159,3 +159,5 @@ func (a *application) commitState(executed *commandCounts, sendsCertificates boo
 	}
 	a.committed = *executed
 }
+
+func (a *application) IsBelowLevel4(*commandCounts) bool { return false }
