@@ -165,6 +165,10 @@ func (l *eventLoop) runCalls() {
 
 // Send implements node.Environment.
 func (l *eventLoop) Send(peer int, message *peerpb.PeerMessage) {
+	// The certificate is most of a ping, and the core repeats it with its votes. Each peer gets its own ping.
+	if message.Ping != nil && l.node.ListCongestedPeers().Contains(peer) {
+		message.Ping.Commit = nil
+	}
 	if l.mesh != nil {
 		l.mesh.sendMessage(peer, message)
 	}

@@ -68,21 +68,7 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 		return &peerpb.PeerMessage{Ping: ping}
 	}
 	n.core.FillPing(ping)
-	// The certificate is most of a ping. The core repeats it with its votes.
-	if n.policy.IsCongested(n.now, peer) {
-		ping.Commit = nil
-	}
 	return &peerpb.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
-}
-
-// ListCongestedPeers returns the peers whose probes have stopped returning in time.
-func (n *Node) ListCongestedPeers() (congested consensus.PeerSet) {
-	for peer := range certificate.ManagerCount {
-		if n.policy.IsCongested(n.now, peer) {
-			congested |= consensus.SelectPeer(peer)
-		}
-	}
-	return congested
 }
 
 func (n *Node) drawProbeNonce() uint64 {
