@@ -60,3 +60,10 @@ func (m *mesh) receiveGossip(peer int, encoded []byte) (cost time.Duration, err 
 	defer panics.Recover(&err)
 	return m.loop.replica.hooks.ReceiveGossip(peer, encoded), nil
 }
+
+// OfferGossip sends peer gossip that it probably holds already, unless their link is congested.
+func (r *Replica) OfferGossip(peer int, gossip []byte) {
+	if !r.description.Load().congestedPeers.Contains(peer) {
+		r.GossipToPeer(peer, gossip)
+	}
+}

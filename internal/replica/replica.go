@@ -155,13 +155,6 @@ func (r *Replica) GossipToPeer(peer int, gossip []byte) {
 	}
 }
 
-// OfferGossip sends peer gossip that it probably holds already, unless their link is congested.
-func (r *Replica) OfferGossip(peer int, gossip []byte) {
-	if !r.description.Load().congestedPeers.Contains(peer) {
-		r.GossipToPeer(peer, gossip)
-	}
-}
-
 // WaitForReadBarrier returns once the application has received a commit at or past this manager's last block
 // vote at the time of the call. It fails unless the manager votes throughout.
 func (r *Replica) WaitForReadBarrier(ctx context.Context) error {
