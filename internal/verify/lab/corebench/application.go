@@ -178,5 +178,3 @@ func (*application) EnterEpoch(reconfiguration state, _ *certificate.Managers) s
 func (*application) GetGenesisState() (state, error)      { return state{}, nil }
 func (*application) IsLearner(certificate.PublicKey) bool { return false }
 func (*application) StatusChanged()                       {}
-
-func (a *application) IsBelowLevel4(state) bool { return false }

@@ -119,3 +119,6 @@ func serveRequests(ctx context.Context, config replicaConfig, decoder *gob.Decod
 	}
 	return encoder.Encode(final)
 }
+
+// IsBelowLevel4 makes each replica use the newest rules.
+func (a *application) IsBelowLevel4(state) bool { return false }
