@@ -228,7 +228,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-11-slow-link](halt-11-slow-link.md): a manager behind a slow link filled it with duplicates.
 - [halt-12-clocks-ahead](halt-12-clocks-ahead.md): two clocks that were ahead stop the cluster.
 - [halt-13-offered-keys](halt-13-offered-keys.md): offered keys that were enrolled as workers blocked replacements.
-- [halt-14-raised-limits](halt-14-raised-limits.md): raised limits sheltered a slow leader.
+- [halt-14-raised-limits](halt-14-raised-limits.md): raised limits sheltered a slow leader (partly fixed).
 - [halt-15-forwarding-search](halt-15-forwarding-search.md): the search for commands to forward scanned the whole backlog.
 - [halt-16-closed-or-stalled-log](halt-16-closed-or-stalled-log.md): a closed or stalled log stopped a daemon.
 - [halt-17-slow-and-lossy-links](halt-17-slow-and-lossy-links.md): commits stall on very slow or lossy links (partly fixed).
@@ -237,8 +237,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-20-large-certificates](halt-20-large-certificates.md): Large TLS certificates of unknown keys exhausted the managers' memory.
 - [halt-21-pooled-buffers](halt-21-pooled-buffers.md): A fragment of one byte held a pooled buffer of 6 MiB.
 - [halt-22-backup-fills-disks](halt-22-backup-fills-disks.md): a finished backup fills the managers' disks.
-- [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (open).
-- [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport is charged to nobody (partly fixed).
+- [halt-23-leader-policy-gaps](halt-23-leader-policy-gaps.md): gaps in the judgment of a leader (partly fixed).
+- [halt-24-uncharged-transport-work](halt-24-uncharged-transport-work.md): some work of the transport was charged to nobody.
 - [halt-25-shared-volumes-delay-restarts](halt-25-shared-volumes-delay-restarts.md): services that share volumes delay the restarts of other services.
 - [halt-26-overlapping-backups](halt-26-overlapping-backups.md): two overlapping backups of one key stalled each other.
 - [halt-27-displaced-manifests](halt-27-displaced-manifests.md): three managers with old data never caught up with the fourth.
@@ -384,7 +384,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-22-silent-refusal-of-succession](tool-22-silent-refusal-of-succession.md): workers refused a succession without a message.
 - [tool-23-salvage-with-client-in-next-epoch](tool-23-salvage-with-client-in-next-epoch.md): a salvage was refused if only the client had stored a reconfiguration.
 - [tool-24-join-during-raise](tool-24-join-during-raise.md): a worker that joined during the raise to level 4 was told to upgrade.
-- [tool-25-return-to-the-third-release](tool-25-return-to-the-third-release.md): at level 2, one rejected command keeps a manager from returning to 0.3.0 (open).
+- [tool-25-return-to-the-third-release](tool-25-return-to-the-third-release.md): at level 2, one rejected command kept a manager from returning to 0.3.0.
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
