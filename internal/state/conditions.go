@@ -21,6 +21,7 @@ func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition)
 				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
 				CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
 				LacksEngine: condition.LacksEngine, Tunnel: copyTunnel(condition.Tunnel), Problem: spec.NormalizeProblem(condition.Problem),
+				HasStopped: condition.HasStopped && !c.IsBelowLevel4(),
 			})
 		}
 	}

@@ -112,6 +112,8 @@ type Agent struct {
 	// hasMoved is set until the first lease if the data directory's location has changed, and mayBeCopy if the agent
 	// also lacks running tasks.
 	hasMoved, mayBeCopy bool
+	// finalStatusSentAt is zero until the worker has been removed and has stopped its tasks.
+	finalStatusSentAt time.Time
 	// wasAuthorized is the state that was last logged.
 	wasAuthorized bool
 

@@ -15,11 +15,15 @@ type sentHeartbeat struct {
 	number uint64
 	sentAt time.Time
 	read   bool
+	// followsFinalStatus is set if Agent.finalStatusSentAt was.
+	followsFinalStatus bool
 }
 
 func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *workerpb.Heartbeat {
 	s.lastHeartbeatNumber++
-	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{number: s.lastHeartbeatNumber, sentAt: now, read: read}
+	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{
+		number: s.lastHeartbeatNumber, sentAt: now, read: read, followsFinalStatus: !a.finalStatusSentAt.IsZero(),
+	}
 	if s.waitingSince.IsZero() {
 		s.waitingSince = now
 	}
@@ -46,6 +50,10 @@ func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.Heartbea
 	a.peers[s.index].featureLevel = reply.FeatureLevel
 	a.revocations.recordClaim(s.index, reply.RevokedAdministrators)
 	a.guard.RecordHeartbeatReply(s.index, reply, sent.sentAt, now)
+	if sent.followsFinalStatus {
+		a.peers[s.index].hasFinalStatus = true
+		a.exitAfterFinalStatus(now)
+	}
 	return sent, true
 }
 
@@ -79,6 +87,7 @@ func (a *Agent) sendHeartbeats() {
 		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: heartbeat})
 	}
 	a.retryFetches(now)
+	a.exitAfterFinalStatus(now)
 
 	readyError := a.checkReadyLocked(now)
 	a.heartbeatInterval = min(2*a.heartbeatInterval, streampb.HeartbeatInterval)

@@ -26,6 +26,8 @@ const (
 	duplicateAgentTimeout = 15 * time.Second
 	// unknownKeyTimeout is how long three managers refuse the worker's key before it stops the writers of shared volumes.
 	unknownKeyTimeout = 10 * time.Second
+	// finalStatusTimeout is how long a removed worker tries to tell three managers that its tasks have stopped.
+	finalStatusTimeout = 30 * time.Second
 	// finalStopTimeout is how long after its grace period a displaced agent waits for the exit of a task.
 	finalStopTimeout = 5 * time.Minute
 

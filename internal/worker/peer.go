@@ -26,6 +26,8 @@ type peer struct {
 	startedTaskIDs []uint64
 	// reachableSince is the time of the first stream since a dial failed, or zero.
 	reachableSince time.Time
+	// hasFinalStatus is set once the manager has replied to a heartbeat that followed the last status of a removed worker.
+	hasFinalStatus bool
 	// keyUnknownSince is the first of the manager's consecutive refusals of the worker's key as unknown, or zero.
 	keyUnknownSince time.Time
 	// These bound the manager's consecutive refusals of the agent as a duplicate.

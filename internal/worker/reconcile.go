@@ -92,7 +92,7 @@ func (a *Agent) reconcile() {
 		hasActed := err == nil && a.applyAssignment(assignment)
 		a.sendStatus()
 		if hasActed && assignment.Removed && len(a.tasks) == 0 {
-			a.endRun(ErrRemoved)
+			a.finishRemoval()
 		}
 		if hasActed && a.config.OnAssignment != nil {
 			a.mutex.Unlock()

@@ -4,16 +4,18 @@ import (
 	"context"
 	"math"
 
+	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // serveRemovedWorker responds to each heartbeat of a removed worker with its final assignment, which it verifies like any
-// other. The worker's key can do nothing else, and the stream ends after removedWorkerStreamDuration.
+// other. The worker's key can otherwise only confirm that its tasks have stopped, and the stream ends after removedWorkerStreamDuration.
 func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerReceiver, epoch uint64) error {
 	stream := receiver.stream
 	ctx, cancel := context.WithTimeout(ctx, removedWorkerStreamDuration)
 	defer cancel()
 	context.AfterFunc(ctx, stream.Close)
+	liveTasks := witness.LiveTasks{}
 	for {
 		cost := removedWorkerMessageTime + receiver.takeCost()
 		err := d.resources.processingTime.ChargeAndWait(ctx, stream.PeerKey(), float64(cost))
@@ -22,6 +24,9 @@ func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerRec
 		}
 		request, err := receiver.receiveRequest()
 		if err != nil {
+			return err
+		}
+		if err := d.config.Witness.RecordStatusOfRemovedWorker(stream.PeerKey(), liveTasks, request.Status); err != nil {
 			return err
 		}
 		committed := d.config.States.GetLatest()

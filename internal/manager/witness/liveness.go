@@ -35,6 +35,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 	}
 	var result Liveness
 	workers, reporterMask, lateCount := committed.Fleet(), committed.GetRecentReporterMask(), 0
+	result.Conditions = w.listStopConditions(workers)
 	graceAge := now.Sub(w.graceStartedAt)
 	for index, spec := range workers.ListWorkers() {
 		if index%scanBatchWorkers == 0 {

@@ -36,7 +36,7 @@ type observation struct {
 	// firstScanAt starts the heartbeat timeout of a worker that has never been seen.
 	firstScanAt   time.Time
 	changeCounter uint64
-	liveTasks     map[uint64]struct{}
+	liveTasks     LiveTasks
 	statusUpdates map[uint64]pendingStatusUpdate
 	// queuedTasks holds the keys of the status updates that the next report examines.
 	queuedTasks []uint64
@@ -56,6 +56,8 @@ type Witness struct {
 	queue []*observation
 	// reports holds the uncommitted reports that carry status updates, in ascending order of sequence.
 	reports []sentReport
+	// stoppedWorkers holds the keys of the removed workers that have stopped their tasks.
+	stoppedWorkers map[certificate.PublicKey]struct{}
 
 	scannedAt, graceStartedAt time.Time
 	overload                  overload
@@ -66,7 +68,7 @@ type Witness struct {
 
 // New returns a witness without observations.
 func New() *Witness {
-	return &Witness{observations: map[certificate.PublicKey]*observation{}}
+	return &Witness{observations: map[certificate.PublicKey]*observation{}, stoppedWorkers: map[certificate.PublicKey]struct{}{}}
 }
 
 // yieldMutex releases and reacquires the mutex, so that a pass over the fleet does not block RecordHeartbeat.
@@ -116,11 +118,7 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 			Failing: statusUpdate.Failing && !statusUpdate.Exited,
 			Exited:  statusUpdate.Exited, ExitCode: statusUpdate.ExitCode, Message: statusUpdate.Message,
 		})
-		if statusUpdate.Started && !statusUpdate.Exited {
-			observed.liveTasks[statusUpdate.TaskId] = struct{}{}
-		} else {
-			delete(observed.liveTasks, statusUpdate.TaskId)
-		}
+		observed.liveTasks.applyStatusUpdate(statusUpdate)
 	}
 	w.enqueueWorker(observed)
 	return nil

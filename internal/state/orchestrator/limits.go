@@ -71,7 +71,7 @@ const (
 	// maxTimeoutDoublings bounds how far the timeout of a slot's start grows with each worker on which it has failed.
 	maxTimeoutDoublings = 4
 	// removalMarginMs is the time for a worker that is up to learn of its removal.
-	removalMarginMs = 10_000
+	removalMarginMs = store.RemovalMarginMs
 
 	rebalanceIntervalMs = 1000
 	rebalancePasses     = 3

@@ -6,12 +6,16 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// A forced removal does not state that the worker's tasks have stopped. If the worker is down, no agent may be left to stop them,
-// so their shared volumes are fenced until a new agent joins under its name, or the operator repeats the removal without force.
+// A forced removal does not state that the worker's tasks have stopped. Even if the worker is up, its agent may have ended or may
+// lack its engine. Their shared volumes are therefore fenced until that agent confirms the stop, a new agent joins under its name, or the
+// operator repeats the removal without force.
 
 // fenceVolumesIndefinitely sets those fences for t.
 func (c *taskController) fenceVolumesIndefinitely(t *store.Task) {
-	w := c.store.GetWorkerOf(t.ID)
+	w, fenceClockMs := c.store.GetWorkerOf(t.ID), store.IndefiniteFenceClockMs+spec.GetMaxStopMs(t.Template.Spec)
+	if !w.Down {
+		fenceClockMs += store.UpWorkerFenceFlag
+	}
 	for index := range t.Template.Data.Mounts {
 		mount := &t.Template.Data.Mounts[index]
 		volume := mount.GetID(t.Slot)
@@ -20,7 +24,7 @@ func (c *taskController) fenceVolumesIndefinitely(t *store.Task) {
 			continue
 		}
 		if claim := c.store.FindClaim(volume, t.Template.GetOwner(), t.Slot); (claim == nil && mount.IsShared) || (claim != nil && claim.IsOn(w)) {
-			c.store.FenceVolume(t.Template, t.Slot, mount, w, store.IndefiniteFenceClockMs+spec.GetMaxStopMs(t.Template.Spec))
+			c.store.FenceVolume(t.Template, t.Slot, mount, w, fenceClockMs)
 		}
 	}
 }
@@ -34,17 +38,20 @@ func (o *Orchestrator) ReleaseRemovedWorker(operation *api.RemoveWorker) bool {
 	claims := o.store.ListIndefiniteFences(operation.GetName())
 	for _, claim := range claims {
 		next := claim.Clone()
-		next.FenceClockMs = 0
+		if next.FenceClockMs = 0; claim.IsFencedByUpWorker() {
+			next.FenceClockMs = o.store.GetFenceExpiry(claim)
+		}
 		o.store.WriteClaim(next)
 	}
 	return len(claims) > 0
 }
 
-// scheduleFenceExpiry ends the indefinite fences of workerName once its new agent has had the time to stop the remaining tasks.
-func (o *Orchestrator) scheduleFenceExpiry(workerName string) {
-	for _, claim := range o.store.ListIndefiniteFences(workerName) {
+// scheduleFenceExpiry ends the indefinite fences of claims once an agent has had the time to stop the remaining tasks. That also follows
+// a confirmed stop, because the managers do not tell a removed worker from a copy of it.
+func (o *Orchestrator) scheduleFenceExpiry(claims []*store.Claim) {
+	for _, claim := range claims {
 		next := claim.Clone()
-		next.FenceClockMs = o.store.ClockMs + (claim.FenceClockMs - store.IndefiniteFenceClockMs) + removalMarginMs
+		next.FenceClockMs = o.store.GetFenceExpiry(claim)
 		o.store.WriteClaim(next)
 	}
 }

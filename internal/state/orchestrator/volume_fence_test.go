@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func TestForcedRemovalOfADownWorkerStartsNoSecondWriter(t *testing.T) {
@@ -52,4 +54,24 @@ func TestWaitAfterARestoreNamesTheWorkersThatExtendIt(t *testing.T) {
 	}
 	s.runFor(restoreGraceMs / 1000)
 	s.requireWorker("db", "worker-0")
+}
+
+func confirmStop(o *Orchestrator, removed *store.Worker) {
+	o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: removed.Spec.GetKey(), HasStopped: true})
+}
+
+func TestForcedRemovalOfAnUpWorkerWaitsForItsConfirmation(t *testing.T) {
+	s := newDatabaseSimulation(t, sharedMount)
+	removed := s.fleet.store.Workers.Get(0)
+	s.runBlock(func(o *Orchestrator) {
+		_, err := o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: "worker-0", Force: true})
+		s.requireNoError(err)
+		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: removed.Spec.GetKey()})
+	})
+	s.removeWorker("worker-2")
+	s.runFor(120)
+	s.requirePending("db", "if that machine is off, 'node rm worker-0' without --force")
+	s.runBlock(func(o *Orchestrator) { confirmStop(o, removed) })
+	s.runFor(30)
+	s.requireWorker("db", "worker-1")
 }

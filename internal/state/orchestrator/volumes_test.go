@@ -64,6 +64,7 @@ func (s *simulation) removeWorker(name string) {
 		s.requireNoError(err)
 		_, err = o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: name, Force: !w.Down})
 		s.requireNoError(err)
+		confirmStop(o, w)
 	})
 }
 

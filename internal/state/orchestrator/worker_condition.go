@@ -10,6 +10,10 @@ import (
 // SetWorkerCondition applies a confirmed condition. It ignores an unknown worker. Tasks keep running on a worker whose
 // capacity has fallen below their reservations.
 func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
+	if condition.GetHasStopped() {
+		o.scheduleFenceExpiry(o.store.ListIndefiniteFencesByKey(condition.GetWorkerKey()))
+		return
+	}
 	index, found := o.store.WorkersByKey.Get(string(condition.GetWorkerKey()))
 	if !found || !o.store.NeedsCondition(index, condition) {
 		return

@@ -36,7 +36,7 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 	index = o.store.Workers.FindFreeIndex()
 	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
-	o.scheduleFenceExpiry(workerSpec.GetName())
+	o.scheduleFenceExpiry(o.store.ListIndefiniteFences(workerSpec.GetName()))
 	// The key of a removed worker can return once the cluster has forgotten its removal.
 	o.store.Block.HasAffinityChange = true
 	return index, nil
@@ -117,6 +117,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 			o.tasks.recordVolumes(t)
 		case !w.Down:
 			o.tasks.fenceVolumes(t)
+			o.tasks.fenceVolumesIndefinitely(t)
 		case operation.GetForce():
 			o.tasks.fenceVolumesIndefinitely(t)
 		}

@@ -69,6 +69,9 @@ func (q *Reader) IsRemovedWorker(key certificate.PublicKey) bool {
 	return q.store.Trees.IsRemovedWorker(key)
 }
 
+// GetFencedWorkerKeys returns the keys of the removed workers for whose stop a volume waits. There are none below feature level 4.
+func (q *Reader) GetFencedWorkerKeys() map[string]bool { return q.store.GetFencedWorkerKeys() }
+
 // NeedsCondition reports whether condition would change the worker with index.
 func (q *Reader) NeedsCondition(index uint32, condition *statepb.WorkerCondition) bool {
 	return q.store.NeedsCondition(index, condition)

@@ -88,7 +88,7 @@ func (u *volumeUse) explainRestoreGraceEnd() string {
 
 func (u *volumeUse) explainFenceEnd(claim *store.Claim) string {
 	if claim.FenceClockMs >= store.IndefiniteFenceClockMs {
-		return fmt.Sprintf("join it again or, if that machine is off, 'node rm %s' without --force releases the volume", claim.WorkerName)
+		return fmt.Sprintf("its agent has not confirmed the stop; start its engine and agent, join it again or, if that machine is off, 'node rm %s' without --force releases the volume", claim.WorkerName)
 	}
 	return "the wait ends in " + u.formatRemainingTime(claim.FenceClockMs)
 }

@@ -59,6 +59,9 @@ func (st *Store) DraftClaim(template *Template, number uint32, mount *VolumeMoun
 	if previous := st.FindClaim(c.Volume, c.Owner, number); previous != nil {
 		c = previous.Clone()
 	}
+	if c.IsFencedByUpWorker() && !c.IsOn(w) {
+		c.FenceClockMs = st.GetFenceExpiry(c)
+	}
 	c.SetWorker(w)
 	if c.ServiceId != template.ServiceID {
 		// A new service may start empty, but keeps the use of a shared volume that a worker has created.

@@ -266,8 +266,10 @@ type WorkerCondition struct {
 	Runtime     *api.Runtime `protobuf:"varint,7,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
 	LacksEngine bool         `protobuf:"varint,8,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
 	// From feature level 3. An absent tunnel keeps what the state has.
-	Tunnel        *api.WorkerTunnel  `protobuf:"bytes,9,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
-	Problem       *api.WorkerProblem `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	Tunnel  *api.WorkerTunnel  `protobuf:"bytes,9,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	Problem *api.WorkerProblem `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The worker has been removed, and has confirmed that none of its tasks has a process. From feature level 4.
+	HasStopped    bool `protobuf:"varint,15,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *WorkerCondition) GetProblem() *api.WorkerProblem {
 		return x.Problem
 	}
 	return nil
+}
+
+func (x *WorkerCondition) GetHasStopped() bool {
+	if x != nil {
+		return x.HasStopped
+	}
+	return false
 }
 
 // TaskStatusUpdate is everything that has happened to a task. Each flag, once set, stays set.
@@ -487,7 +496,7 @@ type Gossip struct {
 	HeldCommands [][]byte `protobuf:"bytes,3,rep,name=held_commands,json=heldCommands,proto3" json:"held_commands,omitempty"`
 	// The IDs of commands that a block has omitted or a peer awaits, and that the sender lacks.
 	MissingCommands [][]byte `protobuf:"bytes,4,rep,name=missing_commands,json=missingCommands,proto3" json:"missing_commands,omitempty"`
-	// The IDs of large commands that the receiver has announced, and for which the sender times it as the leader.
+	// The IDs of large commands for which the sender times the receiver as the leader.
 	AwaitedCommands [][]byte `protobuf:"bytes,5,rep,name=awaited_commands,json=awaitedCommands,proto3" json:"awaited_commands,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -580,7 +589,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
 	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\x12$\n" +
-	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\xa3\x03\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\xc4\x03\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
@@ -596,7 +605,9 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\flacks_engine\x18\b \x01(\bR\vlacksEngine\x120\n" +
 	"\x06tunnel\x18\t \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
 	"\aproblem\x18\n" +
-	" \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblemB\n" +
+	" \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12\x1f\n" +
+	"\vhas_stopped\x18\x0f \x01(\bR\n" +
+	"hasStoppedB\n" +
 	"\n" +
 	"\b_runtime\"\xe4\x01\n" +
 	"\x10TaskStatusUpdate\x12\x17\n" +

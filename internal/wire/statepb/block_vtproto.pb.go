@@ -139,6 +139,7 @@ func (m *WorkerCondition) CloneVT() *WorkerCondition {
 	r.LacksEngine = m.LacksEngine
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Problem = m.Problem.CloneVT()
+	r.HasStopped = m.HasStopped
 	if rhs := m.WorkerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -432,6 +433,9 @@ func (this *WorkerCondition) EqualVT(that *WorkerCondition) bool {
 		return false
 	}
 	if !this.Problem.EqualVT(that.Problem) {
+		return false
+	}
+	if this.HasStopped != that.HasStopped {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -826,6 +830,16 @@ func (m *WorkerCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStopped {
+		i--
+		if m.HasStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Problem != nil {
 		size, err := m.Problem.MarshalToSizedBufferVT(dAtA[:i])
@@ -1228,6 +1242,9 @@ func (m *WorkerCondition) SizeVT() (n int) {
 	if m.Problem != nil {
 		l = m.Problem.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasStopped {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2271,6 +2288,26 @@ func (m *WorkerCondition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

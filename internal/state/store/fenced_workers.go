@@ -1,0 +1,40 @@
+package store
+
+const (
+	// UpWorkerFenceFlag is added to the FenceClockMs of an indefinite fence if its worker was up at the removal. Its task may then
+	// be stopping, so no command ends that fence at once.
+	UpWorkerFenceFlag int64 = 1 << 61
+	// RemovalMarginMs is the time for a worker that is up to learn of its removal.
+	RemovalMarginMs = 10_000
+)
+
+// IsFencedByUpWorker reports whether c has an indefinite fence with UpWorkerFenceFlag.
+func (c *Claim) IsFencedByUpWorker() bool {
+	return c.FenceClockMs >= IndefiniteFenceClockMs+UpWorkerFenceFlag
+}
+
+// GetFenceExpiry returns the FenceClockMs that replaces the indefinite fence of c, if its task may begin to stop now.
+func (st *Store) GetFenceExpiry(c *Claim) int64 {
+	return st.ClockMs + c.FenceClockMs%UpWorkerFenceFlag + RemovalMarginMs
+}
+
+// GetFencedWorkerKeys returns the keys of the removed workers whose claims have an indefinite fence.
+func (st *Store) GetFencedWorkerKeys() map[string]bool {
+	keys := map[string]bool{}
+	for _, c := range st.Volumes.claims.fenced.All() {
+		if c.FenceClockMs >= IndefiniteFenceClockMs {
+			keys[string(c.WorkerKey)] = true
+		}
+	}
+	return keys
+}
+
+// ListIndefiniteFencesByKey is ListIndefiniteFences for the removed worker with workerKey.
+func (st *Store) ListIndefiniteFencesByKey(workerKey []byte) (claims []*Claim) {
+	for _, c := range st.Volumes.claims.fenced.All() {
+		if c.FenceClockMs >= IndefiniteFenceClockMs && string(c.WorkerKey) == string(workerKey) {
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}
