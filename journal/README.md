@@ -211,6 +211,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-44-takeover-with-two-writers](loss-44-takeover-with-two-writers.md): two writers if equal variables have another order.
 - [loss-45-anonymous-plugin-volume](loss-45-anonymous-plugin-volume.md): an anonymous mount with a volume driver at a `VOLUME` path lost its data.
 - [loss-46-unassigned-writer](loss-46-unassigned-writer.md): after a restore or a new join, a renamed service wrote its volume beside its old container.
+- [loss-47-forced-removal-without-a-stop](loss-47-forced-removal-without-a-stop.md): `node rm --force` of a worker that cannot stop its tasks started a second writer.
 - [loss-48-unknown-worker-after-restore](loss-48-unknown-worker-after-restore.md): a worker that joined after the backup remained a second writer.
 - [loss-49-rename-with-new-argument-leaves-host-path](loss-49-rename-with-new-argument-leaves-host-path.md): a rename with a new argument started on an empty host path.
 - [loss-50-rename-to-earlier-name](loss-50-rename-to-earlier-name.md): four renames to an earlier name got outdated or empty data.
