@@ -30,6 +30,7 @@ const (
 	DomainKeyOffer   Domain = "quorate/key-offer/v1"
 	DomainKeyBinding Domain = "quorate/key-binding/v1"
 	DomainLogReply   Domain = "quorate/log-reply/v1"
+	DomainManifest   Domain = "quorate/manifest/v1"
 )
 
 // Scope is what every signature covers besides the message.

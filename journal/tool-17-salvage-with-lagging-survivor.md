@@ -1,15 +1,17 @@
-# TOOL-17: a salvage is refused if one survivor had been offline (open)
+# TOOL-17: a salvage was refused if one survivor had been offline
 
-Found by an independent tester of the operator's tools (a model).
+Found by an independent tester of the operator's tools (a model). One manager was stopped while 20 MB committed, and the hosts of two others were then lost.
+`backup create --without-quorum` failed for good, although the fourth had the complete state.
 
-**Trigger.** A salvage while one survivor is behind the other's log.
+**Cause.** A salvage needs two managers with the state, and the lagging one needed two running peers to vouch for a snapshot. The state hash chains the writes of each
+block, so a certificate cannot verify a snapshot. The only manager with the state may be the faulty one, and could put its own operators into the backup.
 
-**Effect.** The salvage is refused.
+**Fix.** A manager vouches in advance. Its pings carry a signature of the newest manifest whose snapshot the peer stores. The peer journals the signature, keeps that
+snapshot as in [HALT-30](halt-30-no-voucher-after-hung-disk.md), and attaches the signature to its offer. A snapshot still needs two different managers. The signature covers the
+epoch, so a replaced manager's cannot pair with a later faulty manager. It counts only after 2 s with a single source, so that a faulty peer cannot impose old snapshots.
 
-**Cause.** The lagging manager needs two peers to confirm a snapshot, and the salvage uses that manager's height.
+**Limit.** Managers of 0.3.0 sign no manifest. If both lost hosts ran it, the operator still has to copy the data directory, as the error says.
 
-**Why it stays.** The state hash chains the writes of each block, so a certificate cannot verify the content of a snapshot. The only manager that has the
-state may be the faulty one, and could put its own operators and services into the backup. The lagging manager's state lacks acknowledged commands. Only an
-operator can decide to trust one manager. The error now says how: copy its data directory to the other survivor. On real processes, the salvage then succeeded.
+**Tests.** `TestLaggingSurvivorCatchesUpFromTheOnlyOtherOne`, `TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager`.
 
-**Test.** `TestKnownIssues` expects `operations/salvage-with-lagging-survivor.py` in `internal/e2e/knownissues/testdata` to fail.
+**Cost.** About 80 bytes in each ping, and three signatures for each snapshot. While signatures lag, a manager keeps up to two more snapshots.

@@ -67,6 +67,7 @@ func (n *Node) requestSync() {
 		return
 	}
 	n.discardObsoleteDownloads()
+	n.updateSoleSourceTime()
 	if n.status.Reason == "" {
 		n.jumpCount = 0
 	}
@@ -148,10 +149,10 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peer
 			return
 		}
 	case len(response.Entries) == 0:
-		source.offers = n.verifyOffers(response.Offers)
+		source.offers = n.verifyOffers(peer, response.Offers)
 	case n.core != nil:
 		if !isContinuation {
-			source.offers = n.verifyOffers(n.selectFasterOffers(response.Offers))
+			source.offers = n.verifyOffers(peer, n.selectFasterOffers(response.Offers))
 		}
 		progress := n.readEntries(source, response)
 		if progress.isHalfFull() {

@@ -26,9 +26,9 @@ func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
 	return slices.ContainsFunc(offers, func(other *snapshotInfo) bool { return other.offer.Manifest.EqualVT(info.offer.Manifest) })
 }
 
-// verifyOffers returns the offers above the committed height, with proofs that hold nothing else. It stops at the
-// first invalid proof. An offer needs none, because its honest voucher knows that the checkpoint is final.
-func (n *Node) verifyOffers(offers []*peerpb.SnapshotOffer) []*snapshotInfo {
+// verifyOffers returns the offers of peer above the committed height, with proofs that hold nothing else. It stops at
+// the first invalid proof. An offer needs none, because its honest voucher knows that the checkpoint is final.
+func (n *Node) verifyOffers(peer int, offers []*peerpb.SnapshotOffer) []*snapshotInfo {
 	var verified []*snapshotInfo
 	// Rising heights keep the comparison of one peer's manifests with each other cheap.
 	previousHeight := n.getCommittedHeight()
@@ -52,6 +52,7 @@ func (n *Node) verifyOffers(offers []*peerpb.SnapshotOffer) []*snapshotInfo {
 			}
 			info.offer.Proof = &api.CheckpointProof{Ancestors: proof.Ancestors, Certificate: commit}
 		}
+		info.hasAbsentVoucher = n.hasAbsentVoucher(peer, offer)
 		verified, previousHeight = append(verified, info), checkpoint.Height
 	}
 	return verified
@@ -75,7 +76,7 @@ func (n *Node) isReplacingState() bool { return n.config.ReplaceState && n.core 
 
 func (n *Node) shouldDownload(info *snapshotInfo) bool {
 	voucherCount := 0
-	if !n.isReplacingState() && n.journal.hasManifest(info.offer.Manifest) {
+	if info.hasAbsentVoucher || !n.isReplacingState() && n.journal.hasManifest(info.offer.Manifest) {
 		voucherCount++
 	}
 	for peer := range certificate.ManagerCount {

@@ -43,6 +43,8 @@ type signingJournal struct {
 	manifestHeights, syncedManifestHeights []uint64
 	// pinnedHeights has, for each peer, the height of the highest manifest whose snapshot it was last known to store.
 	pinnedHeights [certificate.ManagerCount]uint64
+	// peerSignatures has the last signature of a manifest from each peer, or nil.
+	peerSignatures [certificate.ManagerCount]*peerpb.ManifestSignature
 
 	// pending is the encoding of the next record, and spareBuffer that of the last one.
 	pending, spareBuffer []byte
@@ -79,6 +81,12 @@ func (j *signingJournal) readRecord(encoded []byte) error {
 	for _, manifest := range record.Snapshots {
 		j.addManifest(manifest)
 	}
+	for _, signature := range record.ManifestSignatures {
+		if signature.Signer >= certificate.ManagerCount {
+			return fmt.Errorf("the signer of a manifest has index %d, expected less than %d", signature.Signer, certificate.ManagerCount)
+		}
+		j.peerSignatures[signature.Signer] = signature
+	}
 	return nil
 }
 
@@ -89,7 +97,8 @@ func (j *signingJournal) isOtherManager(name string) bool {
 
 // resetFile replaces the journal with one that holds the restored content.
 func (j *signingJournal) resetFile(fs vfs.FS, keyDirectory string) (err error) {
-	j.appendPending(&peerpb.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords, Snapshots: j.manifests})
+	j.appendPending(&peerpb.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords})
+	j.appendVouchers()
 	j.file, err = storage.ResetJournal(fs, GetJournalPath(fs, keyDirectory), j.takePending())
 	return err
 }
@@ -97,6 +106,11 @@ func (j *signingJournal) resetFile(fs vfs.FS, keyDirectory string) (err error) {
 // appendPending adds the lists of part to the next record. Concatenated encodings decode as one message.
 func (j *signingJournal) appendPending(part *peerpb.JournalRecord) {
 	j.pending = api.AppendEncoded(j.pending, part)
+}
+
+// appendVouchers repeats all manifests and their signatures in the next record.
+func (j *signingJournal) appendVouchers() {
+	j.appendPending(&peerpb.JournalRecord{Snapshots: j.manifests, ManifestSignatures: lo.Compact(j.peerSignatures[:])})
 }
 
 func (j *signingJournal) takePending() []byte {
@@ -191,7 +205,8 @@ func (n *Node) restoreSignatures() {
 // appendSummary queues a record that replaces all earlier ones, given the blocks that have committed.
 func (n *Node) appendSummary() {
 	blocks, summary := n.core.Summarize()
-	n.journal.appendPending(&peerpb.JournalRecord{Blocks: blocks, Signing: []*peerpb.SigningRecord{summary}, Snapshots: n.journal.manifests})
+	n.journal.appendPending(&peerpb.JournalRecord{Blocks: blocks, Signing: []*peerpb.SigningRecord{summary}})
+	n.journal.appendVouchers()
 	n.journal.mustWrite = true
 }
 

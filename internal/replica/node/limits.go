@@ -61,6 +61,8 @@ const (
 	snapshotAmplification = 8
 	// stalledPeerDelay is how long a peer asks for snapshots without any commit before it gets one of the last block.
 	stalledPeerDelay = 2 * time.Second
+	// soleSourceDelay is how long a manager waits for a second peer before it accepts the signature of an absent one.
+	soleSourceDelay = 2 * time.Second
 	// retainedSnapshots is the number of newest snapshots that are kept.
 	retainedSnapshots = 2
 	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each requester.

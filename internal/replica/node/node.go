@@ -106,6 +106,8 @@ type Node struct {
 	servedBytes *fairshare.Rate[servedPeer]
 	// installingHeight is that of the downloaded snapshot that a background job is storing, or 0.
 	installingHeight uint64
+	// soleSourceSince is since when exactly one connected peer has claimed to be ahead, or zero.
+	soleSourceSince time.Time
 	// jumpCount is the number of peers' snapshots that have been installed since the manager was last ready.
 	jumpCount int
 	peers     [peerIndexCount]peerState
@@ -127,6 +129,8 @@ type peerState struct {
 	client                   syncClient
 	// manifestHeights is from the peer's last ping.
 	manifestHeights []uint64
+	// sentSignature is repeated in every ping to the peer.
+	sentSignature *peerpb.ManifestSignature
 }
 
 // Err returns why the Node has stopped, or nil. A stopped Node signs and sends nothing.

@@ -54,6 +54,7 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 		Starting: !n.recovery.check.replied.Contains(peer),
 	}
 	ping.SnapshotHeights, ping.ManifestHeights = n.snapshots.listHeights(), n.journal.syncedManifestHeights
+	ping.ManifestSignature = n.signPinnedManifest(peer)
 	if state := &n.peers[peer]; state.pingSentAtUs != 0 {
 		ping.EchoUs = state.pingSentAtUs + n.now.Sub(state.pingArrivedAt).Microseconds()
 	}
@@ -94,6 +95,7 @@ func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMe
 	n.policy.RecordPing(arrivedAt, peer, ping.Voting)
 	state.source.recordHeight(arrivedAt, ping.Height, n.getCommittedHeight())
 	n.receiveSnapshotHeights(peer, ping)
+	n.receiveManifestSignature(peer, ping.ManifestSignature)
 	if n.core != nil && n.core.Managers().Epoch() == message.Epoch {
 		n.core.ReceivePing(arrivedAt, peer, ping)
 	}

@@ -154,9 +154,9 @@ func (n *Node) prepareResponse(client *syncClient) responseReader {
 // listOffers returns the offers of the snapshots above height, without the proofs of more than maxAncestorCount.
 func (n *Node) listOffers(height uint64, maxAncestorCount int) (offers []*peerpb.SnapshotOffer) {
 	for _, info := range n.listOfferedSnapshots() {
-		offer := info.offer
-		if len(offer.Proof.GetAncestors()) > maxAncestorCount {
-			offer = &peerpb.SnapshotOffer{Manifest: offer.Manifest}
+		offer := &peerpb.SnapshotOffer{Manifest: info.offer.Manifest, Signatures: n.listManifestSignatures(info.checkpoint.Height)}
+		if len(info.offer.Proof.GetAncestors()) <= maxAncestorCount {
+			offer.Proof = info.offer.Proof
 		}
 		if info.checkpoint.Height > height {
 			offers = append(offers, offer)

@@ -33,6 +33,8 @@ const (
 type snapshotInfo struct {
 	offer      *peerpb.SnapshotOffer
 	checkpoint certificate.Checkpoint
+	// hasAbsentVoucher is set for a peer's offer with the valid signature of a third manager.
+	hasAbsentVoucher bool
 }
 
 func (s *snapshotInfo) countChunks() uint64 {

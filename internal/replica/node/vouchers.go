@@ -34,17 +34,20 @@ func findHighestCommonHeight(first, second []uint64) uint64 {
 // of them is honest, and is then the second voucher for the others. So the peer with the oldest match retains nothing.
 func (n *Node) listVouchedHeights() []uint64 {
 	storedHeights := n.snapshots.listHeights()
-	heights := make([]uint64, certificate.ManagerCount)
-	for peer := range heights {
-		heights[peer] = findHighestCommonHeight(storedHeights, n.peers[peer].manifestHeights)
-	}
-	slices.Sort(heights)
-	heights = heights[len(heights)-certificate.Witnesses:]
+	heights := selectTwoHighest(func(peer int) uint64 { return findHighestCommonHeight(storedHeights, n.peers[peer].manifestHeights) })
 	if heights[0] == 0 {
 		// A peer without a match needs the whole log. One that has sent no ping yet may match the oldest snapshot.
 		heights = append(heights, lo.Min(storedHeights))
 	}
-	return heights
+	// A manager that has missed all those snapshots needs a signed one.
+	return append(heights, lo.Compact(selectTwoHighest(n.getSignedHeight))...)
+}
+
+// selectTwoHighest returns the highest two of the peers' heights, in ascending order.
+func selectTwoHighest(getHeight func(peer int) uint64) []uint64 {
+	heights := lo.Times(certificate.ManagerCount, getHeight)
+	slices.Sort(heights)
+	return heights[len(heights)-certificate.Witnesses:]
 }
 
 // listOfferedSnapshots returns at most maxOffers stored snapshots: those at the vouched heights, and the newest others.

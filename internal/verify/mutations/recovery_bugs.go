@@ -71,7 +71,7 @@ var recoveryBugs = []plantedBug{
 		name: "a wiped manager does not vouch for its own snapshots", file: "internal/replica/node/download.go",
 		original:    "!n.isReplacingState() && n.journal",
 		replacement: "false && n.journal",
-		test:        "internal/verify/simulation TestLostDataDirectoriesHealWhileOneHonestManagerHasTheData",
+		test:        "internal/verify/simulation TestVotersThatMissedSnapshotsRecoverFromOneManager",
 	},
 	{
 		name: "a stalled peer gets no common snapshot", file: "internal/replica/node/serve.go",

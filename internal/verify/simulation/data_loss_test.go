@@ -84,10 +84,16 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
 	s.runFor(time.Second)
 	s.dropFaultyMessages()
-	for position, index := range []int{managerB, managerC} {
+	for _, index := range []int{managerB, managerC} {
 		s.machines[index].killProcess()
 		disk := s.machines[index].disk
-		lo.Must0(disk.memory.Remove(disk.copyDirectory(dataDirectoryPath).listPaths(".snapshot")[position]))
+		paths := s.listSnapshotFiles(index)
+		for _, path := range paths {
+			// C loses its newest snapshot, and B all others.
+			if isNewest := path == paths[len(paths)-1]; isNewest == (index == managerC) {
+				lo.Must0(disk.memory.Remove(path))
+			}
+		}
 	}
 	// The replay must not rebuild the newer one.
 	s.tuning.SnapshotWeight = 1 << 30

@@ -30,6 +30,15 @@ func (s *scenario) listSnapshotFiles(index int) []string {
 	return s.machines[index].disk.copyDirectory(dataDirectoryPath).listPaths(".snapshot")
 }
 
+// requireRecoveryFromOwnManifests wipes the given managers. They must catch up before a peer's signature would count.
+func (s *scenario) requireRecoveryFromOwnManifests(indexes ...int) {
+	s.t.Helper()
+	s.wipeData(indexes...)
+	s.startAllProcesses()
+	s.waitUntilApplied(1500*time.Millisecond, indexes...)
+	s.requireLiveness()
+}
+
 func TestVotersThatMissedSnapshotsRecoverFromOneManager(t *testing.T) {
 	s := startWithSnapshots(t)
 	s.suspendSnapshots(managerA, managerZ, managerB)
@@ -45,9 +54,7 @@ func TestVotersThatMissedSnapshotsRecoverFromOneManager(t *testing.T) {
 		s.runFor(time.Second)
 		s.setPartitioned(false, managerC, managerA, managerZ, managerB)
 	}
-	s.wipeData(managerA, managerZ, managerB)
-	s.startAllProcesses()
-	s.requireLiveness()
+	s.requireRecoveryFromOwnManifests(managerA, managerZ, managerB)
 
 	s.commitUntilSnapshotsSettle(0, 1, 2, 3)
 	require.Len(t, s.listSnapshotFiles(managerC), 2)
@@ -69,9 +76,7 @@ func TestManifestsOfOnePeerDoNotReleaseTheSnapshotOfAnother(t *testing.T) {
 	s.suspendSnapshots(managerA)
 	s.commitCommands(longOutageCommands, managerA, managerZ, managerC)
 	s.dropFaultyMessages()
-	s.wipeData(managerA)
-	s.startAllProcesses()
-	s.requireLiveness()
+	s.requireRecoveryFromOwnManifests(managerA)
 }
 
 func TestOneAbsentManagerRetainsNoSnapshot(t *testing.T) {
@@ -117,9 +122,21 @@ func TestRequestedSnapshotsDoNotDisplaceTheCommonOne(t *testing.T) {
 			// Otherwise the targets could vouch for a snapshot of the last block.
 			s.commitCommands(1, 0, 1, 2, 3)
 			s.dropFaultyMessages()
-			s.wipeData(managerA, managerB)
-			s.startAllProcesses()
-			s.requireLiveness()
+			s.requireRecoveryFromOwnManifests(managerA, managerB)
 		})
 	}
+}
+
+// A salvage needs two managers with the state.
+func TestLaggingSurvivorCatchesUpFromTheOnlyOtherOne(t *testing.T) {
+	s := startWithSnapshots(t)
+	s.cutPower(managerA)
+	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
+	s.runFor(time.Second)
+	s.cutPower(managerZ, managerB)
+	s.machines[managerC].killProcess()
+	s.machines[managerC].startProcess(false)
+	s.machines[managerA].startProcess(false)
+	s.waitUntilApplied(livenessBound, managerA)
+	require.Equal(t, 1, s.counts["snapshot transferred"])
 }

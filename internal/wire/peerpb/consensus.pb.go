@@ -460,8 +460,10 @@ type Ping struct {
 	// Release 0.3.0 sends neither.
 	SnapshotHeights []uint64 `protobuf:"varint,11,rep,packed,name=snapshot_heights,json=snapshotHeights,proto3" json:"snapshot_heights,omitempty"`
 	ManifestHeights []uint64 `protobuf:"varint,12,rep,packed,name=manifest_heights,json=manifestHeights,proto3" json:"manifest_heights,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For the highest manifest of the sender whose snapshot the receiver stores.
+	ManifestSignature *ManifestSignature `protobuf:"bytes,13,opt,name=manifest_signature,json=manifestSignature,proto3" json:"manifest_signature,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -574,6 +576,13 @@ func (x *Ping) GetSnapshotHeights() []uint64 {
 func (x *Ping) GetManifestHeights() []uint64 {
 	if x != nil {
 		return x.ManifestHeights
+	}
+	return nil
+}
+
+func (x *Ping) GetManifestSignature() *ManifestSignature {
+	if x != nil {
+		return x.ManifestSignature
 	}
 	return nil
 }
@@ -728,19 +737,90 @@ func (x *SnapshotManifest) GetChunkDigests() []byte {
 	return nil
 }
 
+// ManifestSignature vouches for the snapshot at height. It covers the hash of the manifest, and counts only in its epoch.
+type ManifestSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Signer        uint32                 `protobuf:"varint,2,opt,name=signer,proto3" json:"signer,omitempty"`
+	Height        uint64                 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManifestSignature) Reset() {
+	*x = ManifestSignature{}
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManifestSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManifestSignature) ProtoMessage() {}
+
+func (x *ManifestSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManifestSignature.ProtoReflect.Descriptor instead.
+func (*ManifestSignature) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ManifestSignature) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ManifestSignature) GetSigner() uint32 {
+	if x != nil {
+		return x.Signer
+	}
+	return 0
+}
+
+func (x *ManifestSignature) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ManifestSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // SnapshotOffer vouches for a snapshot.
 type SnapshotOffer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Manifest *SnapshotManifest      `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// Absent if it would be too long.
-	Proof         *api.CheckpointProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *api.CheckpointProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// From the sender's peers. The sender has not verified them.
+	Signatures    []*ManifestSignature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[9]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +832,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[9]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +845,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotOffer) GetManifest() *SnapshotManifest {
@@ -778,6 +858,13 @@ func (x *SnapshotOffer) GetManifest() *SnapshotManifest {
 func (x *SnapshotOffer) GetProof() *api.CheckpointProof {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *SnapshotOffer) GetSignatures() []*ManifestSignature {
+	if x != nil {
+		return x.Signatures
 	}
 	return nil
 }
@@ -801,7 +888,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +900,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[10]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +913,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncRequest) GetHeight() uint64 {
@@ -889,7 +976,7 @@ type SyncEntry struct {
 
 func (x *SyncEntry) Reset() {
 	*x = SyncEntry{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +988,7 @@ func (x *SyncEntry) String() string {
 func (*SyncEntry) ProtoMessage() {}
 
 func (x *SyncEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[11]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1001,7 @@ func (x *SyncEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncEntry.ProtoReflect.Descriptor instead.
 func (*SyncEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncEntry) GetCommit() *api.CommitCertificate {
@@ -953,7 +1040,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[12]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1052,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[12]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1065,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncResponse) GetHeight() uint64 {
@@ -1070,7 +1157,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[13]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1169,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[13]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1182,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerMessage) GetEpoch() uint64 {
@@ -1238,7 +1325,7 @@ type SigningHistory struct {
 
 func (x *SigningHistory) Reset() {
 	*x = SigningHistory{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[14]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1337,7 @@ func (x *SigningHistory) String() string {
 func (*SigningHistory) ProtoMessage() {}
 
 func (x *SigningHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[14]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1350,7 @@ func (x *SigningHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningHistory.ProtoReflect.Descriptor instead.
 func (*SigningHistory) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SigningHistory) GetEpoch() uint64 {
@@ -1348,7 +1435,7 @@ type SigningRecord struct {
 
 func (x *SigningRecord) Reset() {
 	*x = SigningRecord{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[15]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1447,7 @@ func (x *SigningRecord) String() string {
 func (*SigningRecord) ProtoMessage() {}
 
 func (x *SigningRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[15]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1460,7 @@ func (x *SigningRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningRecord.ProtoReflect.Descriptor instead.
 func (*SigningRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SigningRecord) GetFormatVersion() uint32 {
@@ -1458,7 +1545,7 @@ type OmittedCommand struct {
 
 func (x *OmittedCommand) Reset() {
 	*x = OmittedCommand{}
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[16]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1557,7 @@ func (x *OmittedCommand) String() string {
 func (*OmittedCommand) ProtoMessage() {}
 
 func (x *OmittedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[16]
+	mi := &file_internal_wire_peerpb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1570,7 @@ func (x *OmittedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmittedCommand.ProtoReflect.Descriptor instead.
 func (*OmittedCommand) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_peerpb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OmittedCommand) GetOffset() uint32 {
@@ -1535,7 +1622,7 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x05Block\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.quorate.v1.SignedHeaderR\x06header\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12?\n" +
-	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\x94\x03\n" +
+	"\rjustification\x18\x03 \x01(\v2\x19.quorate.v1.JustificationR\rjustification\"\xe2\x03\n" +
 	"\x04Ping\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x01 \x01(\x03R\bsentAtUs\x12\x17\n" +
@@ -1551,7 +1638,8 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	" \x01(\x06R\n" +
 	"probeNonce\x12)\n" +
 	"\x10snapshot_heights\x18\v \x03(\x04R\x0fsnapshotHeights\x12)\n" +
-	"\x10manifest_heights\x18\f \x03(\x04R\x0fmanifestHeights\"\xa3\x01\n" +
+	"\x10manifest_heights\x18\f \x03(\x04R\x0fmanifestHeights\x12L\n" +
+	"\x12manifest_signature\x18\r \x01(\v2\x1d.quorate.v1.ManifestSignatureR\x11manifestSignature\"\xa3\x01\n" +
 	"\fStartupReply\x125\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\x06commit\x124\n" +
 	"\bproposal\x18\x02 \x01(\v2\x18.quorate.v1.SignedHeaderR\bproposal\x12&\n" +
@@ -1565,10 +1653,18 @@ const file_internal_wire_peerpb_consensus_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x05 \x01(\x04R\tchunkSize\x12#\n" +
-	"\rchunk_digests\x18\x06 \x01(\fR\fchunkDigests\"|\n" +
+	"\rchunk_digests\x18\x06 \x01(\fR\fchunkDigests\"w\n" +
+	"\x11ManifestSignature\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06signer\x18\x02 \x01(\rR\x06signer\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\xbb\x01\n" +
 	"\rSnapshotOffer\x128\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1c.quorate.v1.SnapshotManifestR\bmanifest\x121\n" +
-	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\"\x8e\x02\n" +
+	"\x05proof\x18\x02 \x01(\v2\x1b.quorate.v1.CheckpointProofR\x05proof\x12=\n" +
+	"\n" +
+	"signatures\x18\x03 \x03(\v2\x1d.quorate.v1.ManifestSignatureR\n" +
+	"signatures\"\x8e\x02\n" +
 	"\vSyncRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12'\n" +
@@ -1652,7 +1748,7 @@ func file_internal_wire_peerpb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peerpb_consensus_proto_rawDescData
 }
 
-var file_internal_wire_peerpb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_peerpb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_peerpb_consensus_proto_goTypes = []any{
 	(*SignedHeader)(nil),          // 0: quorate.v1.SignedHeader
 	(*Vote)(nil),                  // 1: quorate.v1.Vote
@@ -1663,63 +1759,66 @@ var file_internal_wire_peerpb_consensus_proto_goTypes = []any{
 	(*Ping)(nil),                  // 6: quorate.v1.Ping
 	(*StartupReply)(nil),          // 7: quorate.v1.StartupReply
 	(*SnapshotManifest)(nil),      // 8: quorate.v1.SnapshotManifest
-	(*SnapshotOffer)(nil),         // 9: quorate.v1.SnapshotOffer
-	(*SyncRequest)(nil),           // 10: quorate.v1.SyncRequest
-	(*SyncEntry)(nil),             // 11: quorate.v1.SyncEntry
-	(*SyncResponse)(nil),          // 12: quorate.v1.SyncResponse
-	(*PeerMessage)(nil),           // 13: quorate.v1.PeerMessage
-	(*SigningHistory)(nil),        // 14: quorate.v1.SigningHistory
-	(*SigningRecord)(nil),         // 15: quorate.v1.SigningRecord
-	(*OmittedCommand)(nil),        // 16: quorate.v1.OmittedCommand
-	(*api.CommitCertificate)(nil), // 17: quorate.v1.CommitCertificate
-	(*api.CheckpointProof)(nil),   // 18: quorate.v1.CheckpointProof
-	(*api.Evidence)(nil),          // 19: quorate.v1.Evidence
+	(*ManifestSignature)(nil),     // 9: quorate.v1.ManifestSignature
+	(*SnapshotOffer)(nil),         // 10: quorate.v1.SnapshotOffer
+	(*SyncRequest)(nil),           // 11: quorate.v1.SyncRequest
+	(*SyncEntry)(nil),             // 12: quorate.v1.SyncEntry
+	(*SyncResponse)(nil),          // 13: quorate.v1.SyncResponse
+	(*PeerMessage)(nil),           // 14: quorate.v1.PeerMessage
+	(*SigningHistory)(nil),        // 15: quorate.v1.SigningHistory
+	(*SigningRecord)(nil),         // 16: quorate.v1.SigningRecord
+	(*OmittedCommand)(nil),        // 17: quorate.v1.OmittedCommand
+	(*api.CommitCertificate)(nil), // 18: quorate.v1.CommitCertificate
+	(*api.CheckpointProof)(nil),   // 19: quorate.v1.CheckpointProof
+	(*api.Evidence)(nil),          // 20: quorate.v1.Evidence
 }
 var file_internal_wire_peerpb_consensus_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Vote.header:type_name -> quorate.v1.SignedHeader
-	17, // 1: quorate.v1.Vote.commit:type_name -> quorate.v1.CommitCertificate
+	18, // 1: quorate.v1.Vote.commit:type_name -> quorate.v1.CommitCertificate
 	0,  // 2: quorate.v1.Lock.header:type_name -> quorate.v1.SignedHeader
 	1,  // 3: quorate.v1.Lock.votes:type_name -> quorate.v1.Vote
 	1,  // 4: quorate.v1.SkipCertificate.votes:type_name -> quorate.v1.Vote
-	17, // 5: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
+	18, // 5: quorate.v1.Justification.commit:type_name -> quorate.v1.CommitCertificate
 	2,  // 6: quorate.v1.Justification.lock:type_name -> quorate.v1.Lock
 	3,  // 7: quorate.v1.Justification.skips:type_name -> quorate.v1.SkipCertificate
 	1,  // 8: quorate.v1.Justification.closing_votes:type_name -> quorate.v1.Vote
 	0,  // 9: quorate.v1.Justification.commit_header:type_name -> quorate.v1.SignedHeader
 	0,  // 10: quorate.v1.Block.header:type_name -> quorate.v1.SignedHeader
 	4,  // 11: quorate.v1.Block.justification:type_name -> quorate.v1.Justification
-	17, // 12: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
-	17, // 13: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
-	0,  // 14: quorate.v1.StartupReply.proposal:type_name -> quorate.v1.SignedHeader
-	1,  // 15: quorate.v1.StartupReply.votes:type_name -> quorate.v1.Vote
-	8,  // 16: quorate.v1.SnapshotOffer.manifest:type_name -> quorate.v1.SnapshotManifest
-	18, // 17: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
-	17, // 18: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
-	5,  // 19: quorate.v1.SyncEntry.block:type_name -> quorate.v1.Block
-	11, // 20: quorate.v1.SyncResponse.entries:type_name -> quorate.v1.SyncEntry
-	9,  // 21: quorate.v1.SyncResponse.offers:type_name -> quorate.v1.SnapshotOffer
-	5,  // 22: quorate.v1.PeerMessage.block:type_name -> quorate.v1.Block
-	1,  // 23: quorate.v1.PeerMessage.vote:type_name -> quorate.v1.Vote
-	4,  // 24: quorate.v1.PeerMessage.justification:type_name -> quorate.v1.Justification
-	17, // 25: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
-	19, // 26: quorate.v1.PeerMessage.evidence:type_name -> quorate.v1.Evidence
-	6,  // 27: quorate.v1.PeerMessage.ping:type_name -> quorate.v1.Ping
-	7,  // 28: quorate.v1.PeerMessage.startup_reply:type_name -> quorate.v1.StartupReply
-	10, // 29: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	12, // 30: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	1,  // 31: quorate.v1.PeerMessage.complaints:type_name -> quorate.v1.Vote
-	5,  // 32: quorate.v1.PeerMessage.fetched_blocks:type_name -> quorate.v1.Block
-	16, // 33: quorate.v1.PeerMessage.omitted_commands:type_name -> quorate.v1.OmittedCommand
-	14, // 34: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
-	0,  // 35: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
-	1,  // 36: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
-	4,  // 37: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
-	17, // 38: quorate.v1.SigningRecord.commit:type_name -> quorate.v1.CommitCertificate
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	18, // 12: quorate.v1.Ping.commit:type_name -> quorate.v1.CommitCertificate
+	9,  // 13: quorate.v1.Ping.manifest_signature:type_name -> quorate.v1.ManifestSignature
+	18, // 14: quorate.v1.StartupReply.commit:type_name -> quorate.v1.CommitCertificate
+	0,  // 15: quorate.v1.StartupReply.proposal:type_name -> quorate.v1.SignedHeader
+	1,  // 16: quorate.v1.StartupReply.votes:type_name -> quorate.v1.Vote
+	8,  // 17: quorate.v1.SnapshotOffer.manifest:type_name -> quorate.v1.SnapshotManifest
+	19, // 18: quorate.v1.SnapshotOffer.proof:type_name -> quorate.v1.CheckpointProof
+	9,  // 19: quorate.v1.SnapshotOffer.signatures:type_name -> quorate.v1.ManifestSignature
+	18, // 20: quorate.v1.SyncEntry.commit:type_name -> quorate.v1.CommitCertificate
+	5,  // 21: quorate.v1.SyncEntry.block:type_name -> quorate.v1.Block
+	12, // 22: quorate.v1.SyncResponse.entries:type_name -> quorate.v1.SyncEntry
+	10, // 23: quorate.v1.SyncResponse.offers:type_name -> quorate.v1.SnapshotOffer
+	5,  // 24: quorate.v1.PeerMessage.block:type_name -> quorate.v1.Block
+	1,  // 25: quorate.v1.PeerMessage.vote:type_name -> quorate.v1.Vote
+	4,  // 26: quorate.v1.PeerMessage.justification:type_name -> quorate.v1.Justification
+	18, // 27: quorate.v1.PeerMessage.commit:type_name -> quorate.v1.CommitCertificate
+	20, // 28: quorate.v1.PeerMessage.evidence:type_name -> quorate.v1.Evidence
+	6,  // 29: quorate.v1.PeerMessage.ping:type_name -> quorate.v1.Ping
+	7,  // 30: quorate.v1.PeerMessage.startup_reply:type_name -> quorate.v1.StartupReply
+	11, // 31: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	13, // 32: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	1,  // 33: quorate.v1.PeerMessage.complaints:type_name -> quorate.v1.Vote
+	5,  // 34: quorate.v1.PeerMessage.fetched_blocks:type_name -> quorate.v1.Block
+	17, // 35: quorate.v1.PeerMessage.omitted_commands:type_name -> quorate.v1.OmittedCommand
+	15, // 36: quorate.v1.SigningRecord.history:type_name -> quorate.v1.SigningHistory
+	0,  // 37: quorate.v1.SigningRecord.proposals:type_name -> quorate.v1.SignedHeader
+	1,  // 38: quorate.v1.SigningRecord.votes:type_name -> quorate.v1.Vote
+	4,  // 39: quorate.v1.SigningRecord.justification:type_name -> quorate.v1.Justification
+	18, // 40: quorate.v1.SigningRecord.commit:type_name -> quorate.v1.CommitCertificate
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peerpb_consensus_proto_init() }
@@ -1733,7 +1832,7 @@ func file_internal_wire_peerpb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peerpb_consensus_proto_rawDesc), len(file_internal_wire_peerpb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

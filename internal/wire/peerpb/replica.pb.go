@@ -41,8 +41,10 @@ type JournalRecord struct {
 	// For each manager index, the height of the manifest that is kept because that peer stores the snapshot, or 0. Empty
 	// up to release 0.3.0.
 	PinnedHeights []uint64 `protobuf:"varint,9,rep,packed,name=pinned_heights,json=pinnedHeights,proto3" json:"pinned_heights,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From the peers' pings. Each replaces the earlier one of its signer.
+	ManifestSignatures []*ManifestSignature `protobuf:"bytes,10,rep,name=manifest_signatures,json=manifestSignatures,proto3" json:"manifest_signatures,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JournalRecord) Reset() {
@@ -134,6 +136,13 @@ func (x *JournalRecord) GetManagerName() string {
 func (x *JournalRecord) GetPinnedHeights() []uint64 {
 	if x != nil {
 		return x.PinnedHeights
+	}
+	return nil
+}
+
+func (x *JournalRecord) GetManifestSignatures() []*ManifestSignature {
+	if x != nil {
+		return x.ManifestSignatures
 	}
 	return nil
 }
@@ -303,7 +312,7 @@ var File_internal_wire_peerpb_replica_proto protoreflect.FileDescriptor
 const file_internal_wire_peerpb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/wire/peerpb/replica.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a$internal/wire/peerpb/consensus.proto\"\xfa\x02\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a$internal/wire/peerpb/consensus.proto\"\xca\x03\n" +
 	"\rJournalRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -314,7 +323,9 @@ const file_internal_wire_peerpb_replica_proto_rawDesc = "" +
 	"\asigning\x18\x06 \x03(\v2\x19.quorate.v1.SigningRecordR\asigning\x12:\n" +
 	"\tsnapshots\x18\a \x03(\v2\x1c.quorate.v1.SnapshotManifestR\tsnapshots\x12!\n" +
 	"\fmanager_name\x18\b \x01(\tR\vmanagerName\x12%\n" +
-	"\x0epinned_heights\x18\t \x03(\x04R\rpinnedHeights\"\xe7\x01\n" +
+	"\x0epinned_heights\x18\t \x03(\x04R\rpinnedHeights\x12N\n" +
+	"\x13manifest_signatures\x18\n" +
+	" \x03(\v2\x1d.quorate.v1.ManifestSignatureR\x12manifestSignatures\"\xe7\x01\n" +
 	"\fCommitRecord\x12?\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\x12!\n" +
 	"\fblock_hashes\x18\x02 \x03(\fR\vblockHashes\x12%\n" +
@@ -348,24 +359,26 @@ var file_internal_wire_peerpb_replica_proto_goTypes = []any{
 	(*Block)(nil),                 // 3: quorate.v1.Block
 	(*SigningRecord)(nil),         // 4: quorate.v1.SigningRecord
 	(*SnapshotManifest)(nil),      // 5: quorate.v1.SnapshotManifest
-	(*api.CommitCertificate)(nil), // 6: quorate.v1.CommitCertificate
-	(*api.Evidence)(nil),          // 7: quorate.v1.Evidence
+	(*ManifestSignature)(nil),     // 6: quorate.v1.ManifestSignature
+	(*api.CommitCertificate)(nil), // 7: quorate.v1.CommitCertificate
+	(*api.Evidence)(nil),          // 8: quorate.v1.Evidence
 }
 var file_internal_wire_peerpb_replica_proto_depIdxs = []int32{
-	3, // 0: quorate.v1.JournalRecord.blocks:type_name -> quorate.v1.Block
-	4, // 1: quorate.v1.JournalRecord.signing:type_name -> quorate.v1.SigningRecord
-	5, // 2: quorate.v1.JournalRecord.snapshots:type_name -> quorate.v1.SnapshotManifest
-	6, // 3: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
-	3, // 4: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
-	1, // 5: quorate.v1.LogRecord.version1_commit:type_name -> quorate.v1.CommitRecord
-	4, // 6: quorate.v1.LogRecord.version1_signing:type_name -> quorate.v1.SigningRecord
-	7, // 7: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
-	1, // 8: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: quorate.v1.JournalRecord.blocks:type_name -> quorate.v1.Block
+	4,  // 1: quorate.v1.JournalRecord.signing:type_name -> quorate.v1.SigningRecord
+	5,  // 2: quorate.v1.JournalRecord.snapshots:type_name -> quorate.v1.SnapshotManifest
+	6,  // 3: quorate.v1.JournalRecord.manifest_signatures:type_name -> quorate.v1.ManifestSignature
+	7,  // 4: quorate.v1.CommitRecord.certificate:type_name -> quorate.v1.CommitCertificate
+	3,  // 5: quorate.v1.LogRecord.block:type_name -> quorate.v1.Block
+	1,  // 6: quorate.v1.LogRecord.version1_commit:type_name -> quorate.v1.CommitRecord
+	4,  // 7: quorate.v1.LogRecord.version1_signing:type_name -> quorate.v1.SigningRecord
+	8,  // 8: quorate.v1.LogRecord.evidence:type_name -> quorate.v1.Evidence
+	1,  // 9: quorate.v1.LogRecord.commit:type_name -> quorate.v1.CommitRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peerpb_replica_proto_init() }

@@ -60,6 +60,13 @@ func (m *JournalRecord) CloneVT() *JournalRecord {
 		copy(tmpContainer, rhs)
 		r.PinnedHeights = tmpContainer
 	}
+	if rhs := m.ManifestSignatures; rhs != nil {
+		tmpContainer := make([]*ManifestSignature, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ManifestSignatures = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -202,6 +209,23 @@ func (this *JournalRecord) EqualVT(that *JournalRecord) bool {
 			return false
 		}
 	}
+	if len(this.ManifestSignatures) != len(that.ManifestSignatures) {
+		return false
+	}
+	for i, vx := range this.ManifestSignatures {
+		vy := that.ManifestSignatures[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ManifestSignature{}
+			}
+			if q == nil {
+				q = &ManifestSignature{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -309,6 +333,18 @@ func (m *JournalRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ManifestSignatures) > 0 {
+		for iNdEx := len(m.ManifestSignatures) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ManifestSignatures[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.PinnedHeights) > 0 {
 		var pksize2 int
@@ -597,6 +633,12 @@ func (m *JournalRecord) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.ManifestSignatures) > 0 {
+		for _, e := range m.ManifestSignatures {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -992,6 +1034,40 @@ func (m *JournalRecord) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinnedHeights", wireType)
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestSignatures", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ManifestSignatures = append(m.ManifestSignatures, &ManifestSignature{})
+			if err := m.ManifestSignatures[len(m.ManifestSignatures)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

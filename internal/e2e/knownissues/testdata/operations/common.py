@@ -5,13 +5,6 @@ from cluster import *
 import glob, random
 
 
-def advance_snapshots(cluster, write_count=13):
-    """Commits about write_count / 2 snapshot intervals, so that the managers delete the start of their logs."""
-    for index in range(write_count):
-        is_new = cluster.run_cli("secret", "inspect", "filler", check=False).returncode != 0
-        cluster.run_cli("secret", "create" if is_new else "update", "filler", "-", standard_input=os.urandom(250000).hex())
-
-
 def replace_manager(cluster, old_name, new_name):
     write_file("current.trust", cluster.run_cli("trust", "export").stdout)
     cluster.create_manager(new_name)
