@@ -377,7 +377,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-14-downgrade-after-drain](tool-14-downgrade-after-drain.md): a drained worker that returns to 0.2.0 starts no container.
 - [tool-15-raise-narrows-prefix](tool-15-raise-narrows-prefix.md): the raise narrowed a prefix without an event (partly fixed).
 - [tool-16-hung-manager-disk](tool-16-hung-manager-disk.md): A manager with a hung disk stayed ready and `voting`.
-- [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage is refused if one survivor had been offline (open).
+- [tool-17-salvage-with-lagging-survivor](tool-17-salvage-with-lagging-survivor.md): a salvage was refused if one survivor had been offline.
 - [tool-18-restore-resumes](tool-18-restore-resumes.md): a restore that is killed between its files resumes.
 - [tool-19-salvage-in-new-epoch](tool-19-salvage-in-new-epoch.md): a salvage failed before a new epoch had a certificate.
 - [tool-20-salvage-in-mixed-cluster](tool-20-salvage-in-mixed-cluster.md): a salvage fails if one survivor runs 0.3.0.
