@@ -1,4 +1,4 @@
-# TASK-46: a backup draws its database to a full worker (open)
+# TASK-46: a backup draws its database to a full worker
 
 Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -8,6 +8,7 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Cause,** by reading. A regression from the fixes of [TASK-42](task-42-transfer-rules-block-sharing.md). The order of placement depends on constraints alone. Without it, the two start on different copies.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** The first user of a volume starts on a worker that also admits the readers, jobs and writers of the same block that will follow it, and has
+room for them. If there is none, the database still waits and says why, because the two would otherwise have different copies.
 
-**Test.** `TestKnownIssues` expects `transfers/backup-draws-database-to-full-worker.sh` in `internal/e2e/knownissues/testdata` to fail.
+**Test.** `TestCapacityAndConstraintsOfAllUsersSelectTheWorkerOfANewVolume`.

@@ -59,6 +59,11 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 			targets = nil
 			continue
 		}
+		if followers := c.listFollowers(s, r); vacant == nil && len(followers) > 0 {
+			if targets = nil; c.addSlotWithFollowers(s, r, followers) {
+				continue
+			}
+		}
 		if vacant != nil && (c.placeRestrictedSlot(s, number, *vacant) || c.rollouts.holdBesidePredecessor(s, number, vacant)) {
 			targets = nil
 			continue

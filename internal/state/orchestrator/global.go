@@ -1,6 +1,8 @@
 package orchestrator
 
 import (
+	"cmp"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -114,6 +116,7 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
 	default:
 		next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
+		next.Reservation = cmp.Or(next.Reservation, c.planReservation(s, number, &next))
 		if c.store.WriteSlot(s, number, &next); next.Exempt && s.Rollout.WaitsFor(&next) {
 			c.store.Queues.Enqueue(s)
 		}
@@ -127,7 +130,8 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 		if s.PhaseCounts[store.PhaseUnplaced] == 0 {
 			continue
 		}
-		if sl := s.GetSlot(number); sl != nil && sl.Phase == store.PhaseUnplaced && c.canPlaceGlobalSlot(s, sl, w) {
+		sl := s.GetSlot(number)
+		if sl != nil && sl.Phase == store.PhaseUnplaced && (c.canPlaceGlobalSlot(s, sl, w) || c.planReservation(s, number, sl) != nil) {
 			s = c.store.EditService(index)
 			c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
 			c.store.Queues.Enqueue(s)

@@ -99,7 +99,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
 		o.emitFailureEvent(s, next, description)
 	}
-	if isPinned(o.store, t) && !o.store.IsBelowLevel4() {
+	if t.Template.Data.IsPinned() && !t.Held && !o.store.IsBelowLevel4() {
 		next.Reservation = store.NewReservation(t)
 	}
 	o.store.WriteSlot(s, t.Slot, next)

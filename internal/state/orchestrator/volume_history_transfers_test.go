@@ -69,9 +69,9 @@ func (h *volumeHistory) finishTransfer(o *Orchestrator) {
 }
 
 // These seeds are beyond the default count. The first two rename a database with a host path without removing it. The others
-// add a slot to a service whose volumes for each slot begin above slot 1.
+// add a slot to a service whose volumes for each slot begin above slot 1, except that the last creates a global service again.
 func TestRecordedHistoriesWithTransfersKeepEachVolume(t *testing.T) {
-	for _, seed := range []uint64{21754, 73359, 8323, 46337, 60448, 504, 1353, 9104} {
+	for _, seed := range []uint64{21754, 73359, 8323, 46337, 60448, 504, 1353, 9104, 7329} {
 		h := newVolumeHistory(t, seed)
 		h.hasTransfers = true
 		if h.run(); len(h.oracle.violations) > 0 {

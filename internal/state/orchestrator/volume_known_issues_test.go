@@ -15,17 +15,6 @@ func (s *simulation) checkTasks(isExpected bool, expected string) error {
 	return fmt.Errorf("the tasks are %v, expected %s", s.listTasks(""), expected)
 }
 
-func TestGlobalSlotKeepsItsMemoryInTheRestartDelay(t *testing.T) {
-	s := newContainerSimulation(t, 1)
-	for _, service := range []*api.ServiceSpec{makeGlobalSpec("db", "worker-0", localMount), makeNamedSpec("web")} {
-		service.Task.MemoryMib = makeWorkerSpec(0).MemoryMib - 1
-		s.deployAndSettle(service)
-	}
-	s.exitTask(s.requireWorker("db", "worker-0"), 1)
-	s.runFor(30)
-	knownissue.ExpectFailure(t, "TASK-38", s.checkTasks(len(s.listAssignedTasks("db")) == 1, "a task of db"))
-}
-
 func TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval(t *testing.T) {
 	s := newDatabaseSimulation(t, bindMount)
 	s.deployAndSettle(makeNamedSpec("postgres", bindMount))

@@ -21,6 +21,7 @@ func (o *Orchestrator) orderByVolumeConstraints(services []foregroundService) []
 		for _, mount := range config.Template.Data.Mounts {
 			if !mount.IsShared && !mount.IsBind {
 				isUser, isWriter = true, isWriter || (mount.IsWritable && !config.Spec.GetJob())
+				o.work.indexVolumeUser(o.store.Services.Get(changed.index), &mount)
 			}
 		}
 		if isUser {
@@ -32,7 +33,26 @@ func (o *Orchestrator) orderByVolumeConstraints(services []foregroundService) []
 	for index, position := range positions {
 		services[position] = users[index]
 	}
-	return services
+	return o.postponeVolumeReleases(services)
+}
+
+// postponeVolumeReleases moves the removed writers with local volumes to the end of services, if another one has such volumes.
+// wakeWaiters then offers their resources to the slots that wait for those volumes, before any other replica.
+func (o *Orchestrator) postponeVolumeReleases(services []foregroundService) []foregroundService {
+	var others, removed []foregroundService
+	hasReceiver := false
+	for _, changed := range services {
+		s := o.store.Services.Get(changed.index)
+		if isPinned := s.Config.Template.Data.IsPinned(); isPinned && s.Removed && s.Config.Template.Data.IsExclusive {
+			removed = append(removed, changed)
+		} else {
+			others, hasReceiver = append(others, changed), hasReceiver || (isPinned && s.Slots.Len() == 0)
+		}
+	}
+	if !hasReceiver {
+		return services
+	}
+	return append(others, removed...)
 }
 
 // relocateReaders restarts the readers of a named local volume on the worker of t, its first writer, once the claim of t can

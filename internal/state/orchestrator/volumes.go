@@ -107,7 +107,7 @@ func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32,
 		return true
 	}
 	next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
-	next.AwaitedWorker = affinity.GetAwaitedWorker()
+	next.AwaitedWorker, next.Reservation = affinity.GetAwaitedWorker(), cmp.Or(next.Reservation, c.planReservation(s, number, &next))
 	c.tasks.chargeVolumeCheck(s.GetSlotRevision(&next).Template, number)
 	c.store.WriteSlot(s, number, &next)
 	if next.Exempt && s.Rollout.WaitsFor(&next) {
@@ -160,7 +160,7 @@ func (c *replicaController) wakeRestrictedSlot(waiter store.SlotReference, index
 	sl := s.GetSlot(waiter.Number)
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
 	awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
-	if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil {
+	if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.planReservation(s, waiter.Number, sl) != nil {
 		s = c.store.EditService(waiter.ServiceIndex)
 		c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
 		c.store.Queues.Enqueue(s)

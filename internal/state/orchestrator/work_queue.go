@@ -25,6 +25,8 @@ type workQueue struct {
 
 	foregroundServices []foregroundService
 	foregroundWorkers  []uint32
+	// volumeUsers holds the indexes of the foreground services that add slots with each named local volume. EndBlock builds it.
+	volumeUsers map[store.VolumeID][]uint32
 	// hasExpensiveVolumeCheck is set once the block has checked a slot with more than maxCheapVolumeReads.
 	hasExpensiveVolumeCheck bool
 

@@ -28,6 +28,8 @@ type Selector struct {
 	root     group
 	arena    bitmap.Arena
 	groups   []group
+	// followers is the argument of RequireRoomFor.
+	followers []*store.ParsedRevision
 }
 
 // group is a node of the spread tree: the workers that share the values of the first level attributes.
@@ -213,7 +215,7 @@ func (p *Selector) rankLeaf(g *group) {
 			}
 		}
 		index := g.ties[0].First()
-		if p.Removing || p.scheduler.HasRoom(p.scheduler.store.Workers.Get(index), p.revision, 0) {
+		if p.Removing || p.hasRoom(p.scheduler.store.Workers.Get(index)) {
 			g.best = g.best>>rankFieldBits<<rankFieldBits | rank(index)
 			return
 		}

@@ -163,6 +163,10 @@ func (u *volumeUse) isSibling(t *store.Task) bool {
 	if t.Template.GetOwner() != u.revision.Template.GetOwner() {
 		return false
 	}
+	if u.service.IsGlobal() && t.Template.ServiceID != u.service.ID && t.Slot == u.number && !t.IsStopping() {
+		// The worker orders only the tasks that have left its assignment, and a removal can take several blocks.
+		return false
+	}
 	hasSlot := t.Template.ServiceID == u.service.ID && u.service.GetSlot(t.Slot) != nil
 	return t.Slot == u.number || hasSlot || u.service.IsGlobal() || u.service.Replicas > 1
 }
