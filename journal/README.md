@@ -281,7 +281,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-35-global-task-after-reboot](task-35-global-task-after-reboot.md): a global task without restarts stays down after a long reboot.
 - [task-36-hung-containerd-hides-exit](task-36-hung-containerd-hides-exit.md): a hung containerd hid a container's exit.
 - [task-37-exchange-with-replicas](task-37-exchange-with-replicas.md): an exchange of volumes stalls with several replicas each (partly fixed).
-- [task-38-global-slot-reservation](task-38-global-slot-reservation.md): a global or renamed database loses its memory to a pending replica (open).
+- [task-38-global-slot-reservation](task-38-global-slot-reservation.md): a global or renamed database loses its memory to a pending replica.
 - [task-39-moved-task-starts-after-recovery](task-39-moved-task-starts-after-recovery.md): a job ran twice after its worker's disk was frozen.
 - [task-40-adoption-deletes-record](task-40-adoption-deletes-record.md): a starting agent deleted the task records that it was writing.
 - [task-41-one-character-volume-name](task-41-one-character-volume-name.md): a volume name of one character was accepted.
@@ -289,7 +289,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-43-host-network-job-runs-twice](task-43-host-network-job-runs-twice.md): a job on the host's network ran twice after containerd hung.
 - [task-44-advised-mount-removal-is-rejected](task-44-advised-mount-removal-is-rejected.md): the managers rejected the mount removal that the command line advised.
 - [task-45-sharing-service-never-returns](task-45-sharing-service-never-returns.md): a service that shares a volume does not return.
-- [task-46-backup-draws-database-to-full-worker](task-46-backup-draws-database-to-full-worker.md): a backup draws its database to a full worker (open).
+- [task-46-backup-draws-database-to-full-worker](task-46-backup-draws-database-to-full-worker.md): a backup draws its database to a full worker.
 - [task-47-rollback-of-completed-move-cannot-pull](task-47-rollback-of-completed-move-cannot-pull.md): a rollback to another registry cannot pull.
 - [task-48-pending-host-start-runs-twice](task-48-pending-host-start-runs-twice.md): a start that times out runs twice.
 - [task-49-sigterm-during-a-start](task-49-sigterm-during-a-start.md): SIGTERM did not end the agent during a pending start.
