@@ -1,4 +1,4 @@
-# TOOL-11: no alert fired for a global service that was down (partly fixed)
+# TOOL-11: no alert fired for a global service that was down
 
 Found by an independent tester of operations (a model). `QuorateServiceDown` stayed silent while all eligible workers of a global service were down. The
 alert about a lying manager ended when another manager was replaced.
@@ -9,6 +9,7 @@ alert about a lying manager ended when another manager was replaced.
 
 **Test.** `packaging/prometheus/alerts_test.yml`, `TestMetricsTellAGlobalServiceWithoutWorkersFromAStoppedOne`, `TestManagerStaysProvenFaultyUntilItIsReplaced`.
 
-**What remains.** All keys change in a reconfiguration. If the newcomer has the old name and address, the trust chain does not say who was replaced, and the
-alert ends. Keeping it would make it permanent after the liar itself was replaced in place. `TestManagerStaysProvenFaultyAfterAnotherIsReplacedInPlace` is
-expected to fail.
+**Replacement in place.** All keys change in a reconfiguration. If the newcomer has the old name and address, the trust chain does not say who was replaced, and the
+alert ended. Keeping it would make it permanent after the liar itself was replaced in place. From feature level 4, the state records each replaced index, and the
+metric uses that. Earlier levels cannot, because their state hashes are fixed. The tests are `TestManagerStaysProvenFaultyAfterAnotherIsReplacedInPlace` and
+`TestStateRecordsWhichManagerWasReplacedInPlace`.

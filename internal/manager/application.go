@@ -136,6 +136,14 @@ func (a application) IsLearner(key certificate.PublicKey) bool {
 	return committed != nil && bytes.Equal(committed.State.Replacement().GetNewcomer().GetSigningKey(), key[:])
 }
 
+func (a application) FindReplacedIndex(epoch uint64) (index int, isKnown bool) {
+	committed := a.states.GetLatest()
+	if committed == nil {
+		return 0, false
+	}
+	return committed.State.FindReplacedIndex(epoch)
+}
+
 func (a application) StatusChanged() {
 	a.statusSignal.Notify()
 	a.freshness.NotifyStatusChange()

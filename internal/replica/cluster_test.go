@@ -60,6 +60,8 @@ func (a *testApplication) IsLearner(key certificate.PublicKey) bool {
 	return learnerKey != nil && *learnerKey == key
 }
 
+func (*testApplication) FindReplacedIndex(uint64) (int, bool) { return 0, false }
+
 func (*testApplication) StatusChanged() {}
 
 type testManager struct {

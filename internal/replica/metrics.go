@@ -39,10 +39,12 @@ func classifyMessage(message *peerpb.PeerMessage) trafficKind {
 
 // description is what the event loop last published about its node. It is immutable.
 type description struct {
-	status         *api.ManagerStatus
-	statistics     consensus.Statistics
-	trust          *certificate.Trust
-	congestedPeers consensus.PeerSet
+	status     *api.ManagerStatus
+	statistics consensus.Statistics
+	trust      *certificate.Trust
+	// findReplacedIndex is Hooks.FindReplacedIndex.
+	findReplacedIndex func(epoch uint64) (index int, isKnown bool)
+	congestedPeers    consensus.PeerSet
 }
 
 func (d *description) findPeer(index int) *api.PeerStatus {
@@ -58,26 +60,26 @@ func (d *description) findPeer(index int) *api.PeerStatus {
 func (d *description) isProvenFaulty(index int) bool {
 	return slices.ContainsFunc(d.status.Evidence, func(encoded []byte) bool {
 		evidence := &api.Evidence{}
-		return evidence.UnmarshalVT(encoded) == nil && int(evidence.Signer) == index && hasStayedSince(d.trust, evidence.Epoch, index)
+		return evidence.UnmarshalVT(encoded) == nil && int(evidence.Signer) == index && d.hasStayedSince(evidence.Epoch, index)
 	})
 }
 
 // hasStayedSince reports whether every reconfiguration since epoch has replaced another manager than that with index. All keys
-// change with the epoch, so only a new name or address shows which one was replaced.
-func hasStayedSince(trust *certificate.Trust, epoch uint64, index int) bool {
-	managers, err := trust.GetManagers(epoch)
+// change with the epoch, so if the state does not record which one was replaced, only a new name or address shows it.
+func (d *description) hasStayedSince(epoch uint64, index int) bool {
+	managers, err := d.trust.GetManagers(epoch)
 	if err != nil {
 		return false
 	}
 	previous := managers.Set().Managers
-	for _, reconfiguration := range trust.ListReconfigurationsSince(epoch) {
-		replacesOther := false
+	for _, reconfiguration := range d.trust.ListReconfigurationsSince(epoch) {
+		replacedIndex, isKnown := d.findReplacedIndex(reconfiguration.NextManagers.Epoch)
 		for otherIndex, next := range reconfiguration.NextManagers.Managers {
 			if next.Name != previous[otherIndex].Name || next.Address != previous[otherIndex].Address {
-				replacesOther = otherIndex != index
+				replacedIndex, isKnown = otherIndex, true
 			}
 		}
-		if !replacesOther {
+		if !isKnown || replacedIndex == index {
 			return false
 		}
 		previous = reconfiguration.NextManagers.Managers

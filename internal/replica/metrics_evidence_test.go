@@ -1,21 +1,19 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
 // describeFirstEpochEvidence returns the description of a node with evidence against manager 3 of epoch 1.
 func describeFirstEpochEvidence(trust *certificate.Trust) *description {
 	status := &api.ManagerStatus{Epoch: trust.Current().Epoch(), Evidence: [][]byte{api.Encode(&api.Evidence{Epoch: 1, Signer: 3})}}
-	return &description{status: status, trust: trust}
+	return &description{status: status, trust: trust, findReplacedIndex: func(uint64) (int, bool) { return 0, false }}
 }
 
 func TestManagerStaysProvenFaultyUntilItIsReplaced(t *testing.T) {
@@ -36,9 +34,9 @@ func TestManagerStaysProvenFaultyAfterAnotherIsReplacedInPlace(t *testing.T) {
 	commit := first.Certify(certificate.Checkpoint{Height: 10, NextManagersHash: certificate.HashManagerSet(set)}, 0, 1, 2)
 	trust, err := first.Trust.Extend(&api.Reconfiguration{Certificate: commit, NextManagers: set})
 	require.NoError(t, err)
-	var violation error
-	if !describeFirstEpochEvidence(trust).isProvenFaulty(3) {
-		violation = errors.New("the evidence against manager 3 no longer counts")
+	described := describeFirstEpochEvidence(trust)
+	for replacedIndex, expected := range map[int]bool{0: true, 3: false} {
+		described.findReplacedIndex = func(epoch uint64) (int, bool) { return replacedIndex, epoch == 2 }
+		require.Equal(t, expected, described.isProvenFaulty(3), "after the replacement of manager %d", replacedIndex)
 	}
-	knownissue.ExpectFailure(t, "TOOL-11", violation)
 }

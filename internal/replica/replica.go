@@ -40,6 +40,8 @@ type Hooks interface {
 	ReceiveGossip(from int, gossip []byte) (cost time.Duration)
 	// IsLearner reports whether key belongs to the learner of a replacement, which may copy snapshots and blocks.
 	IsLearner(key certificate.PublicKey) bool
+	// FindReplacedIndex returns the index of the manager that joined in epoch, if the committed state records it.
+	FindReplacedIndex(epoch uint64) (index int, isKnown bool)
 	// StatusChanged is called after the result of GetStatus has changed. It must not block.
 	StatusChanged()
 }

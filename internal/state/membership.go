@@ -188,7 +188,20 @@ func (s *State) completeReplacement(setHash []byte) error {
 	}
 	s.membership = s.membership.CloneVT()
 	s.membership.EpochEnded = true
+	if !s.IsBelowLevel4() {
+		s.membership.ReplacedIndexes = append(s.membership.ReplacedIndexes, replacement.Index)
+	}
 	return nil
+}
+
+// FindReplacedIndex returns the index of the manager that joined in epoch. It is unknown for a replacement below feature
+// level 4, and for one that has not completed in s.
+func (s *State) FindReplacedIndex(epoch uint64) (index int, isKnown bool) {
+	indexes, lastEpoch := s.membership.ReplacedIndexes, max(s.managers.Epoch(), s.NextManagers().GetEpoch())
+	if epoch > lastEpoch || lastEpoch-epoch >= uint64(len(indexes)) {
+		return 0, false
+	}
+	return int(indexes[len(indexes)-1-int(lastEpoch-epoch)]), true
 }
 
 func (s *State) cancelReplacement() error {

@@ -171,3 +171,18 @@ func TestDeployerCannotChangeSecretsWhileASetIsStaged(t *testing.T) {
 	c.state = c.state.EnterEpoch(staged)
 	c.expectResult("ci", codeApplied, "", c.buildPutSecret("key", "two"), buildRemoveSecret("key"))
 }
+
+func TestStateRecordsWhichManagerWasReplacedInPlace(t *testing.T) {
+	c := newCluster(t)
+	staged := c.stageReplacement(1, "m1")
+	c.applyOperations(c.buildComplete())
+	for _, state := range []*State{c.state, reloadState(t, c.state.EnterEpoch(staged))} {
+		for epoch := range uint64(4) {
+			index, isKnown := state.FindReplacedIndex(epoch)
+			require.Equal(t, epoch == 2, isKnown, "epoch %d", epoch)
+			if isKnown {
+				require.Equal(t, 1, index)
+			}
+		}
+	}
+}

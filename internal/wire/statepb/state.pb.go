@@ -130,6 +130,8 @@ type Membership struct {
 	EpochEnded bool `protobuf:"varint,6,opt,name=epoch_ended,json=epochEnded,proto3" json:"epoch_ended,omitempty"`
 	// 0 means 1.
 	ApprovalThreshold uint32 `protobuf:"varint,7,opt,name=approval_threshold,json=approvalThreshold,proto3" json:"approval_threshold,omitempty"`
+	// The index of the manager that each replacement has replaced, oldest first. From feature level 4.
+	ReplacedIndexes []uint32 `protobuf:"varint,8,rep,packed,name=replaced_indexes,json=replacedIndexes,proto3" json:"replaced_indexes,omitempty"`
 	// ClusterInfo.round_trips_us.
 	RoundTripsUs  []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -213,6 +215,13 @@ func (x *Membership) GetApprovalThreshold() uint32 {
 		return x.ApprovalThreshold
 	}
 	return 0
+}
+
+func (x *Membership) GetReplacedIndexes() []uint32 {
+	if x != nil {
+		return x.ReplacedIndexes
+	}
+	return nil
 }
 
 func (x *Membership) GetRoundTripsUs() []uint32 {
@@ -839,7 +848,7 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"eventCount\x12!\n" +
 	"\fclaim_cursor\x18\x05 \x01(\x04R\vclaimCursor\x12#\n" +
 	"\rsecret_cursor\x18\x06 \x01(\tR\fsecretCursor\x12!\n" +
-	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\"\xd8\x02\n" +
+	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\"\x83\x03\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
@@ -850,7 +859,8 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\vreplacement\x18\x05 \x01(\v2\x17.quorate.v1.ReplacementR\vreplacement\x12\x1f\n" +
 	"\vepoch_ended\x18\x06 \x01(\bR\n" +
 	"epochEnded\x12-\n" +
-	"\x12approval_threshold\x18\a \x01(\rR\x11approvalThreshold\x12$\n" +
+	"\x12approval_threshold\x18\a \x01(\rR\x11approvalThreshold\x12)\n" +
+	"\x10replaced_indexes\x18\b \x03(\rR\x0freplacedIndexes\x12$\n" +
 	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\"\n" +
 	"\n" +
 	"RetiredKey\x12\x14\n" +

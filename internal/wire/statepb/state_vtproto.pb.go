@@ -63,6 +63,11 @@ func (m *Membership) CloneVT() *Membership {
 		copy(tmpBytes, rhs)
 		r.RecoveryKey = tmpBytes
 	}
+	if rhs := m.ReplacedIndexes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReplacedIndexes = tmpContainer
+	}
 	if rhs := m.RoundTripsUs; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -376,6 +381,15 @@ func (this *Membership) EqualVT(that *Membership) bool {
 	}
 	if this.ApprovalThreshold != that.ApprovalThreshold {
 		return false
+	}
+	if len(this.ReplacedIndexes) != len(that.ReplacedIndexes) {
+		return false
+	}
+	for i, vx := range this.ReplacedIndexes {
+		vy := that.ReplacedIndexes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if len(this.RoundTripsUs) != len(that.RoundTripsUs) {
 		return false
@@ -849,6 +863,26 @@ func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	if len(m.ReplacedIndexes) > 0 {
+		var pksize4 int
+		for _, num := range m.ReplacedIndexes {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.ReplacedIndexes {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.ApprovalThreshold != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ApprovalThreshold))
@@ -1530,6 +1564,13 @@ func (m *Membership) SizeVT() (n int) {
 	if m.ApprovalThreshold != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ApprovalThreshold))
 	}
+	if len(m.ReplacedIndexes) > 0 {
+		l = 0
+		for _, e := range m.ReplacedIndexes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if len(m.RoundTripsUs) > 0 {
 		l = 0
 		for _, e := range m.RoundTripsUs {
@@ -2176,6 +2217,82 @@ func (m *Membership) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 8:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ReplacedIndexes = append(m.ReplacedIndexes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ReplacedIndexes) == 0 {
+					m.ReplacedIndexes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ReplacedIndexes = append(m.ReplacedIndexes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedIndexes", wireType)
 			}
 		case 70:
 			if wireType == 0 {

@@ -177,4 +177,5 @@ func (*application) EnterEpoch(reconfiguration state, _ *certificate.Managers) s
 }
 func (*application) GetGenesisState() (state, error)      { return state{}, nil }
 func (*application) IsLearner(certificate.PublicKey) bool { return false }
+func (*application) FindReplacedIndex(uint64) (int, bool) { return 0, false }
 func (*application) StatusChanged()                       {}
