@@ -371,7 +371,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-8-level-1-completions](tool-8-level-1-completions.md): the raise from level 1 marked completed replicas as failed (partly fixed).
 - [tool-9-restored-task-ids](tool-9-restored-task-ids.md): two restores of one backup used the same task IDs (partly fixed).
 - [tool-10-keys-bound-last](tool-10-keys-bound-last.md): a failed `manager init` can be repeated.
-- [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fired for a global service that was down (partly fixed).
+- [tool-11-missing-alerts](tool-11-missing-alerts.md): no alert fired for a global service that was down.
 - [tool-12-replacement-on-full-disk](tool-12-replacement-on-full-disk.md): a manager's replacement took down a worker with a full disk.
 - [tool-13-interrupted-join](tool-13-interrupted-join.md): an interrupted join lost the enrolment.
 - [tool-14-downgrade-after-drain](tool-14-downgrade-after-drain.md): a drained worker that returns to 0.2.0 starts no container.

@@ -61,7 +61,6 @@ var knownIssues = []knownIssue{
 	{id: "SEC-3", test: "internal/worker/driver/docker/known_issues_test.go:TestPulledImageOfTheContainerdStoreNeedsItsRegistry"},
 	{id: "NET-32", test: "internal/worker/network/overlay/known_issues_test.go:TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped"},
 	{id: "NET-3", test: "internal/worker/network/overlay/known_issues_test.go:TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL"},
-	{id: "TOOL-11", test: "internal/replica/metrics_evidence_test.go:TestManagerStaysProvenFaultyAfterAnotherIsReplacedInPlace"},
 	{id: "TASK-25", scripts: []script{{path: "operations/worker-gets-unstartable-tasks.py", dependsOnTiming: true}}},
 	{id: "TASK-23", test: "internal/worker/driver/docker/known_issues_test.go:TestInterruptedStartOnTheHostNetworkIsNoFailure"},
 	{id: "NET-19", scripts: []script{{path: "networks/blocked-tunnel-stays-ready.sh", dependsOnTiming: true}}},
