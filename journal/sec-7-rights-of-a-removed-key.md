@@ -21,6 +21,10 @@ push a list that has shrunk.
 
 **Cost.** The rotation of an administrator's key revokes its tokens. Without a genesis administrator, a succession needs three managers.
 
-**Open.** A token from before level 4 has no recorded creator: `TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator` is expected to fail. Revoking all such
-tokens at any removal would stop the enrolments of other administrators. The state holds no grants, so a manager that restarts forgets those below its
+**Earlier tokens.** The raise to level 4 reads the creator of each token from the unsealed events of the stream `access`, of which the state holds up to
+1 MiB (`TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator`).
+
+**Open.** A token has no creator if its event is in a sealed segment, or if the raise starts at level 1. One whose creator was removed before the raise stays
+valid, because an upgrade would otherwise stop enrolments: `TestJoinTokenEndsWithACreatorThatLevel3HasRemoved` is expected to fail.
+The state holds no grants, so a manager that restarts forgets those below its
 snapshot. If two honest managers do, a faulty one can relay such a grant for the rest of its 10 minutes.

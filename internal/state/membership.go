@@ -263,6 +263,7 @@ func (s *State) raiseFeatureLevel(request *request, level uint32) {
 	}
 	if wasBelowLevel4 && !s.IsBelowLevel4() {
 		s.getAccess().disownEarlierEvents()
+		s.restoreTokenCreators()
 		for _, stored := range s.secrets.All() {
 			s.header.SecretBytes += s.measureLabelBytes(stored.Labels)
 		}

@@ -64,8 +64,19 @@ func TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator(t *testing.T) {
 	c := newClusterAtLevel(t, 3)
 	c.applyOperations(buildAddOperator("bob", roleAdmin, ""))
 	c.expectResult("bob", codeApplied, "", c.buildCreateToken("token", 9))
+	c.applyOperations(c.buildCreateToken("kept", 1))
 	c.activateLevel4()
 	c.applyOperations(buildRemoveOperator("bob"))
+	require.False(t, c.state.IsJoinToken(deriveKey("token").Public()))
+	require.True(t, c.state.IsJoinToken(deriveKey("kept").Public()))
+}
+
+func TestJoinTokenEndsWithACreatorThatLevel3HasRemoved(t *testing.T) {
+	c := newClusterAtLevel(t, 3)
+	c.applyOperations(buildAddOperator("bob", roleAdmin, ""))
+	c.expectResult("bob", codeApplied, "", c.buildCreateToken("token", 9))
+	c.applyOperations(buildRemoveOperator("bob"))
+	c.activateLevel4()
 	var violation error
 	if c.state.IsJoinToken(deriveKey("token").Public()) {
 		violation = errors.New("the join token of a removed operator is valid")

@@ -59,6 +59,13 @@ type searchMemory struct {
 
 var searchMemoryPool = sync.Pool{New: func() any { return &searchMemory{} }}
 
+// ListUnsealedEvents returns the events of a stream that earlier blocks have added and no segment holds, oldest first.
+func (h *History) ListUnsealedEvents(stream api.EventStream) []*api.Event {
+	s := &search{Selection: Selection{IsForward: true, Limit: math.MaxInt, BeforeNumber: math.MaxUint64, UntilMs: math.MaxInt64}}
+	s.scanTail(h.streams[stream-1].tail)
+	return s.events
+}
+
 // Select visits the segments of all selected streams in the order of their event numbers.
 func (h *History) Select(archive Archive, selection Selection) (Page, error) {
 	s := &search{Selection: selection}
