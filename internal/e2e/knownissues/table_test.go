@@ -56,7 +56,7 @@ var knownIssues = []knownIssue{
 	{id: "TASK-42", test: "internal/state/orchestrator/volume_known_issues_test.go:TestHostPathOnARemovedWorkerBlocksNoSecondDatabase"},
 	{id: "TASK-37", test: "internal/state/orchestrator/volume_known_issues_test.go:TestExchangeOfVolumesWithANewImage"},
 	{id: "TASK-15", test: "internal/worker/driver/docker/known_issues_test.go:TestCompletionWithoutAnAgentOrWatcherOutlastsARestartOfTheEngine"},
-	{id: "SEC-7", test: "internal/state/revocation_test.go:TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator"},
+	{id: "SEC-7", test: "internal/state/revocation_test.go:TestJoinTokenEndsWithACreatorThatLevel3HasRemoved"},
 	{id: "SEC-2", test: "internal/worker/driver/docker_masks_test.go:TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers"},
 	{id: "SEC-3", test: "internal/worker/driver/docker/known_issues_test.go:TestPulledImageOfTheContainerdStoreNeedsItsRegistry"},
 	{id: "NET-32", test: "internal/worker/network/overlay/known_issues_test.go:TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped"},
