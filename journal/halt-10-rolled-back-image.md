@@ -13,6 +13,10 @@ if the late reply shows a signature that its journal lacks.
 **What remains.** If two peers run together, neither remembers the lost signatures, and the third is unreachable, the manager signs. It cannot tell this from
 an ordinary restart while one manager is down, in which commits must resume. It then counts as the one faulty manager, which safety allows for.
 
+**Tried.** Waiting for all three replies removes the conflicting votes. But a restart beside one silent manager then stops all commits, which
+`TestLostDataDirectoriesHealWhileOneHonestManagerHasTheData` showed. No rule avoids both: the manager's disk and the two replies are the same whether it crashed when
+the image was taken, and must vote, or ran on, and must not. Only a counter outside the disk image could tell.
+
 **Tests.** `TestStartupCheckNeedsTwoPeersAtOnce` and `TestPeerThatMissedTheStartupCheckStillExposesAStaleJournal` in the simulator.
 
 **Cost.** None: a manager that reaches fewer than two peers could not commit before either.
