@@ -25,6 +25,7 @@ func (c *rolloutController) repairSlots(s *store.Service) {
 			c.updateSlot(s, number)
 		}
 		c.store.Block.Cost += slotReadCost
+		c.work.chargeVolumeReads()
 	}
 }
 
@@ -75,6 +76,7 @@ func (c *rolloutController) fillBatches(s *store.Service) {
 			return
 		}
 		c.updateSlot(s, number)
+		c.work.chargeVolumeReads()
 	}
 }
 
@@ -112,6 +114,7 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 			return index + 1
 		}
 		c.store.Block.Cost += 2 * slotReadCost
+		c.work.chargeVolumeReads()
 	}
 	return 0
 }

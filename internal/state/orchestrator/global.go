@@ -24,6 +24,7 @@ func (c *replicaController) scanWorkers(s *store.Service) {
 		} else if sl := s.GetSlot(index + 1); sl != nil && sl.Phase == store.PhaseUnplaced {
 			c.placeGlobalSlot(s, index+1, *sl.Vacate(s.Scan.Cause))
 		}
+		c.work.chargeVolumeReads()
 	}
 }
 
@@ -87,9 +88,19 @@ func (c *replicaController) reconcileGlobalSlots(w *store.Worker, cause *api.Cau
 		c.store.Block.Cost += slotReadCost
 		if c.needsSlotChange(c.store.Services.Get(index), c.store.Workers.Get(w.Index)) {
 			s := c.store.EditService(index)
-			c.toggleGlobalSlot(s, w, c.work.getExclusionCause(w, s, cause))
+			c.toggleOrDeferGlobalSlot(s, w, c.work.getExclusionCause(w, s, cause))
 			c.store.Queues.Enqueue(s)
 		}
+	}
+}
+
+// toggleOrDeferGlobalSlot is toggleGlobalSlot outside a turn of s. A new slot stays unplaced until a scan if the block has no
+// budget for the check of its volumes.
+func (c *replicaController) toggleOrDeferGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
+	if r, number := s.GetNewSlotRevision(c.store), w.Index+1; s.GetSlot(number) == nil && !c.work.reserveVolumeCheck(r.Template, number) {
+		c.store.WriteSlot(s, number, &store.Slot{Phase: store.PhaseUnplaced, Cause: store.DeferCause(cause), Revision: r.Number})
+	} else {
+		c.toggleGlobalSlot(s, w, cause)
 	}
 }
 
@@ -100,6 +111,7 @@ func (c *replicaController) fillGlobalSlots(s *store.Service) {
 			return
 		}
 		c.placeGlobalSlot(s, number, *vacant)
+		c.work.chargeVolumeReads()
 	}
 }
 
@@ -130,12 +142,19 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 		if s.PhaseCounts[store.PhaseUnplaced] == 0 {
 			continue
 		}
-		sl := s.GetSlot(number)
-		if sl != nil && sl.Phase == store.PhaseUnplaced && (c.canPlaceGlobalSlot(s, sl, w) || c.planReservation(s, number, sl) != nil) {
-			s = c.store.EditService(index)
-			c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
-			c.store.Queues.Enqueue(s)
+		if sl := s.GetSlot(number); sl != nil && sl.Phase == store.PhaseUnplaced && c.reserveWakeupCheck(s, number) {
+			c.wakeGlobalSlot(index, w)
 		}
+	}
+}
+
+// wakeGlobalSlot makes the unplaced slot that the service with index has on w vacant, if it can get a task or a reservation.
+func (c *replicaController) wakeGlobalSlot(index uint32, w *store.Worker) {
+	s, number := c.store.Services.Get(index), w.Index+1
+	if sl := s.GetSlot(number); c.canPlaceGlobalSlot(s, sl, w) || c.planReservation(s, number, sl) != nil {
+		s = c.store.EditService(index)
+		c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
+		c.store.Queues.Enqueue(s)
 	}
 }
 

@@ -84,7 +84,7 @@ func (o *Orchestrator) reconcileQueuedService(index uint32) {
 // Each step does nothing without budget, so no step runs before the earlier ones have finished.
 func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished bool) {
 	o.store.Queues.Dequeue(s)
-	o.work.limit = limit
+	o.work.limit, o.store.Block.VolumeReadCost = limit, o.store.Block.Cost
 	switch {
 	case s.Removed:
 		o.replicas.removeExcessSlots(s)
@@ -105,6 +105,7 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 	if finished = o.work.hasBudget(); finished {
 		o.store.Queues.SetTimer(s, o.computeWakeTime(s))
 	}
+	o.work.chargeVolumeReads()
 	o.store.Block.Cost += serviceVisitCost + o.store.Block.SearchCost
 	o.store.Block.SearchCost = 0
 	return finished

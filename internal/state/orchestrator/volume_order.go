@@ -63,11 +63,11 @@ func (c *taskController) relocateReaders(t *store.Task, mount *store.VolumeMount
 	if !mount.IsWritable || mount.IsShared || mount.IsBind || s.Removed || hasSeveralCopies || s.Config.Spec.GetJob() {
 		return
 	}
-	w, claims := c.store.GetWorkerOf(t.ID), c.store.ListCounterparts(t.Template, t.Slot, mount)
+	w := c.store.GetWorkerOf(t.ID)
 	if c.store.HasOtherWriterClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot, w) {
 		return
 	}
-	for _, claim := range claims {
+	for _, claim := range c.store.ListCounterparts(t.Template, t.Slot, mount) {
 		if claim.IsWriter || claim.IsOn(w) || claim.IsAdopted || claim.Owner.IsGlobal || claim.ServiceId == s.ID || c.store.IsIdle(claim) {
 			continue
 		}

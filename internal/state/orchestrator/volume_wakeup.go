@@ -16,8 +16,10 @@ func (c *replicaController) scanWaiters() {
 	scan.IsRequested, block.HasAffinityChange = scan.IsRequested || block.HasAffinityChange, false
 	for scan.IsPending() && block.ScannedMountCount < maxScannedMounts {
 		if scan.Cursor == 0 {
-			scan.IsRequested = false
-			c.wakeGlobalWriters()
+			scan.Cursor, scan.IsRequested = store.GlobalScanFlag, false
+		}
+		if scan.Cursor >= store.GlobalScanFlag && !c.wakeGlobalWriters() {
+			return
 		}
 		waiter, awaitedWorker, found := c.store.Volumes.AdvanceScan()
 		if found {
@@ -26,6 +28,11 @@ func (c *replicaController) scanWaiters() {
 			c.wakeRestrictedSlot(waiter, awaitedWorker)
 		}
 	}
+}
+
+// reserveWakeupCheck is reserveVolumeCheck for the unplaced slot with number of s.
+func (c *replicaController) reserveWakeupCheck(s *store.Service, number uint32) bool {
+	return c.work.reserveVolumeCheck(s.GetSlotRevision(s.GetSlot(number)).Template, number)
 }
 
 // endVolumeDelays ends the waits of volumes whose time has come.
@@ -40,28 +47,28 @@ func (c *workerController) endVolumeDelays() {
 }
 
 // wakeGlobalWriters makes the unplaced slots of global services vacant whose volumes no longer keep them waiting.
-func (c *replicaController) wakeGlobalWriters() {
+// It is the first part of the scan, and reports whether that part has finished.
+func (c *replicaController) wakeGlobalWriters() (isFinished bool) {
+	// The key of an unplaced slot has one bit for its cause above its number.
+	const offsetBits = store.SlotNumberBits + 1
+	scan, start, end := &c.store.Volumes.Scan, store.MakePhaseKey(store.PhaseUnplaced), store.MakePhaseKey(store.PhaseUnplaced+1)
 	for index := range c.store.GlobalServices.All() {
-		s := c.store.Services.Get(index)
-		if s.PhaseCounts[store.PhaseUnplaced] == 0 || !s.HasVolumes() {
+		s, serviceCursor := c.store.Services.Get(index), store.GlobalScanFlag|uint64(index)<<offsetBits
+		if s.PhaseCounts[store.PhaseUnplaced] == 0 || !s.HasVolumes() || scan.Cursor >= serviceCursor+1<<offsetBits {
 			continue
 		}
-		var numbers []uint32
-		for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseUnplaced)) {
-			if key >= store.MakePhaseKey(store.PhaseUnplaced+1) {
-				break
+		first := start + max(scan.Cursor, serviceCursor) - serviceCursor
+		for key, found := s.UnsteadySlots.Seek(first); found && key < end; key, found = s.UnsteadySlots.Seek(key + 1) {
+			if c.store.Block.ScannedMountCount >= maxScannedMounts {
+				scan.Cursor = serviceCursor + key - start
+				return false
 			}
-			numbers = append(numbers, store.GetSlotNumber(key))
-		}
-		for _, number := range numbers {
+			number := store.GetSlotNumber(key)
 			sl, w := s.GetSlot(number), c.store.Workers.Get(number-1)
-			r := s.GetGlobalSlotRevision(sl, w)
-			c.store.Block.ScannedMountCount += c.store.MeasureVolumeCheck(r.Template, number)
-			if c.scheduler.AcceptsInSlot(w, r, number) || c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(sl)) != nil {
-				s = c.store.EditService(index)
-				c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
-				c.store.Queues.Enqueue(s)
-			}
+			c.store.Block.ScannedMountCount += c.store.MeasureVolumeCheck(s.GetGlobalSlotRevision(sl, w).Template, number)
+			c.wakeGlobalSlot(index, w)
 		}
 	}
+	scan.Cursor = 0
+	return true
 }

@@ -128,7 +128,10 @@ func (c *replicaController) placeRestrictedSlots(s *store.Service, r *store.Pars
 			return
 		}
 		if number := store.GetSlotNumber(key); s.GetSlotRevision(s.GetSlot(number)) == r {
-			c.placeRestrictedSlot(s, number, *s.GetSlot(number))
+			// A turn ends only after progress, because the next one starts at the first vacant slot again.
+			if c.placeRestrictedSlot(s, number, *s.GetSlot(number)) && !c.work.hasBudget() && !c.store.IsBelowLevel4() {
+				return
+			}
 		}
 	}
 }
@@ -151,7 +154,9 @@ func (c *replicaController) findRestrictedWorker(s *store.Service, number uint32
 // wakeRestrictedSlots makes the unplaced slots vacant that need not wait for the worker with index any longer.
 func (c *replicaController) wakeRestrictedSlots(index uint32) {
 	for _, waiter := range c.store.Volumes.ListWaiters(index) {
-		c.wakeRestrictedSlot(waiter, index)
+		if c.reserveWakeupCheck(c.store.Services.Get(waiter.ServiceIndex), waiter.Number) {
+			c.wakeRestrictedSlot(waiter, index)
+		}
 	}
 }
 

@@ -16,5 +16,5 @@ type Reader struct {
 
 // NewReader returns a reader of st.
 func NewReader(st *store.Store) *Reader {
-	return &Reader{store: st, scheduler: scheduler.New(st)}
+	return &Reader{store: st, scheduler: scheduler.NewReadOnly(st)}
 }

@@ -27,7 +27,7 @@ func (q *Reader) addTaskCounts(summary *api.FleetSummary) *api.FleetSummary {
 // Summarize returns the counts of services, workers and tasks.
 func (q *Reader) Summarize() *api.FleetSummary {
 	_, timerDue := q.store.Queues.FindDueTimer(q.store.ClockMs)
-	unfinished := int(q.store.Totals.Services.Unfinished) + q.store.WorkerSets.Unreconciled.Count() + store.CountIf(timerDue)
+	unfinished := int(q.store.Totals.Services.Unfinished) + q.store.WorkerSets.Unreconciled.Count() + store.CountIf(timerDue || q.store.Volumes.Scan.IsPending())
 	if !q.store.AreEvictionsPaused() {
 		unfinished += q.store.EvictionQueue.Len()
 	}

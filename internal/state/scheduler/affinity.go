@@ -65,6 +65,7 @@ func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) 
 		if number == 0 {
 			return affinity
 		}
+		sc.recordVolumeReads(template, number)
 		return sc.locateVolumes(r, number)
 	}
 	for _, volume := range template.Data.LocalVolumes {
@@ -155,8 +156,16 @@ func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affini
 	if r.Template.Global {
 		affinity.Worker = sc.store.Workers.Get(number - 1)
 	}
+	sc.recordVolumeReads(r.Template, number)
 	sc.restrictByWriters(&affinity, r, number)
 	return affinity
+}
+
+// recordVolumeReads records the cost of one pass over the claims that other services have on the volumes of a slot.
+func (sc *Scheduler) recordVolumeReads(template *store.Template, number uint32) {
+	if !sc.isReadOnly {
+		sc.store.Block.VolumeReadCost += sc.store.CountAdditionalOwners(template, number)
+	}
 }
 
 func (sc *Scheduler) findSlotAffinity(r *store.ParsedRevision, number uint32) Affinity {

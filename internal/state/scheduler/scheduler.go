@@ -3,7 +3,8 @@
 // It reads the store and writes no record: package orchestrator acts on its choices. filter.go says whether a task fits
 // on a worker, selector.go ranks the workers on which it fits, affinity.go restricts a slot to the workers that its
 // data allows, and explain.go says why a task fits on none. Searches add
-// their work to the block's SearchCost, so they belong inside a block. Checks and explanations only read.
+// their work to the block's SearchCost, so they belong inside a block. Checks of volumes add theirs to
+// VolumeReadCost, except in a read-only scheduler.
 package scheduler
 
 import (
@@ -15,10 +16,15 @@ type Scheduler struct {
 	store *store.Store
 	// selector is nil until the first search of a block.
 	selector *Selector
+	// isReadOnly is set if checks must not record their cost, because they run concurrently and outside a block.
+	isReadOnly bool
 }
 
 // New returns a scheduler that reads st.
 func New(st *store.Store) Scheduler { return Scheduler{store: st} }
+
+// NewReadOnly returns a scheduler for the checks and explanations of queries.
+func NewReadOnly(st *store.Store) Scheduler { return Scheduler{store: st, isReadOnly: true} }
 
 // Fork returns a scheduler for forked, a fork of the store of sc. Only one of the two may search at a time.
 func (sc *Scheduler) Fork(forked *store.Store) Scheduler {

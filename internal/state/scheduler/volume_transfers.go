@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/bitmap"
@@ -44,6 +45,22 @@ func (u *volumeUse) isPassedOn() bool {
 	return u.isTakenOver() || (!hasWritten(u.own) && !hasWritten(u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner())))
 }
 
+// transferCheck compares a volumeUse with the claims of other services. It caches the results that are the same for each claim,
+// because computing one reads all owners of the volume or all workers.
+type transferCheck struct {
+	volumeUse
+	listCopies           func() (copies []*store.Claim, isBinding bool)
+	countAdmittedWorkers func() int
+}
+
+func newTransferCheck(use volumeUse) *transferCheck {
+	return &transferCheck{
+		volumeUse:            use,
+		listCopies:           sync.OnceValues(func() ([]*store.Claim, bool) { return use.scheduler.ListCopies(use.revision, use.number, use.mount) }),
+		countAdmittedWorkers: sync.OnceValue(func() int { return use.scheduler.CountAdmittedWorkers(use.revision) }),
+	}
+}
+
 // explainTransfer returns why the claim of another service keeps the slot from writing the volume, or "".
 func (u *volumeUse) explainTransfer() string {
 	isPassedOn, mayBeRenamed := u.isPassedOn(), u.mayBeRenamed()
@@ -53,16 +70,17 @@ func (u *volumeUse) explainTransfer() string {
 	name := u.mount.GetName(u.number)
 	// No service waits for a slot without a claim, so that slot can also wait for one that has yet to take its volume back.
 	includesTakenOver := u.own == nil && !u.mount.IsShared && !isPassedOn
+	check := newTransferCheck(*u)
 	for _, claim := range u.store.ListActiveWriterClaims(u.volume, u.number, includesTakenOver) {
 		switch other := u.store.FindService(claim.ServiceId); {
 		case other.ID == u.service.ID:
 		case isPassedOn && u.mayUseCopyOf(claim):
 			return fmt.Sprintf("revision %d writes volume %s, which another service has taken over on worker %s; deploy the service again",
 				u.revision.Number, name, claim.WorkerName)
-		case mayBeRenamed && u.duplicatesService(other, claim):
+		case mayBeRenamed && check.duplicatesService(other, claim):
 			return fmt.Sprintf("another service writes volume %s on worker %s with the same image and command; remove that service to "+
 				"transfer the volume%s", name, claim.WorkerName, u.formatDuplicateHint())
-		case mayBeRenamed && u.mayMissCopy(other, claim):
+		case mayBeRenamed && check.mayMissCopy(other, claim):
 			return fmt.Sprintf("another service writes volume %s on worker %s, and each worker has its own copy; remove that service "+
 				"to transfer the volume%s", name, claim.WorkerName, u.formatDuplicateHint())
 		}
@@ -91,7 +109,7 @@ func (u *volumeUse) mayBeRenamed() bool {
 
 // duplicatesService reports whether the slot runs the program of other, and may be meant to get the data of its claim.
 // Services that one deploy creates replace each other only by a takeover.
-func (u *volumeUse) duplicatesService(other *store.Service, claim *store.Claim) bool {
+func (u *transferCheck) duplicatesService(other *store.Service, claim *store.Claim) bool {
 	if own := u.revision.Template; u.mount.IsBind && writesOtherVolume(own, other.Config.Template) && writesOtherVolume(other.Config.Template, own) {
 		// Each has its data elsewhere, and unrelated services use the same host paths.
 		return false
@@ -120,7 +138,7 @@ func writesOtherVolume(template, other *store.Template) bool {
 	})
 }
 
-func (u *volumeUse) mayReplace(other *store.Service, claim *store.Claim) bool {
+func (u *transferCheck) mayReplace(other *store.Service, claim *store.Claim) bool {
 	if u.mount.IsShared {
 		// Services that share a volume on purpose often differ only in their environment.
 		return slices.Equal(listSortedVariables(u.revision.Template), listSortedVariables(other.Config.Template)) &&
@@ -132,8 +150,8 @@ func (u *volumeUse) mayReplace(other *store.Service, claim *store.Claim) bool {
 // replacesRemovedService reports whether a removed service with the slot's program has left a copy that no service has taken
 // over. The slot is then that service under a new name, and not the service of the active claim. The removal must
 // belong to the deploy that created the slot's service. A later one counts only if it left the copy of the active claim.
-func (u *volumeUse) replacesRemovedService(active *store.Claim) bool {
-	copies, _ := u.scheduler.ListCopies(u.revision, u.number, u.mount)
+func (u *transferCheck) replacesRemovedService(active *store.Claim) bool {
+	copies, _ := u.listCopies()
 	return (u.own == nil || u.own.ServiceId != u.service.ID) && slices.ContainsFunc(copies, func(c *store.Claim) bool {
 		delayMs := u.store.GetReleaseTimeMs(c) - u.service.CreatedAtMs
 		if delayMs < 0 || (delayMs > 0 && string(c.WorkerKey) != string(active.WorkerKey)) {
@@ -150,7 +168,7 @@ func listSortedVariables(template *store.Template) []string {
 
 // mayMissCopy reports whether the first task of the slot may get another copy of a named volume than that of claim, although
 // nothing in its spec says so. The slot's service may be the older service other, renamed and with another image or command.
-func (u *volumeUse) mayMissCopy(other *store.Service, claim *store.Claim) bool {
+func (u *transferCheck) mayMissCopy(other *store.Service, claim *store.Claim) bool {
 	switch {
 	case u.mount.IsShared || u.mount.IsBind || u.own != nil || u.service.IsGlobal():
 		return false
@@ -159,10 +177,10 @@ func (u *volumeUse) mayMissCopy(other *store.Service, claim *store.Claim) bool {
 	case u.store.LocateNewestTask(u.service.GetSlot(u.number)).ID != 0 || !u.store.AdmitsClaim(u.revision, claim):
 		return false
 	}
-	if _, isBinding := u.scheduler.ListCopies(u.revision, u.number, u.mount); isBinding {
+	if _, isBinding := u.listCopies(); isBinding {
 		return false
 	}
-	return u.scheduler.CountAdmittedWorkers(u.revision) > 1
+	return u.countAdmittedWorkers() > 1
 }
 
 // CountAdmittedWorkers returns the number of workers that satisfy the constraints of r, whatever their status.

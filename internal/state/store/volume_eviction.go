@@ -128,3 +128,11 @@ func (st *Store) MeasureVolumeCheck(template *Template, number uint32) (readCoun
 	}
 	return readCount
 }
+
+// CountAdditionalOwners returns the number of owners after the first, summed over the volumes of template in the slot with number.
+func (st *Store) CountAdditionalOwners(template *Template, number uint32) (ownerCount int) {
+	for index := range template.Data.Mounts {
+		ownerCount += max(st.countOwners(template.Data.Mounts[index].GetID(number))-1, 0)
+	}
+	return ownerCount
+}

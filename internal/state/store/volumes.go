@@ -194,9 +194,13 @@ func (v *volumes) ListWaiters(workerIndex uint32) (slots []SlotReference) {
 	return slots
 }
 
+// GlobalScanFlag is set in the cursor of a scan while it checks the slots of global services, which precede the others. The
+// lower bits then hold a service index and an offset among the keys of its unplaced slots.
+const GlobalScanFlag uint64 = 1 << 63
+
 // waiterScan is the progress of a check of all unplaced slots, from feature level 4.
 type waiterScan struct {
-	// Cursor is the lowest key of volumes.waiters that is left to check, or 0 between scans.
+	// Cursor is the lowest key of volumes.waiters that is left to check, unless it has GlobalScanFlag. It is 0 between scans.
 	Cursor uint64
 	// IsRequested is set if a scan has to begin.
 	IsRequested bool
