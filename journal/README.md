@@ -245,6 +245,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-27-displaced-manifests](halt-27-displaced-manifests.md): three managers with old data never caught up with the fourth.
 - [halt-30-no-voucher-after-hung-disk](halt-30-no-voucher-after-hung-disk.md): the cluster stopped for good after a hung data disk was replaced.
 - [halt-31-requested-snapshots-displaced-manifests](halt-31-requested-snapshots-displaced-manifests.md): a faulty manager displaced the manifests that two others needed after a loss of data.
+- [halt-32-common-volumes-stop-commits](halt-32-common-volumes-stop-commits.md): services that mount the same volumes stop all commits.
 - [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
 - [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
 - [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
