@@ -18,7 +18,11 @@ no move could end its wait.
 
 **Cost.** A second writer that is added later needs a constraint or a move. Two older tests, and the operator of the random histories, now give one.
 
-**Still open.** With another program and a bind mount, the commands equal those that add an unrelated service with the same host path, which must
-not wait ([TASK-33](task-33-removed-service-blocks-host-path.md)). `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.
-By reading, a service with another program also joins the running writer without a wait if a job has written the same copy. A volume that was
-generated for an image's `VOLUME` has the service's name, so a renamed service gets a new one; an independent tester of the volumes (a model) saw that.
+**The command line.** With another program and a host path, the operations equal those that add an unrelated service, which must not wait
+([TASK-33](task-33-removed-service-blocks-host-path.md)). A service with another program also joins a running writer if a job has written the same copy. A
+volume that was generated for an image has the service's name; an independent tester of the volumes (a model) saw that. Only the client knows that the
+files no longer have the old service, so `stack deploy` refuses these three cases if both services write the same local mounts. The test is
+`TestRenameWithoutPruneIsRefusedUnlessTheManagersDelayIt`. A stack that is deployed one file at a time needs both files once to add such a service.
+
+**Still open.** `service create`, the API and clients of 0.3.0 have no such check. A global service with a host path runs beside its old name if the rename
+changes only its variables, secrets or ports. `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.

@@ -115,8 +115,8 @@ func protectImageVolumes(
 	return notices, nil
 }
 
-// checkRenames applies images.CheckRename to each service that a prune of stack removes and each that it creates.
-func checkRenames(stack *compose.Stack, current []*api.ServiceInfo) error {
+// checkRenames compares each service that the files of stack no longer have with each that they create.
+func checkRenames(stack *compose.Stack, current []*api.ServiceInfo, prune bool) error {
 	created := slices.Clone(stack.Services)
 	var removed []*api.ServiceSpec
 	for _, existing := range current {
@@ -128,7 +128,13 @@ func checkRenames(stack *compose.Stack, current []*api.ServiceInfo) error {
 	}
 	for _, removedSpec := range removed {
 		for _, createdSpec := range created {
-			if err := images.CheckRename(removedSpec, createdSpec); err != nil {
+			var err error
+			if prune {
+				err = images.CheckRename(removedSpec, createdSpec)
+			} else {
+				err = checkRetainedService(removedSpec, createdSpec, current)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -147,10 +147,8 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err := applyImageOptionsToStack(ctx, conn, options.image, stack, current); err != nil {
 		return err
 	}
-	if options.prune {
-		if err := checkRenames(stack, current.Services); err != nil {
-			return err
-		}
+	if err := checkRenames(stack, current.Services, options.prune); err != nil {
+		return err
 	}
 	// The reads have followed any reconfiguration, so the client's trust names the current managers.
 	sealer := compose.Sealer{Trust: conn.Client.Trust(), OperatorKey: conn.Config.Key}
