@@ -17,5 +17,7 @@ small one.
 **Constraints.** Each operation of a key with constraints also parsed the stored constraints of its service. One dry run of 4,000 scale operations took 0.8 s
 beside 11 KB of them. The checks now use the constraints that the state has already parsed, which changes no hash (`TestDryRunParsesNoStoredConstraints`).
 
-**What remains.** A rollback or the write of a secret has to build its revision, also in a dry run. A block does that for at most 8 MiB of resulting specs,
-but the time is charged to no key. `TestDryRunOfARollbackCostsNothingForTheStoredSpec` is expected to fail.
+**Rollbacks and secret writes.** These have to build their revisions, also in a dry run. A block limited that work, but no key paid for it, so one key could
+fill every block. From feature level 4, each KiB takes 256 bytes from the signer's byte budget, and such a command waits while that is empty, whatever its size.
+[HALT-28](halt-28-uncharged-work-on-stored-state.md) does the same for the other work on stored state.
+`TestWorkOnStoredStateIsLimitedInABlockAndChargedToItsKey` replaces a test that demanded a dry run without that work, which could not check its outcome.

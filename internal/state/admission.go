@@ -38,7 +38,7 @@ func (s *State) canApplyInPlace(request *request) bool {
 // checkCommandOutcome checks the state after, to which all operations of request have led from before.
 func checkCommandOutcome(before, after *State, request *request) error {
 	if before.isBounded(request.signer) {
-		if err := checkQuotas(before, after, request.signer.operator, request.command.Body.Operations); err != nil {
+		if err := checkQuotas(before, after, request); err != nil {
 			return err
 		}
 	}
@@ -85,6 +85,7 @@ func (s *State) applyAdmittedOperation(request *request, operation *api.Operatio
 			// A fallback counts against the quotas, and must not get the deploy rejected.
 			return admission.checkGrant(fallback) == nil && (!s.isBounded(request.signer) || !store.ExceedsFootprint(fallback.Task, produced.Task))
 		})
+		request.scanCost += s.orchestrator.TakeScanCost()
 	}
 	return admission.admitSpec(produced, previous.GetStack())
 }
@@ -103,6 +104,8 @@ func (a specAdmission) admitSecretConsumers(secretName string) error {
 	for _, name := range a.state.getStore().ListSecretConsumers(secretName) {
 		produced, _, _ := a.state.Fleet().GetServiceValues(name)
 		if !slices.ContainsFunc(produced.GetTask().GetSecrets(), isWritten) {
+			// RollSecret has copied this spec too, without a revision cost.
+			a.request.scanCost += measureHashCost(produced)
 			continue
 		}
 		if err := a.admitSpec(produced, produced.GetStack()); err != nil {
@@ -145,6 +148,7 @@ func (a specAdmission) restrictAutomaticRollback(current *api.ServiceSpec) {
 		return
 	}
 	config := a.state.getStore().LookUpService(current.Name).Config
+	a.request.scanCost += measureHashCost(target.Spec)
 	excess := cmp.Or(a.describeRestoredObject(current, target.Spec), a.describeDroppedConstraint(config.FallbackConstraints), a.describeDroppedTeamConstraint(config))
 	if excess == "" {
 		return
@@ -163,6 +167,7 @@ func (a specAdmission) describeRestoredObject(current, target *api.ServiceSpec) 
 	if len(restored) == 0 && target.GetStack() == current.GetStack() {
 		return ""
 	}
+	a.request.scanCost += a.state.operators.byName.Len() / store.RowsPerScanCost
 	for _, operator := range a.state.operators.byName.All() {
 		deployer := a.state.getAuthority(operator)
 		if operator.Role != roleDeployer || !deployer.scope.Covers(current.Name) {

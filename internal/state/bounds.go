@@ -191,11 +191,15 @@ func (s *State) getQuota(operator *api.Operator) (quota usage) {
 	return quota
 }
 
-// checkQuotas rejects operations that lead from before to after, and raise a usage above the quota of operator or into
+// checkQuotas rejects a request that leads from before to after, and raises a usage above the quota of its signer or into
 // the administrators' reserve. A usage that is above its quota may stay or fall.
-func checkQuotas(before, after *State, operator *api.Operator, operations []*api.Operation) error {
+func checkQuotas(before, after *State, request *request) error {
 	const code = api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED
+	operator, operations := request.signer.operator, request.command.Body.Operations
 	writesSecrets := slices.ContainsFunc(operations, func(operation *api.Operation) bool { return operation.GetPutSecret() != nil })
+	if writesSecrets {
+		request.scanCost += after.measureUsageCost(operator.ServicePrefix)
+	}
 	replacesTasks := slices.ContainsFunc(operations, func(operation *api.Operation) bool {
 		return startsTasks(operation) && operation.GetScaleService() == nil
 	})

@@ -18,7 +18,12 @@ func (s *State) GetChargedBytes(command *Command) int {
 }
 
 func (c sessionController) getChargedBytes(command *Command) int {
-	return command.computeCharge(cmp.Or(command.chargeLevel, c.getChargeLevel()))
+	charged := command.computeCharge(cmp.Or(command.chargeLevel, c.getChargeLevel()))
+	if charged == 0 && !c.IsBelowLevel4() && hasScanCost(command.Body) {
+		// Only its execution shows its cost, but it must wait for the budget.
+		return 1
+	}
+	return charged
 }
 
 func (c *Command) computeCharge(level uint32) int {
@@ -58,11 +63,15 @@ func (s *State) IsByteBudgetLow(signer certificate.PublicKey) bool {
 // chargeBytes charges all commands of a block, also those that produced no result.
 func (c sessionController) chargeBytes(commands []*Command) {
 	for _, command := range commands {
-		if charged := c.getChargedBytes(command); charged > 0 {
-			key := string(command.Signer[:])
-			usage, _ := c.byteUsages.Get(key)
-			c.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: c.getUsedBytes(usage) + int64(charged), AtMs: c.header.TimeMs})
-		}
+		c.chargeSigner(command.Signer, c.getChargedBytes(command))
+	}
+}
+
+func (c sessionController) chargeSigner(signer certificate.PublicKey, byteCount int) {
+	if byteCount > 0 {
+		key := string(signer[:])
+		usage, _ := c.byteUsages.Get(key)
+		c.byteUsages.Set(key, &statepb.ByteUsage{ByteCount: c.getUsedBytes(usage) + int64(byteCount), AtMs: c.header.TimeMs})
 	}
 }
 

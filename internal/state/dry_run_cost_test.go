@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // measureAllocatedBytes executes one command with operations beside a service with variableCount variables. Allocated
@@ -75,13 +74,4 @@ func TestDryRunParsesNoStoredConstraints(t *testing.T) {
 	for _, operation := range []*api.Operation{buildScale("shop", 2), update} {
 		require.Less(t, measureConstrainedDryRun(t, 31, operation), 2*measureConstrainedDryRun(t, 0, operation), "bytes for %v", operation)
 	}
-}
-
-func TestDryRunOfARollbackCostsNothingForTheStoredSpec(t *testing.T) {
-	rollback := &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "shop"}}}
-	var violation error
-	if small, large := measureConstrainedDryRun(t, 0, rollback), measureConstrainedDryRun(t, 31, rollback); large >= 2*small {
-		violation = fmt.Errorf("the dry run allocates %d bytes for a large stored spec, and %d for a small one", large, small)
-	}
-	knownissue.ExpectFailure(t, "HALT-5", violation)
 }

@@ -36,6 +36,11 @@ const (
 	// maxRevisionCost is the cost, in the units of orchestrator.GetRevisionCost, after which a command may hold no further
 	// secret write or rollback, and a block postpones further commands that hold one.
 	maxRevisionCost = 8192
+	// maxScanCost is the same limit for the scan cost, and the operations for which scansState holds.
+	maxScanCost = 32768
+	// One unit of each cost takes this much from the signer's byte budget.
+	chargedBytesPerRevisionCost = 256
+	chargedBytesPerScanCost     = 64
 
 	// A command counts with its bytes and chargedBytesPerField, and takes the part beyond FreeCommandBytes from its
 	// signer's byte budget. That gains byteRatePerWorker for each worker in a second, at least MinByteRate, and holds

@@ -17,6 +17,8 @@ type request struct {
 	operationIndex int
 	// revisionCost is the work of the command's secret writes and rollbacks, which counts even if it is rejected.
 	revisionCost int
+	// scanCost is its other work on stored state. It has no effect below feature level 4.
+	scanCost int
 	// isApproved is set while the changes of a proposal execute.
 	isApproved bool
 	// hasFailedPrecondition is set if checkPreconditions has found a changed object.
@@ -95,6 +97,8 @@ const (
 	flagRevokesAccess
 	// flagProducesSpecs makes applyAdmittedOperation check the specs of the services that the operation has revised.
 	flagProducesSpecs
+	// flagScansState means that the cost depends on other stored state, so that maxScanCost applies.
+	flagScansState
 )
 
 // defineOperation fills in the defaults of typed, and converts it to a definition that takes the api.Operation from
@@ -154,6 +158,12 @@ func revisesStoredSpecs(operation *api.Operation) bool {
 	return findDefinition(operation).flags&flagRevisesStoredSpecs != 0
 }
 
+func scansState(operation *api.Operation) bool {
+	return findDefinition(operation).flags&(flagRevisesStoredSpecs|flagScansState) != 0 ||
+		// Only such a deploy restores and checks a fallback.
+		operation.GetDeployService().GetSpec().GetUpdate().GetFailureAction() == api.FailureAction_FAILURE_ACTION_ROLLBACK
+}
+
 // applyOperation applies one operation and adds its event to request, or returns an error and changes nothing.
 func (s *State) applyOperation(request *request, operation *api.Operation) error {
 	definition := findDefinition(operation)
@@ -203,6 +213,10 @@ func (s *State) admitOperation(request *request, definition *operationDefinition
 	if request.revisionCost > maxRevisionCost && definition.flags&flagRevisesStoredSpecs != 0 {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the command's secret writes and rollbacks have revised more than %d services or KiB of specs: send the others in separate commands", maxRevisionCost)
+	}
+	if request.scanCost > maxScanCost && request.operationIndex > 0 && !s.IsBelowLevel4() && scansState(operation) {
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+			"the command has read more than %d volume claims or KiB of stored state: send the remaining operations in separate commands", maxScanCost)
 	}
 	if definition.featureLevel > s.membership.FeatureLevel {
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)

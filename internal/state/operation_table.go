@@ -67,6 +67,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 				secrets := s.getSecrets()
 				version, err := s.orchestrator.RollbackService(r.command.ID, rollback, secrets.resolveSecret, secrets.listRegistryCredentials(rollback.GetName())...)
 				r.revisionCost += s.orchestrator.GetRevisionCost(rollback.GetName())
+				r.scanCost += s.orchestrator.TakeScanCost()
 				return r.recordVersion(version, err)
 			},
 			captureFields: (*State).captureServiceFields,
@@ -88,9 +89,10 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			},
 		}),
 		defineOperation((*api.Operation).GetMoveTask, operationDefinition[*api.MoveTask]{
-			action: "service.move", featureLevel: 3, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks,
+			action: "service.move", featureLevel: 3, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks | flagScansState,
 			getTarget: (*api.MoveTask).GetService,
 			apply: func(s *State, r *request, move *api.MoveTask) error {
+				r.scanCost += s.orchestrator.MeasureMove(move)
 				if isAdministrator(r.signer.operator) {
 					return s.orchestrator.MoveTaskAndAdoptVolumes(r.command.ID, move)
 				}
@@ -172,10 +174,10 @@ func defineSecretOperations() []operationDefinition[*api.Operation] {
 			captureFields: (*State).captureSecretFields,
 		}),
 		defineOperation((*api.Operation).GetReleaseSecret, operationDefinition[*api.ReleaseSecret]{
-			action: "secret.release", featureLevel: 4, role: roleDeployer, class: eventClassWorkload,
+			action: "secret.release", featureLevel: 4, role: roleDeployer, class: eventClassWorkload, flags: flagScansState,
 			getTarget: (*api.ReleaseSecret).GetName,
-			apply: func(s *State, _ *request, release *api.ReleaseSecret) error {
-				return s.getSecrets().releaseSecret(release.Name)
+			apply: func(s *State, r *request, release *api.ReleaseSecret) error {
+				return s.getSecrets().releaseSecret(r, release.Name)
 			},
 		}),
 		defineOperation((*api.Operation).GetReshareSecret, operationDefinition[*api.ReshareSecret]{

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -25,7 +24,7 @@ func (s *State) checkPreconditions(request *request) error {
 	if err := s.authorizePreconditions(request.signer, expected); err != nil {
 		return err
 	}
-	kind, name := s.findChangedObject(expected)
+	kind, name := s.findChangedObject(request, expected)
 	if kind == "" && len(expected.Stacks) > 0 {
 		kind, name = s.findUnlistedStackMember(request, expected)
 	}
@@ -62,20 +61,21 @@ func (s *State) authorizePreconditions(signer signer, expected *api.Precondition
 }
 
 // findChangedObject returns the first listed object that differs, or an empty kind.
-func (s *State) findChangedObject(expected *api.Preconditions) (kind, name string) {
+func (s *State) findChangedObject(request *request, expected *api.Preconditions) (kind, name string) {
 	for _, service := range expected.Services {
 		if current := s.getServiceRevision(service.GetName()); current.Id != service.GetId() || current.Revision != service.GetRevision() {
 			return "service", service.GetName()
 		}
 	}
 	for _, objects := range [...]struct {
-		kind      string
-		expected  []*api.ObjectDigest
-		getDigest func(name string) []byte
+		kind        string
+		expected    []*api.ObjectDigest
+		getDigest   func(name string) []byte
+		measureCost func(name string) int
 	}{
-		{"secret", expected.Secrets, s.getSecretDigest},
-		{"operator", expected.Operators, s.getOperatorDigest},
-		{"worker", expected.Workers, s.getWorkerDigest},
+		{"secret", expected.Secrets, s.getSecretDigest, s.measureSecretCost},
+		{"operator", expected.Operators, s.getOperatorDigest, s.measureOperatorCost},
+		{"worker", expected.Workers, s.getWorkerDigest, s.measureWorkerCost},
 	} {
 		// A name that repeats is hashed once, so the work is bounded by the size of the state.
 		digests := map[string][]byte{}
@@ -83,6 +83,7 @@ func (s *State) findChangedObject(expected *api.Preconditions) (kind, name strin
 			digest, isHashed := digests[object.GetName()]
 			if !isHashed {
 				digest = objects.getDigest(object.GetName())
+				request.scanCost += objects.measureCost(object.GetName())
 				digests[object.GetName()] = digest
 			}
 			if !bytes.Equal(digest, object.GetDigest()) {
@@ -158,9 +159,4 @@ func (s *State) findUnlistedStackMember(request *request, expected *api.Precondi
 		}
 	}
 	return "", ""
-}
-
-// hasRevisionCost reports whether the work of command depends on the size of the state, so that maxRevisionCost applies.
-func hasRevisionCost(command *api.Command) bool {
-	return len(command.Preconditions.GetStacks()) > 0 || slices.ContainsFunc(command.Operations, revisesStoredSpecs)
 }

@@ -20,6 +20,7 @@ func (a specAdmission) describeDroppedTeamConstraint(config *store.ServiceConfig
 	if len(spec.ListMissingConstraints(target, current)) == 0 {
 		return ""
 	}
+	a.request.scanCost += a.state.operators.byName.Len() / store.RowsPerScanCost
 	for _, operator := range a.state.operators.byName.All() {
 		if operator.Role != roleDeployer || !a.state.getAuthority(operator).scope.Covers(config.Spec.Name) {
 			continue

@@ -230,6 +230,7 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 	c.payloads.Set(encodePayloadKey(name, version.Version), payload)
 	c.header.SecretBytes = totalBytes
 	c.secrets.Set(name, stored)
+	request.scanCost += measureCopyCost(stored)
 	request.revisionCost += c.orchestrator.RollSecret(request.command.ID, name, version.Version, version.Digest)
 	return nil
 }
@@ -249,11 +250,12 @@ func (c secretController) removeSecret(name string) error {
 }
 
 // releaseSecret removes the label by which a stack owns a secret.
-func (c secretController) releaseSecret(name string) error {
+func (c secretController) releaseSecret(request *request, name string) error {
 	stored, found := c.secrets.Get(name)
 	if !found {
 		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
 	}
+	request.scanCost += measureCopyCost(stored)
 	stored = stored.CloneVT()
 	c.header.SecretBytes -= c.measureLabelBytes(stored.Labels)
 	stored.Labels = slices.DeleteFunc(stored.Labels, func(label *api.Label) bool { return label.Key == api.StackLabel })

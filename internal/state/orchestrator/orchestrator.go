@@ -37,6 +37,8 @@ type Orchestrator struct {
 	signer string
 	// reportLagMs is the argument of the last SetReportLag.
 	reportLagMs int64
+	// scanCost is the next result of TakeScanCost.
+	scanCost int
 
 	// Each of these uses only those that precede it.
 	effects   effectRecorder

@@ -31,6 +31,7 @@ func (o *Orchestrator) RollbackService(
 		return 0, err
 	}
 	next := target.GetSpec().CloneVT()
+	o.scanCost += measureRevisionCost(next) + o.store.MeasureTransferCheck(s, next)
 	secrets = o.preferTargetCredentials(s, preferred, next, storedCredentials, secrets)
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
@@ -65,6 +66,7 @@ func (o *Orchestrator) RestoreFallback(
 		return
 	}
 	target = target.CloneVT()
+	o.scanCost += measureRevisionCost(target.Spec)
 	secrets = o.preferTargetCredentials(s, previous, target.Spec, storedCredentials, preferSecretsOf(previous, secrets))
 	if cmp.Or(resolveSecrets(target.Spec, secrets), o.store.CheckPortsAndNames(s, target.Spec)) != nil || !isAllowed(target.Spec) {
 		return

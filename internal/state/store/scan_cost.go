@@ -1,0 +1,44 @@
+package store
+
+import (
+	"github.com/quorate/quorate/api"
+)
+
+// RowsPerScanCost defines the scan cost, which estimates the work that an operation does on stored state. One unit stands for a claim that it rewrites, a KiB that it
+// hashes or parses, or RowsPerScanCost rows that it only reads.
+const RowsPerScanCost = 16
+
+// MeasureMove returns the scan cost of a move of the slot with number of s.
+func (st *Store) MeasureMove(s *Service, number uint32) (cost int) {
+	rowCount := st.Workers.Len()
+	for r := range s.Config.ListSlotRevisions() {
+		cost += st.MeasureVolumeCheck(r.Template, number)
+		for index := range r.Template.Data.Mounts {
+			mount := &r.Template.Data.Mounts[index]
+			cost += len(st.ListCounterparts(r.Template, number, mount))
+			rowCount += len(listClaims(&st.Volumes.claims.byVolume, string(mount.GetID(number))))
+		}
+	}
+	return cost + rowCount/RowsPerScanCost
+}
+
+// MeasureTransferCheck returns the scan cost of CheckVolumeTransfers.
+func (st *Store) MeasureTransferCheck(s *Service, fallback *api.ServiceSpec) int {
+	if st.IsBelowLevel4() {
+		return 0
+	}
+	vacated, numbers := st.listVacatedVolumes(s, fallback)
+	cost, rowCount := len(vacated)+len(numbers), 0
+	if len(vacated) == 0 {
+		return cost
+	}
+	for _, other := range st.Services.Ascend(0) {
+		rowCount += 1 + len(other.Config.Template.Data.Mounts)
+		for _, mount := range other.Config.Template.Data.Mounts {
+			if mount.IsWritable && mount.IsPerSlot {
+				cost += other.Slots.Len() + len(numbers)*CountIf(other.GetMissingCount() > 0)
+			}
+		}
+	}
+	return cost + (rowCount+len(listClaims(&st.Volumes.claims.bySlot, s.Config.Template.GetOwner().makeKey())))/RowsPerScanCost
+}
