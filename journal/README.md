@@ -243,6 +243,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-25-shared-volumes-delay-restarts](halt-25-shared-volumes-delay-restarts.md): services that share volumes delay the restarts of other services.
 - [halt-26-overlapping-backups](halt-26-overlapping-backups.md): two overlapping backups of one key stalled each other.
 - [halt-27-displaced-manifests](halt-27-displaced-manifests.md): three managers with old data never caught up with the fourth.
+- [halt-28-uncharged-work-on-stored-state](halt-28-uncharged-work-on-stored-state.md): one dry run of moves stopped all commits for 87 s.
+- [halt-29-uncharged-preconditions](halt-29-uncharged-preconditions.md): preconditions on secrets stopped all commits for 22 s.
 - [halt-30-no-voucher-after-hung-disk](halt-30-no-voucher-after-hung-disk.md): the cluster stopped for good after a hung data disk was replaced.
 - [halt-31-requested-snapshots-displaced-manifests](halt-31-requested-snapshots-displaced-manifests.md): a faulty manager displaced the manifests that two others needed after a loss of data.
 - [halt-32-common-volumes-stop-commits](halt-32-common-volumes-stop-commits.md): services that mount the same volumes stop all commits.

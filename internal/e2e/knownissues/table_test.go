@@ -44,7 +44,6 @@ var knownIssues = []knownIssue{
 	{id: "HALT-7", test: "internal/state/level3_snapshot_issue_test.go:TestSnapshotOpensAfterTheRaiseHasSkippedSomeOfManyWorkers"},
 	{id: "HALT-10", test: "internal/verify/simulation/rolled_back_image_test.go:TestRolledBackManagerSignsNothingWhileItsOnlyWitnessIsUnreachable"},
 	{id: "HALT-14", test: "internal/consensus/leadership/known_issues_test.go:TestOneRetransmissionCausesNoComplaint"},
-	{id: "HALT-5", test: "internal/state/dry_run_cost_test.go:TestDryRunOfARollbackCostsNothingForTheStoredSpec"},
 	{id: "HALT-23", test: "internal/manager/pool/known_issues_test.go:TestLeaderProposesAForwardedCommandWhoseRivalExpires"},
 	{id: "HALT-17", test: "internal/manager/slow_uplink_test.go:TestBlockThatOutlastsTheViewTimeoutCommits"},
 	{id: "CLIENT-32", scripts: []script{{path: "operations/global-job-wait-misses-exchange.py", dependsOnTiming: true, isExtended: true}}},
