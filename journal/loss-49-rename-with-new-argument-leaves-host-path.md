@@ -15,3 +15,7 @@ with a hash of the image alone. The same image binds the slot, also to a removed
 
 **Tests.** `TestNewestCopyOfAHostPathAttractsARenameWithANewArgument` and `TestRandomHistoriesWithNewArgumentsKeepEachVolume`. The latter showed
 the same mistake in `Claim.Attracts`, in the slot numbers and in `service move`.
+
+**Later finds,** by a second tester (a model). The fix stalled an update that adds a host path to a slot with another one; such a slot is no rename
+(`TestNewestCopyOfAnAddedHostPathDelaysNoUpdate`). A removed trial with the new argument preceded the newer copy; the slot now waits for a selection
+(`TestNewestCopyCountsBesideThatOfARemovedTrial`).

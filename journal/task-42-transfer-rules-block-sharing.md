@@ -18,5 +18,7 @@ Found by an independent tester of the volumes (a model), in the unreleased fixes
 
 **Cost.** A second service with the same program still needs a constraint or a move if a common host path is the only writable mount of either.
 
-**Still open.** A new service waits for a move if a removed one with its program has written the same host path on a removed worker: it may be that
+**Still open.** A new service waits for a move if a removed one with its image has written the same host path on a removed worker: it may be that
 service renamed. `TestHostPathOnARemovedWorkerBlocksNoSecondDatabase` is expected to fail.
+An attempt treated the two as unrelated if each writes another named volume. That test passed, but renames that also change a cache volume then started
+empty, in seeds 294, 1219, 1284 and 1637 of the random histories. The commands are the same in both cases, so the wait stays.

@@ -78,7 +78,6 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 	template := r.Template
 	var obsolete []*store.Claim
 	hasTakeover, own := false, c.store.FindClaim(mount.GetID(number), template.GetOwner(), number)
-	isJobOrReturn := r.Spec.GetJob() || (own != nil && own.TakeoverSequence == store.TakeoverByJob)
 	for _, claim := range c.store.ListCounterparts(template, number, mount) {
 		if !c.store.IsIdle(claim) || (claim.IsWriter && !mount.IsWritable) {
 			continue
@@ -86,12 +85,14 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 		next := claim.Clone()
 		isSameCopy := mount.IsShared || claim.IsOn(w)
 		// A job does not succeed the service whose volume it uses, even if that service is removed.
-		staysCurrent := isJobOrReturn && !claim.IsJob && claim.IsCurrent()
+		// Nor do two services succeed each other that were both current before a job.
+		precedesJob := own != nil && own.TakeoverSequence == store.TakeoverByJob && claim.TakeoverSequence == store.TakeoverByJob
+		staysCurrent := (r.Spec.GetJob() || precedesJob) && !claim.IsJob && claim.IsCurrent()
 		sequence := uint64(store.TakeoverOfExistingService)
-		if isJobOrReturn {
+		if r.Spec.GetJob() || precedesJob || own.IsTakenOverByJob(template.ServiceID) {
 			sequence = store.TakeoverByJob
-		} else if !claim.HasProgramOf(template) {
-			sequence = store.TakeoverByOtherProgram
+		} else if previous := c.store.FindService(claim.ServiceId); previous != nil && !previous.IsCreatedWith(c.store.FindService(template.ServiceID)) {
+			sequence = store.TakeoverByOtherDeploy
 		}
 		if isSameCopy && !staysCurrent && claim.HasProgramOf(template) && !c.store.HasService(claim.ServiceId) {
 			next.ProgramHash = nil

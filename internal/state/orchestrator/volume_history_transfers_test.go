@@ -69,9 +69,10 @@ func (h *volumeHistory) finishTransfer(o *Orchestrator) {
 }
 
 // These seeds are beyond the default count. The first two rename a database with a host path without removing it. The others
-// add a slot to a service whose volumes for each slot begin above slot 1, except that the last creates a global service again.
+// add a slot to a service whose volumes for each slot begin above slot 1, except that 7329 creates a global service again,
+// and 90151 returns to earlier names after a job.
 func TestRecordedHistoriesWithTransfersKeepEachVolume(t *testing.T) {
-	for _, seed := range []uint64{21754, 73359, 8323, 46337, 60448, 504, 1353, 9104, 7329} {
+	for _, seed := range []uint64{21754, 73359, 8323, 46337, 60448, 504, 1353, 9104, 7329, 90151} {
 		h := newVolumeHistory(t, seed)
 		h.hasTransfers = true
 		if h.run(); len(h.oracle.violations) > 0 {

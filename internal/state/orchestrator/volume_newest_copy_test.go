@@ -86,3 +86,25 @@ func TestNewestCopyIsNotThatOfAGlobalJob(t *testing.T) {
 		}
 	}
 }
+
+func TestNewestCopyCountsBesideThatOfARemovedTrial(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, bindMount} {
+		s := newDatabaseSimulation(t, mount)
+		s.deployAndSettle(constrainSpec(addArgument(makeRenamedSpec("trial", mount)), "worker-1"))
+		s.removeServiceAndSettle("trial")
+		s.replaceService("db", addArgument(makeRenamedSpec("database", mount)))
+		s.runUntilSettled()
+		s.requirePending("database", "different copies")
+	}
+}
+
+func TestNewestCopyOfAnAddedHostPathDelaysNoUpdate(t *testing.T) {
+	logMount := &api.Mount{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/srv/logs", Target: "/logs"}
+	for _, tool := range []*api.ServiceSpec{makeRenamedSpec("tool", logMount), addArgument(makeRenamedSpec("tool", logMount))} {
+		s := newDatabaseSimulation(t, bindMount)
+		s.deployAndSettle(constrainSpec(tool, "worker-1"))
+		s.removeServiceAndSettle("tool")
+		s.deployAndSettle(makeDatabaseSpec("v1", 1, bindMount, logMount))
+		s.require(s.getService("db").GetUpdatedTasks() == 1, "db has the tasks %v, expected an updated one", s.listTasks("db"))
+	}
+}

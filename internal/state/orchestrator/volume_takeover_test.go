@@ -136,3 +136,14 @@ func TestTakeoverOfAHostPathByAGlobalServiceWaitsForTheRemoval(t *testing.T) {
 	s.removeServiceAndSettle("agent")
 	s.requireWorker("renamed", "worker-0")
 }
+
+func TestTakeoverWithANewArgumentDelaysAScaleUp(t *testing.T) {
+	s, blue, green := newContainerSimulation(t, 1), makeRenamedSpec("blue", localMount), makeRenamedSpec("green", localMount)
+	green.Replicas = new(uint32(0))
+	s.deployServices(blue, green)
+	s.runUntilSettled()
+	blue.Replicas, green.Replicas = green.Replicas, blue.Replicas
+	s.deployServices(addArgument(blue), addArgument(green))
+	s.runUntilSettled()
+	s.requireWaitForGreen(1)
+}

@@ -56,7 +56,7 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 			readers = append(readers, claim)
 		}
 	}
-	copies = store.PreferSameProgram(copies, template)
+	copies = sc.preferEarlierNames(template, mount, copies)
 	// A reader has no data of its own, so it follows a writer that has moved.
 	followsWriter := own != nil && own.IsContested && !own.IsWriter && !mount.IsWritable && len(copies) > 0
 	if own != nil && !followsWriter && (len(copies) == 0 || own.ServiceId == template.ServiceID || sc.store.AdmitsClaim(r, own)) {
@@ -86,12 +86,39 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	return copies, false
 }
 
+// preferEarlierNames is store.PreferSameProgram, but keeps the claims of other programs that were released after all of those.
+func (sc *Scheduler) preferEarlierNames(template *store.Template, mount *store.VolumeMount, copies []*store.Claim) []*store.Claim {
+	preferred := store.PreferSameProgram(copies, template)
+	if len(preferred) == len(copies) {
+		return copies
+	}
+	newest := sc.findNewestClaim(preferred)
+	return append(preferred, slices.DeleteFunc(copies, func(claim *store.Claim) bool {
+		return claim.IsJob || !claim.IsCurrent() || !sc.isReleasedAfter(claim, newest) || !sc.mayHaveChangedProgram(template, mount, claim)
+	})...)
+}
+
+// mayHaveChangedProgram reports whether the service of claim may be that of template before a rename that changed its program.
+// For a host path, only the image tells it from an unrelated service.
+func (sc *Scheduler) mayHaveChangedProgram(template *store.Template, mount *store.VolumeMount, claim *store.Claim) bool {
+	return !sc.store.KeepsVolume(claim) && (!mount.IsBind || claim.HasImageOf(template))
+}
+
+func (sc *Scheduler) findNewestClaim(claims []*store.Claim) *store.Claim {
+	return slices.MaxFunc(claims, func(left, right *store.Claim) int {
+		return cmp.Compare(sc.store.GetReleaseTimeMs(left), sc.store.GetReleaseTimeMs(right))
+	})
+}
+
 // selectHostPathCopies is the end of ListCopies for a host path on which the slot with number has no claim.
 func (sc *Scheduler) selectHostPathCopies(r *store.ParsedRevision, number uint32, copies []*store.Claim) (_ []*store.Claim, isBinding bool) {
 	template, ownVolume := r.Template, sc.findOwnVolume(r.Template, number)
+	isUpdate := slices.ContainsFunc(sc.store.ListSlotClaims(template.GetOwner(), number), func(claim *store.Claim) bool {
+		return claim.ServiceId == template.ServiceID && claim.IsWriter && !claim.IsShared() && template.Data.FindMount(claim.Volume, number) != nil
+	})
 	mayBeEarlierName := func(claim *store.Claim) bool {
 		if claim.IsJob || ownVolume == nil {
-			return !claim.IsJob
+			return !claim.IsJob && !isUpdate
 		}
 		// A volume that is named after its service stays current while that service has another name.
 		return ownVolume.ServiceId != template.ServiceID && template.Data.FindMount(ownVolume.Volume, number).IsPerService &&
@@ -103,9 +130,7 @@ func (sc *Scheduler) selectHostPathCopies(r *store.ParsedRevision, number uint32
 	}
 	copies = preferClaims(copies, func(claim *store.Claim) bool { return !claim.IsJob })
 	copies = preferClaims(copies, func(claim *store.Claim) bool { return claim.HasImageOf(template) })
-	newest := slices.MaxFunc(copies, func(left, right *store.Claim) int {
-		return cmp.Compare(sc.store.GetReleaseTimeMs(left), sc.store.GetReleaseTimeMs(right))
-	})
+	newest := sc.findNewestClaim(copies)
 	copies = preferClaims(copies, func(claim *store.Claim) bool {
 		return claim.ServiceId == newest.ServiceId || !sc.isReleasedAfter(newest, claim)
 	})
@@ -158,9 +183,7 @@ func (sc *Scheduler) listRenamedCopies(r *store.ParsedRevision, mount *store.Vol
 		}
 		current := sc.store.LookUpService(claim.Owner.ServiceName)
 		isRecreated := current != nil && current.ID != claim.ServiceId && current.ID != r.Template.ServiceID
-		// A rename may change the program. For a host path, only the image then tells it from an unrelated service.
-		mayBeRenamed := claim.HasProgramOf(r.Template) ||
-			(isNewer && !sc.store.KeepsVolume(claim) && (!mount.IsBind || claim.HasImageOf(r.Template)))
+		mayBeRenamed := claim.HasProgramOf(r.Template) || (isNewer && sc.mayHaveChangedProgram(r.Template, mount, claim))
 		return isRecreated || !claim.IsWriter || claim.IsJob || !claim.IsCurrent() || !mayBeRenamed ||
 			!sc.store.IsIdle(claim) || !sc.followsClaim(r, mount, claim) || !sc.store.AdmitsClaim(r, claim)
 	})

@@ -27,8 +27,8 @@ func (u *volumeUse) isTakenOverByService() bool {
 	return u.isTakenOver() && ((u.own != nil && u.own.TakeoverSequence != 0) || !first.IsTakenOverByJob(u.service.ID))
 }
 
-// isTakenOverBySameProgram is isTakenOver for a service with the slot's image and command.
-func (u *volumeUse) isTakenOverBySameProgram() bool {
+// isTakenOverWithinDeploy is isTakenOver by a service that was created with the slot's.
+func (u *volumeUse) isTakenOverWithinDeploy() bool {
 	isMarked := func(c *store.Claim) bool { return c != nil && c.TakeoverSequence == store.TakeoverOfExistingService }
 	return u.isTakenOver() && (isMarked(u.own) || isMarked(u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner())))
 }
@@ -118,7 +118,7 @@ func (u *transferCheck) duplicatesService(other *store.Service, claim *store.Cla
 		// No move could end the wait of a global service, and several instances of one agent often use the same host paths.
 		return false
 	}
-	if u.isCreatedWith(other) && (!u.isTakenOverBySameProgram() || !u.mayUseCopyOf(claim)) {
+	if u.service.IsCreatedWith(other) && (!u.isTakenOverWithinDeploy() || !u.mayUseCopyOf(claim)) {
 		return false
 	}
 	return !claim.IsJob && claim.HasProgramOf(u.revision.Template) && u.mayReplace(other, claim)
@@ -172,7 +172,7 @@ func (u *transferCheck) mayMissCopy(other *store.Service, claim *store.Claim) bo
 	switch {
 	case u.mount.IsShared || u.mount.IsBind || u.own != nil || u.service.IsGlobal():
 		return false
-	case claim.IsJob || other.ID > u.service.ID || u.isCreatedWith(other) || (other.IsGlobal() && other.Slots.Len() > 1):
+	case claim.IsJob || other.ID > u.service.ID || u.service.IsCreatedWith(other) || (other.IsGlobal() && other.Slots.Len() > 1):
 		return false
 	case u.store.LocateNewestTask(u.service.GetSlot(u.number)).ID != 0 || !u.store.AdmitsClaim(u.revision, claim):
 		return false
@@ -186,10 +186,6 @@ func (u *transferCheck) mayMissCopy(other *store.Service, claim *store.Claim) bo
 // CountAdmittedWorkers returns the number of workers that satisfy the constraints of r, whatever their status.
 func (sc *Scheduler) CountAdmittedWorkers(r *store.ParsedRevision) int {
 	return sc.store.WorkerSets.FilterByConstraints(new(bitmap.Arena), sc.store.WorkerSets.All, r).Count()
-}
-
-func (u *volumeUse) isCreatedWith(other *store.Service) bool {
-	return len(other.CreationCommandID) > 0 && string(other.CreationCommandID) == string(u.service.CreationCommandID)
 }
 
 func (u *volumeUse) formatDuplicateHint() string {

@@ -125,8 +125,8 @@ func (c *Claim) HasImageOf(template *Template) bool {
 // the claim attracts all later ones.
 const TakeoverOfExistingService = math.MaxUint64
 
-// TakeoverByOtherProgram replaces TakeoverOfExistingService if no service that has used the volume has the claim's program.
-const TakeoverByOtherProgram = TakeoverOfExistingService - 1
+// TakeoverByOtherDeploy replaces TakeoverOfExistingService if no service that has used the volume was created with the claim's.
+const TakeoverByOtherDeploy = TakeoverOfExistingService - 1
 
 // TakeoverByJob is the TakeoverSequence if only a job has used the volume, and the services that have returned after it. The
 // claim's service may be removed.
@@ -378,6 +378,11 @@ func (st *Store) HasLeftVolume(serviceID uint64, number uint32, volume VolumeID,
 	}
 	mount := s.Config.Template.Data.FindMount(volume, number)
 	return mount == nil || (isWriter && !mount.IsWritable)
+}
+
+// IsCreatedWith reports whether one command has created both s and other with volumes.
+func (s *Service) IsCreatedWith(other *Service) bool {
+	return len(s.CreationCommandID) > 0 && string(s.CreationCommandID) == string(other.CreationCommandID)
 }
 
 func (s *Service) hasExcessSlots() bool { return !s.IsGlobal() && s.Slots.Len() > int(s.Replicas) }
