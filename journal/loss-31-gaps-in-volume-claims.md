@@ -1,4 +1,4 @@
-# LOSS-31: nine gaps in the volume claims gave an empty volume or two writers
+# LOSS-31: nine gaps in the volume claims gave an empty volume or two writers (partly fixed)
 
 Found by an independent tester of the volumes (a model). The tests are in `internal/state/orchestrator/volume_return_test.go`.
 
@@ -16,7 +16,11 @@ Found by an independent tester of the volumes (a model). The tests are in `inter
 
 **Cost.** A service that is created again also waits for a selection if a removed one with its program has another copy.
 
-**Readers with other data.** At first, such a backup stayed on its copy if the volume was external or it had a second local one. Now the order of creation
-does not matter: it follows the writer, or stops and waits for a move if its second volume is on the old worker. That also stops a reader whose external
-volume is in fact shared, until the mount has that scope. The reader now moves when the writer's start is confirmed, so a writer that cannot start moves
-nothing. The tests are in `volume_readers_test.go`.
+The backup moves when the writer's start is confirmed, so a writer that cannot start moves nothing. It also follows a global writer with one task, and a
+writer that a job has preceded. Those tests are in `volume_readers_test.go`.
+
+**Still open.** Such a backup stays where it is if it has a second local volume or the volume is external, because either may hold its own data.
+`TestBackupWithASecondVolumeThatPrecedesItsDatabase` is expected to fail.
+
+**Tried and undone.** Without that exception, an independent tester of the volumes (a model) saw a new writer move a reader from a filled external volume to
+an empty one, and stop a database that only read the volume. Both are worse than this bug. Making the writer wait instead has not been tried.

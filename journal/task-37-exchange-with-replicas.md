@@ -17,3 +17,5 @@ Found by an independent tester of the volumes (a model).
 **Still open.** An independent tester of the volumes (a model) showed that a mistyped image then stopped all replicas, so the fix applies only while the
 images stay the same. `TestExchangeOfVolumesWithANewImage` is expected to fail; it needs a pull before the slot may start. The same tester saw
 `stack deploy` exit with 6 before a successful exchange had finished.
+A prototype held a successor beside each blocking task until its image was pulled, and passed that test. It needs a new field in `RolloutRecord`, and is
+not merged.

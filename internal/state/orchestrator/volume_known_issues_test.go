@@ -34,3 +34,12 @@ func TestHostPathOnARemovedWorkerBlocksNoSecondDatabase(t *testing.T) {
 	s.deployAndSettle(makeRenamedSpec("db2", secondMount, bindMount))
 	knownissue.ExpectFailure(t, "TASK-42", s.checkTasks(len(s.listAssignedTasks("db2")) == 1, "a task of db2"))
 }
+
+func TestBackupWithASecondVolumeThatPrecedesItsDatabase(t *testing.T) {
+	s, db := newContainerSimulation(t, 3), makeNamedSpec("db", localMount)
+	db.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-2"}}
+	s.deployAndSettle(makeNamedSpec("backup", readOnlyMount, &api.Mount{Source: "archive", Target: "/archive"}))
+	s.deployAndSettle(db)
+	tasks := s.listAssignedTasks("backup")
+	knownissue.ExpectFailure(t, "LOSS-31", s.checkTasks(len(tasks) == 0 || tasks[0].GetWorker() == "worker-2", "backup pending or on worker-2"))
+}

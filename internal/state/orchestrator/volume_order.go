@@ -56,7 +56,7 @@ func (o *Orchestrator) postponeVolumeReleases(services []foregroundService) []fo
 }
 
 // relocateReaders restarts the readers of a named local volume on the worker of t, its first writer, once the claim of t can
-// no longer be withdrawn. Each of them has a copy that no task has written. One with a second local volume then waits for a move.
+// no longer be withdrawn. Each of them has a copy that no task has written.
 func (c *taskController) relocateReaders(t *store.Task, mount *store.VolumeMount) {
 	s := c.store.FindService(t.Template.ServiceID)
 	hasSeveralCopies := s.IsGlobal() && (s.Slots.Len() > 1 || s.Scan.Cause != nil)
@@ -72,7 +72,7 @@ func (c *taskController) relocateReaders(t *store.Task, mount *store.VolumeMount
 			continue
 		}
 		reader := c.store.FindService(claim.ServiceId)
-		if !reader.Config.Placement.Admits(w.Terms) {
+		if !reader.Config.Placement.Admits(w.Terms) || mayHaveOwnData(reader.Config.Template) {
 			continue
 		}
 		next := claim.Clone()
@@ -84,4 +84,10 @@ func (c *taskController) relocateReaders(t *store.Task, mount *store.VolumeMount
 			c.discardData(c.store.FindTask(running.ID))
 		}
 	}
+}
+
+// mayHaveOwnData reports whether the reader with template has a second volume, or an external one that an operator may have filled.
+func mayHaveOwnData(template *store.Template) bool {
+	localMounts := slices.DeleteFunc(slices.Clone(template.Data.Mounts), func(mount store.VolumeMount) bool { return mount.IsShared })
+	return len(localMounts) != 1 || template.Spec.GetContainer().GetMounts()[localMounts[0].Index].GetExternal()
 }
