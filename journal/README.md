@@ -195,7 +195,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-27-anonymous-volumes](loss-27-anonymous-volumes.md): the data in an image's `VOLUME` path is removed with its task (partly fixed).
 - [loss-28-rollback-during-volume-transfer](loss-28-rollback-during-volume-transfer.md): a rollback during a volume's transfer gives an empty volume or two writers.
 - [loss-30-rollback-during-volume-transfer](loss-30-rollback-during-volume-transfer.md): an automatic rollback during the transfer of a volume gives an empty volume or two writers.
-- [loss-31-gaps-in-volume-claims](loss-31-gaps-in-volume-claims.md): nine gaps in the volume claims gave an empty volume or two writers.
+- [loss-31-gaps-in-volume-claims](loss-31-gaps-in-volume-claims.md): nine gaps in the volume claims gave an empty volume or two writers (partly fixed).
 - [loss-32-raise-forgets-drained-global-volume](loss-32-raise-forgets-drained-global-volume.md): the raise forgets a global service's volume on a drained worker.
 - [loss-33-raise-leaves-stopped-volume-unconfirmed](loss-33-raise-leaves-stopped-volume-unconfirmed.md): a service with 0 replicas at the raise starts without its volume.
 - [loss-34-rename-abandons-image-volume](loss-34-rename-abandons-image-volume.md): a rename abandoned the volume that was generated for an image.
