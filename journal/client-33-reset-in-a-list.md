@@ -9,4 +9,8 @@ The label was deployed without a notice. Sysctls behaved alike.
 
 **Test.** `TestResetRemovesAKeyFromAList`.
 
-**Cost.** None.
+**Cost.** A file of the second case below needs `!override`.
+
+**A second case.** Another tester (a model) found the same with `extends` and with a later document of one file. The Compose library merges those, and
+ignores the tag there. Removing the key afterwards would miss the services that extend this one, so such a file is now refused, with the key's path.
+The test is `TestResetThatTheLibraryIgnoresIsAnError`.

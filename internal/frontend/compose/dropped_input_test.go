@@ -58,6 +58,19 @@ func TestResetRemovesAKeyFromAList(t *testing.T) {
 	require.True(t, actual.Services[0].EqualVT(expected.Services[0]), "%v", actual.Services[0])
 }
 
+func TestResetThatTheLibraryIgnoresIsAnError(t *testing.T) {
+	for _, template := range []string{
+		"services: {base: {image: a, environment: %s}, a: {extends: base, environment: {A: !reset null}}}",
+		"services: {a: {image: a, environment: %s}}\n---\nservices: {a: {environment: {A: !reset null}}}",
+	} {
+		_, err := loadBesideFiles(t, fmt.Sprintf(template, "[A=1, B=2]"))
+		require.ErrorContains(t, err, "services.a.environment.A: !reset", template)
+		stack, err := loadBesideFiles(t, fmt.Sprintf(template, "{A: 1, B: 2}"))
+		require.NoError(t, err, template)
+		require.Equal(t, []string{"B=2"}, stack.Services[0].Task.Env, template)
+	}
+}
+
 func TestResetOfEnvironmentOrEnvFileAgreesWithDockerCompose(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "first.env"), []byte("FIRST=1"), 0o600))

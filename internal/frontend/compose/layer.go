@@ -69,7 +69,7 @@ func (r *layerReader) readFiles(ctx context.Context, files []File, directory str
 }
 
 func (r *layerReader) readLayer(ctx context.Context, file File, directory string, environment types.Mapping, includers []string) error {
-	resetPaths, err := findResetPaths(file.Content)
+	resetPaths, err := findResetPaths(file.Content, "!reset", "!override")
 	if err != nil {
 		return err
 	}
@@ -90,6 +90,9 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 		}
 	})
 	if err != nil {
+		return err
+	}
+	if err := checkResetsApplied(layer, file.Content); err != nil {
 		return err
 	}
 	var includes []types.IncludeConfig

@@ -43,16 +43,36 @@ func deletePath(parent mapping, path []string) {
 	case len(path) == 1:
 		delete(parent, path[0])
 	case len(path) == 2 && isList:
-		parent[path[0]] = slices.DeleteFunc(entries, func(entry any) bool {
-			key, _, _ := strings.Cut(fmt.Sprint(entry), "=")
-			if path[0] == "extra_hosts" {
-				key, _, _ = strings.Cut(key, ":")
-			}
-			return key == path[1]
-		})
+		parent[path[0]] = slices.DeleteFunc(entries, func(entry any) bool { return getEntryKey(path[0], entry) == path[1] })
 	default:
 		deletePath(getMapping(parent, path[0]), path[1:])
 	}
+}
+
+func getEntryKey(listName string, entry any) string {
+	key, _, _ := strings.Cut(fmt.Sprint(entry), "=")
+	if listName == "extra_hosts" {
+		key, _, _ = strings.Cut(key, ":")
+	}
+	return key
+}
+
+// checkResetsApplied fails if a list in layer still has a key that content tags !reset. The library merges extended
+// services and the documents of one file, and applies that tag only to mappings.
+func checkResetsApplied(layer mapping, content []byte) error {
+	paths, err := findResetPaths(content, "!reset")
+	for _, path := range paths {
+		parent, rest := layer, path
+		for ; len(rest) > 2; rest = rest[1:] {
+			parent = getMapping(parent, rest[0])
+		}
+		entries, _ := parent[rest[0]].([]any)
+		if len(rest) == 2 && slices.ContainsFunc(entries, func(entry any) bool { return getEntryKey(rest[0], entry) == rest[1] }) {
+			return fmt.Errorf("%s: !reset cannot remove this key from an extended service or an earlier document: "+
+				"tag %s with !override, and list the keys to keep", strings.Join(path, "."), rest[0])
+		}
+	}
+	return err
 }
 
 // listIdentities has, for each list of a service whose entries replace one another, what identifies an entry.
@@ -107,9 +127,9 @@ func removeEmptyOverrides(earlier, later mapping) {
 	}
 }
 
-// findResetPaths returns the keys that have the tag !reset or !override in any document of a stack file.
-func findResetPaths(content []byte) ([][]string, error) {
-	finder := resetFinder{pathsByNode: map[*yaml.Node][][]string{}}
+// findResetPaths returns the keys that have one of tags in any document of a stack file.
+func findResetPaths(content []byte, tags ...string) ([][]string, error) {
+	finder := resetFinder{tags: tags, pathsByNode: map[*yaml.Node][][]string{}}
 	var paths [][]string
 	for decoder, isFirst := yaml.NewDecoder(bytes.NewReader(content)), true; ; isFirst = false {
 		var document yaml.Node
@@ -132,6 +152,7 @@ func findResetPaths(content []byte) ([][]string, error) {
 
 // resetFinder visits each node once, however many aliases name it.
 type resetFinder struct {
+	tags        []string
 	pathsByNode map[*yaml.Node][][]string
 	keyCount    int
 }
@@ -139,7 +160,7 @@ type resetFinder struct {
 // listPaths returns the paths from node to the tagged values, through aliases and merge keys.
 func (f *resetFinder) listPaths(node *yaml.Node) (paths [][]string) {
 	node = cmp.Or(node.Alias, node)
-	if node.Tag == "!reset" || node.Tag == "!override" {
+	if slices.Contains(f.tags, node.Tag) {
 		return [][]string{{}}
 	}
 	if known, isVisited := f.pathsByNode[node]; isVisited || node.Kind != yaml.MappingNode {
