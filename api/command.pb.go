@@ -406,9 +406,11 @@ type ServiceRevision struct {
 	Id       uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Revision uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The replica count, in Result.service_revisions only.
-	Replicas      uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replicas uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// ServiceInfo.interrupted_replicas, in Result.service_revisions only.
+	InterruptedReplicas uint32 `protobuf:"varint,5,opt,name=interrupted_replicas,json=interruptedReplicas,proto3" json:"interrupted_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServiceRevision) Reset() {
@@ -465,6 +467,13 @@ func (x *ServiceRevision) GetRevision() uint64 {
 func (x *ServiceRevision) GetReplicas() uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return 0
+}
+
+func (x *ServiceRevision) GetInterruptedReplicas() uint32 {
+	if x != nil {
+		return x.InterruptedReplicas
 	}
 	return 0
 }
@@ -3311,12 +3320,13 @@ const file_api_command_proto_rawDesc = "" +
 	"\asecrets\x18\x02 \x03(\v2\x18.quorate.v1.ObjectDigestR\asecrets\x126\n" +
 	"\toperators\x18\x03 \x03(\v2\x18.quorate.v1.ObjectDigestR\toperators\x122\n" +
 	"\aworkers\x18\x04 \x03(\v2\x18.quorate.v1.ObjectDigestR\aworkers\x12\x16\n" +
-	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"m\n" +
+	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"\xa0\x01\n" +
 	"\x0fServiceRevision\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1a\n" +
-	"\breplicas\x18\x04 \x01(\rR\breplicas\":\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\x121\n" +
+	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x84\x13\n" +

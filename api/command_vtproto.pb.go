@@ -146,6 +146,7 @@ func (m *ServiceRevision) CloneVT() *ServiceRevision {
 	r.Id = m.Id
 	r.Revision = m.Revision
 	r.Replicas = m.Replicas
+	r.InterruptedReplicas = m.InterruptedReplicas
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1563,6 +1564,9 @@ func (this *ServiceRevision) EqualVT(that *ServiceRevision) bool {
 		return false
 	}
 	if this.Replicas != that.Replicas {
+		return false
+	}
+	if this.InterruptedReplicas != that.InterruptedReplicas {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3963,6 +3967,11 @@ func (m *ServiceRevision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InterruptedReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InterruptedReplicas))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Replicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
@@ -6923,6 +6932,9 @@ func (m *ServiceRevision) SizeVT() (n int) {
 	if m.Replicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
 	}
+	if m.InterruptedReplicas != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InterruptedReplicas))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8924,6 +8936,25 @@ func (m *ServiceRevision) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Replicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InterruptedReplicas", wireType)
+			}
+			m.InterruptedReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InterruptedReplicas |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1434,9 +1434,11 @@ type ServiceInfo struct {
 	// Assigned or stopping, on a worker that is down.
 	LostTasks uint32 `protobuf:"varint,34,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
 	// No two services of a cluster ever share an ID. From feature level 3.
-	Id            uint64 `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id uint64 `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
+	// How often a replica has lost its worker before its task completed. Only a global service has it, from feature level 4.
+	InterruptedReplicas *uint32 `protobuf:"varint,70,opt,name=interrupted_replicas,json=interruptedReplicas,proto3,oneof" json:"interrupted_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServiceInfo) Reset() {
@@ -1619,6 +1621,13 @@ func (x *ServiceInfo) GetLostTasks() uint32 {
 func (x *ServiceInfo) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetInterruptedReplicas() uint32 {
+	if x != nil && x.InterruptedReplicas != nil {
+		return *x.InterruptedReplicas
 	}
 	return 0
 }
@@ -3151,7 +3160,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xc8\x06\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\x99\a\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3176,7 +3185,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x0estarting_tasks\x18! \x01(\rR\rstartingTasks\x12\x1d\n" +
 	"\n" +
 	"lost_tasks\x18\" \x01(\rR\tlostTasks\x12\x0e\n" +
-	"\x02id\x18< \x01(\x04R\x02id\"\xae\x01\n" +
+	"\x02id\x18< \x01(\x04R\x02id\x126\n" +
+	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01B\x17\n" +
+	"\x15_interrupted_replicas\"\xae\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +
@@ -3516,6 +3527,7 @@ func file_api_query_proto_init() {
 	file_api_command_proto_init()
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
+	file_api_query_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_query_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -319,6 +319,10 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 		}
 		r.Revisions = tmpContainer
 	}
+	if rhs := m.InterruptedReplicas; rhs != nil {
+		tmpVal := *rhs
+		r.InterruptedReplicas = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1337,6 +1341,9 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 		return false
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if p, q := this.InterruptedReplicas, that.InterruptedReplicas; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2870,6 +2877,13 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InterruptedReplicas != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InterruptedReplicas))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
@@ -4691,6 +4705,9 @@ func (m *ServiceInfo) SizeVT() (n int) {
 	}
 	if m.Id != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
+	if m.InterruptedReplicas != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InterruptedReplicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8157,6 +8174,26 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InterruptedReplicas", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InterruptedReplicas = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,4 +1,4 @@
-# CLIENT-32: a global job's wait misses a drain (open)
+# CLIENT-32: a global job's wait misses a drain
 
 Found by an independent tester of recent fixes (a model), in 4 of 40 waits.
 
@@ -6,9 +6,11 @@ Found by an independent tester of recent fixes (a model), in 4 of 40 waits.
 
 **Effect.** The exit code can be 0, although the drained worker's task did not complete.
 
-**Cause,** by reading. The wait detects only a fall of `DesiredTasks` between two statuses.
+**Cause.** The wait detected only a fall of `DesiredTasks` between two statuses. It also missed a drain before its first status.
 
-**Not fixed yet.** No fix was attempted.
+**Fix.** From feature level 4, a global service counts the replicas that lose their worker before their task completes. A deploy's result has that count,
+and the wait fails once the service shows another. Below level 4, the wait still compares `DesiredTasks`.
 
-**Test.** `TestKnownIssues`, with `-extended`, expects `operations/global-job-wait-misses-exchange.py` in `internal/e2e/knownissues/testdata` to fail.
-It is a race, which did not show in 32 waits on an idle machine.
+**Test.** `TestGlobalJobCountsTheReplicasThatLoseTheirWorkerBeforeCompletion`, `TestGlobalJobFailsIfAnotherWorkerHasReplacedAnInterruptedOne`.
+
+**Cost.** One more field in a service's record, in its status and in a result.

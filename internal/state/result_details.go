@@ -23,7 +23,8 @@ func (s *State) addResultDetails(result *api.Result, operations []*api.Operation
 	for _, name := range slices.Compact(names) {
 		// A later operation may have removed the service.
 		if revision := s.getServiceRevision(name); revision.Id != 0 {
-			revision.Replicas = s.Fleet().GetReplicaCount(name)
+			service := s.getStore().LookUpService(name)
+			revision.Replicas, revision.InterruptedReplicas = service.Replicas, service.InterruptedReplicas
 			result.ServiceRevisions = append(result.ServiceRevisions, revision)
 		}
 	}

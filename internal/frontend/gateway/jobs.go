@@ -68,7 +68,7 @@ func (g *gateway) followJob(ctx context.Context, name string, result *api.Result
 		job := latest.Result.Services[0]
 		if first == nil {
 			first, _ = jobs.FindAppliedRevision(result, job)
-			tracker.SetRequestedCount(first.DesiredTasks)
+			tracker.SetAppliedRevision(first)
 		}
 		switch job.RolloutState {
 		case api.RolloutState_ROLLOUT_STATE_PAUSED, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK,

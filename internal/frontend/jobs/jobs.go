@@ -39,16 +39,24 @@ type Tracker struct {
 	failingSince time.Time
 	// previous is the last status, or nil.
 	previous *api.ServiceInfo
+	// initialInterruptions is the InterruptedReplicas of the command, or else of the first status that has them.
+	initialInterruptions *uint32
 }
 
 // SetRequestedCount records the replica count that the command has left, which may have changed before the first status.
 func (t *Tracker) SetRequestedCount(count uint32) { t.requestedCount = count }
+
+// SetAppliedRevision records the result of FindAppliedRevision, with which later statuses are compared.
+func (t *Tracker) SetAppliedRevision(applied *api.ServiceInfo) {
+	t.requestedCount, t.initialInterruptions = applied.DesiredTasks, applied.InterruptedReplicas
+}
 
 // UpdateState takes the job's newest status. The error is set with StateFailed, and has the task's exit code and cause.
 func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error) {
 	previous := t.previous
 	t.previous = job
 	t.requestedCount = cmp.Or(t.requestedCount, job.DesiredTasks)
+	t.initialInterruptions = cmp.Or(t.initialInterruptions, job.InterruptedReplicas)
 	if job.CompletedTasks != t.completedCount {
 		t.completedCount, t.failingSince = job.CompletedTasks, time.Time{}
 	}
@@ -70,7 +78,7 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 	case !job.Spec.GetGlobal() && job.DesiredTasks < t.requestedCount:
 		return StateFailed, fmt.Errorf("another command has scaled job %s from %d to %d replicas before it completed",
 			name, t.requestedCount, job.DesiredTasks)
-	case job.Spec.GetGlobal() && hasLostUnfinishedReplica(previous, job):
+	case job.Spec.GetGlobal() && t.hasLostUnfinishedReplica(previous, job):
 		return StateFailed, fmt.Errorf("a worker of job %s was drained, evicted, removed or excluded before its task completed", name)
 	case !isRolling && !lacksWorker && job.CompletedTasks >= job.DesiredTasks:
 		return StateComplete, nil
@@ -87,7 +95,11 @@ func hasActiveRollout(job *api.ServiceInfo) bool {
 }
 
 // hasLostUnfinishedReplica compares two statuses of a global job, of which previous may be nil.
-func hasLostUnfinishedReplica(previous, job *api.ServiceInfo) bool {
+func (t *Tracker) hasLostUnfinishedReplica(previous, job *api.ServiceInfo) bool {
+	if job.InterruptedReplicas != nil {
+		return *job.InterruptedReplicas != *t.initialInterruptions
+	}
+	// Below feature level 4, only a fall of the replica count shows it.
 	if job.DesiredTasks >= previous.GetDesiredTasks() {
 		return false
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// FindAppliedRevision returns the ID, the revision, the replica count and the spec that the command with result has given the service
+// FindAppliedRevision returns the ID, the revision, the counts of replicas and the spec that the command with result has given the service
 // observed, which later commands may have changed. The spec is nil if the service no longer keeps it. If result does not
 // name the service, as below feature level 4, it returns observed and false.
 func FindAppliedRevision(result *api.Result, observed *api.ServiceInfo) (applied *api.ServiceInfo, found bool) {
@@ -17,6 +17,7 @@ func FindAppliedRevision(result *api.Result, observed *api.ServiceInfo) (applied
 		return observed, false
 	}
 	applied = &api.ServiceInfo{Id: revisions[index].Id, Revision: revisions[index].Revision, DesiredTasks: revisions[index].Replicas}
+	applied.InterruptedReplicas = new(revisions[index].InterruptedReplicas)
 	if applied.Revision == observed.Revision {
 		applied.Spec = observed.Spec
 	}

@@ -63,3 +63,15 @@ func TestGlobalJobFailsIfAnUnfinishedReplicaLosesItsWorker(t *testing.T) {
 		require.Equal(t, test.expected, state, name)
 	}
 }
+
+func TestGlobalJobFailsIfAnotherWorkerHasReplacedAnInterruptedOne(t *testing.T) {
+	result := &api.Result{ServiceRevisions: []*api.ServiceRevision{{Name: "migrate", InterruptedReplicas: 3}}}
+	for count, expectedState := range map[uint32]State{3: StateComplete, 4: StateFailed} {
+		observed := &api.ServiceInfo{Spec: &api.ServiceSpec{Name: "migrate", Global: true}, DesiredTasks: 2, CompletedTasks: 2, InterruptedReplicas: &count}
+		applied, _ := FindAppliedRevision(result, observed)
+		var tracker Tracker
+		tracker.SetAppliedRevision(applied)
+		state, _ := tracker.UpdateState(time.Time{}, observed)
+		require.Equal(t, expectedState, state)
+	}
+}

@@ -76,9 +76,25 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 		if sl.IsEvicted() && !w.Evicted {
 			next.Restart = beginReturnPeriod(sl.Restart, c.store.ClockMs)
 		}
+		if w.Evicted {
+			c.recordInterruption(s, w)
+		}
 		c.store.WriteSlot(s, w.Index+1, next.Settle())
 	default:
+		c.recordInterruption(s, w)
 		c.tasks.removeSlot(s, w.Index+1, cause, reasonOfWorker)
+	}
+}
+
+// recordInterruption precedes the removal or the eviction of the slot of s on w. It counts no slot that has completed, or that an
+// update of the constraints removes.
+func (c *replicaController) recordInterruption(s *store.Service, w *store.Worker) {
+	sl := s.GetSlot(w.Index + 1)
+	if c.store.IsBelowLevel4() || sl == nil || sl.IsEvicted() || sl.Phase == store.PhaseFinished && !sl.Restart.Failed {
+		return
+	}
+	if s.Config.Placement.Admits(w.Terms) || w.Relabeled && !s.GetSlotRevision(sl).Placement.Admits(w.Terms) {
+		s.InterruptedReplicas++
 	}
 }
 
@@ -125,6 +141,10 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 		next.Revision = r.Number
 		c.tasks.startTask(s, number, next, w.Index)
 	case c.scheduler.ReleasesGlobalSlots(w) && !c.store.IsLevel1(), !s.Config.Placement.Admits(w.Terms) && !c.store.IsBelowLevel4():
+		// After the reconciliation of w, only a slot that had finished is left, and its next run has not begun.
+		if w.ReconcileCause != nil {
+			c.recordInterruption(s, w)
+		}
 		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
 	default:
 		next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)

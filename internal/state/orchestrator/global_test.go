@@ -68,3 +68,39 @@ func TestGlobalServiceFollowsAChangeOfItsRuntime(t *testing.T) {
 	s.addWorkers(0, 2, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
 	s.requireChanges(s.deployService(service).TaskChanges, 2, 0, byCommand)
 }
+
+func TestGlobalJobCountsTheReplicasThatLoseTheirWorkerBeforeCompletion(t *testing.T) {
+	removeWorker := func(s *simulation) {
+		s.runBlock(func(o *Orchestrator) {
+			_, err := o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: "worker-0", Force: true})
+			s.requireNoError(err)
+		})
+	}
+	evictWorker := func(s *simulation) {
+		s.setWorkersDown(true, 0)
+		s.passEvictionDelay()
+	}
+	for name, interrupt := range map[string]func(*simulation){
+		"drain":                func(s *simulation) { s.setAvailability("worker-0", drain) },
+		"exclusion":            func(s *simulation) { s.setDiskLabel("none") },
+		"removal":              removeWorker,
+		"eviction":             evictWorker,
+		"eviction and removal": func(s *simulation) { evictWorker(s); removeWorker(s) },
+	} {
+		for hasCompleted, expectedCount := range map[bool]uint32{false: 1, true: 0} {
+			s, job, taskID := newGlobalJobSimulation(t)
+			if hasCompleted {
+				s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true})
+			}
+			interrupt(s)
+			s.require(s.getService("web").GetInterruptedReplicas() == expectedCount, "after the %s, the service is %v", name, s.getService("web"))
+
+			// The next run skips that worker, and its constraints remove another replica.
+			job.Placement.Constraints = append(job.Placement.Constraints, "node.hostname!=worker-1")
+			s.deployImage(job, "v2")
+			s.runUntilRolloutState(stateCompleted, 0)
+			service := s.getService("web")
+			s.require(service.DesiredTasks == 1 && service.GetInterruptedReplicas() == expectedCount, "after the %s and an update, the service is %v", name, service)
+		}
+	}
+}

@@ -134,7 +134,9 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	}
 	for serviceIndex := range o.store.GlobalServices.All() {
 		if o.store.Services.Get(serviceIndex).GetSlot(w.Index+1) != nil {
-			o.tasks.removeSlotAndSchedule(o.store.EditService(serviceIndex), w.Index+1, cause)
+			s := o.store.EditService(serviceIndex)
+			o.replicas.recordInterruption(s, w)
+			o.tasks.removeSlotAndSchedule(s, w.Index+1, cause)
 		}
 	}
 	o.store.DropReservationsOf(w)

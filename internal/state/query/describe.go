@@ -23,6 +23,8 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 	}
 	if !s.IsGlobal() {
 		info.Spec.Replicas = new(s.Replicas)
+	} else if !q.store.IsBelowLevel4() {
+		info.InterruptedReplicas = new(s.InterruptedReplicas)
 	}
 	return info
 }

@@ -1301,8 +1301,10 @@ type ServiceRecord struct {
 	CreationCommandId []byte `protobuf:"bytes,18,opt,name=creation_command_id,json=creationCommandId,proto3" json:"creation_command_id,omitempty"`
 	// A service with the same program and shared volume that had 0 replicas at the creation of this one. From feature level 4.
 	PredecessorServiceId uint64 `protobuf:"varint,19,opt,name=predecessor_service_id,json=predecessorServiceId,proto3" json:"predecessor_service_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// ServiceInfo.interrupted_replicas. From feature level 4.
+	InterruptedReplicas uint32 `protobuf:"varint,20,opt,name=interrupted_replicas,json=interruptedReplicas,proto3" json:"interrupted_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -1464,6 +1466,13 @@ func (x *ServiceRecord) GetCreationCommandId() []byte {
 func (x *ServiceRecord) GetPredecessorServiceId() uint64 {
 	if x != nil {
 		return x.PredecessorServiceId
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetInterruptedReplicas() uint32 {
+	if x != nil {
+		return x.InterruptedReplicas
 	}
 	return 0
 }
@@ -1987,7 +1996,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x92\x06\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xc5\x06\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2008,7 +2017,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x16failure_event_severity\x18\x10 \x01(\rR\x14failureEventSeverity\x12@\n" +
 	"\x1dfailure_event_expiry_clock_ms\x18\x11 \x01(\x03R\x19failureEventExpiryClockMs\x12.\n" +
 	"\x13creation_command_id\x18\x12 \x01(\fR\x11creationCommandId\x124\n" +
-	"\x16predecessor_service_id\x18\x13 \x01(\x04R\x14predecessorServiceIdB\x14\n" +
+	"\x16predecessor_service_id\x18\x13 \x01(\x04R\x14predecessorServiceId\x121\n" +
+	"\x14interrupted_replicas\x18\x14 \x01(\rR\x13interruptedReplicasB\x14\n" +
 	"\x12_fallback_replicas\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +

@@ -338,6 +338,7 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 	r.FailureEventSeverity = m.FailureEventSeverity
 	r.FailureEventExpiryClockMs = m.FailureEventExpiryClockMs
 	r.PredecessorServiceId = m.PredecessorServiceId
+	r.InterruptedReplicas = m.InterruptedReplicas
 	if rhs := m.Resizes; rhs != nil {
 		tmpContainer := make([]*ResizeRecord, len(rhs))
 		for k, v := range rhs {
@@ -1037,6 +1038,9 @@ func (this *ServiceRecord) EqualVT(that *ServiceRecord) bool {
 		return false
 	}
 	if this.PredecessorServiceId != that.PredecessorServiceId {
+		return false
+	}
+	if this.InterruptedReplicas != that.InterruptedReplicas {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2391,6 +2395,13 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InterruptedReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InterruptedReplicas))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PredecessorServiceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorServiceId))
 		i--
@@ -3411,6 +3422,9 @@ func (m *ServiceRecord) SizeVT() (n int) {
 	}
 	if m.PredecessorServiceId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PredecessorServiceId))
+	}
+	if m.InterruptedReplicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InterruptedReplicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6995,6 +7009,25 @@ func (m *ServiceRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PredecessorServiceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InterruptedReplicas", wireType)
+			}
+			m.InterruptedReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InterruptedReplicas |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

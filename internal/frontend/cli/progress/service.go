@@ -89,7 +89,7 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 				earlierFailure = service.LastFailure
 			} else if conn.Applied != nil {
 				first, isOwnRevision = jobs.FindAppliedRevision(conn.Applied.Result, service)
-				job.SetRequestedCount(first.DesiredTasks)
+				job.SetAppliedRevision(first)
 			}
 		}
 		// A deploy that changes no task leaves an earlier rollback to finish.
