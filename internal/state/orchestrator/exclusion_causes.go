@@ -2,54 +2,41 @@ package orchestrator
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// exclusionKey identifies a service whose constraints no longer admit a worker on which it has a task.
-type exclusionKey struct {
-	workerIndex uint32
-	serviceID   uint64
+func searchExclusion(entries []*statepb.Exclusion, serviceID uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(entries, serviceID, func(entry *statepb.Exclusion, id uint64) int { return cmp.Compare(entry.GetServiceId(), id) })
 }
 
-// exclusion names the command of the current block that has changed the worker's labels to that effect. cause is nil for a
-// command that has admitted the worker again.
-type exclusion struct {
-	exclusionKey
-	cause *api.Cause
-}
-
-// recordExclusions notes for which tasks of w a command, which gives w the spec next, changes whether their constraints hold.
-func (q *workQueue) recordExclusions(w *store.Worker, next *api.WorkerSpec, cause *api.Cause) {
+// updateExclusions returns w.Exclusions after the command with cause, which gives w the spec next.
+func updateExclusions(st *store.Store, w *store.Worker, next *api.WorkerSpec, cause *api.Cause) *statepb.ExclusionList {
 	if next == w.Spec || len(w.Tasks) == 0 {
-		return
+		return w.Exclusions
 	}
-	terms := spec.ListWorkerTerms(next)
+	terms, entries := spec.ListWorkerTerms(next), slices.Clone(w.Exclusions.GetEntries())
 	for _, t := range w.Tasks {
-		key, placement := exclusionKey{w.Index, t.Template.ServiceID}, &q.store.FindService(t.Template.ServiceID).Config.Placement
+		placement := &st.FindService(t.Template.ServiceID).Config.Placement
+		index, found := searchExclusion(entries, t.Template.ServiceID)
 		switch isAdmitted := placement.Admits(terms); {
-		case isAdmitted == placement.Admits(w.Terms):
-		case isAdmitted:
-			q.exclusions = append(q.exclusions, exclusion{key, nil})
-		default:
-			q.exclusions = append(q.exclusions, exclusion{key, cause})
+		case isAdmitted && found:
+			entries = slices.Delete(entries, index, index+1)
+		case !isAdmitted && !found && placement.Admits(w.Terms):
+			entries = slices.Insert(entries, index, &statepb.Exclusion{ServiceId: t.Template.ServiceID, Cause: cause})
 		}
 	}
+	return &statepb.ExclusionList{Entries: entries}
 }
 
-// indexExclusions follows the last command of a block.
-func (q *workQueue) indexExclusions() {
-	if len(q.exclusions) > 0 {
-		q.exclusionCauses = map[exclusionKey]*api.Cause{}
+// getExclusionCause returns the command in w.Exclusions that has excluded s from w, or else workerCause.
+func getExclusionCause(w *store.Worker, s *store.Service, workerCause *api.Cause) *api.Cause {
+	if index, found := searchExclusion(w.Exclusions.GetEntries(), s.ID); found {
+		return w.Exclusions.Entries[index].GetCause()
 	}
-	for _, recorded := range q.exclusions {
-		q.exclusionCauses[recorded.exclusionKey] = recorded.cause
-	}
-}
-
-// getExclusionCause returns the command of this block that has excluded s from w, or else workerCause.
-func (q *workQueue) getExclusionCause(w *store.Worker, s *store.Service, workerCause *api.Cause) *api.Cause {
-	return cmp.Or(q.exclusionCauses[exclusionKey{w.Index, s.ID}], workerCause)
+	return workerCause
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // checkExclusionCauses executes, in one block, a command for each of three services that excludes it from two workers. It fails
@@ -53,5 +52,6 @@ func TestHistoryNamesTheLabelCommandThatExcludedEachService(t *testing.T) {
 }
 
 func TestHistoryNamesEachLabelCommandAfterADeferredReconciliation(t *testing.T) {
-	knownissue.ExpectFailure(t, "TASK-26", checkExclusionCauses(t, false, &tinyBudget))
+	require.NoError(t, checkExclusionCauses(t, false, &tinyBudget))
+	require.NoError(t, checkExclusionCauses(t, true, &tinyBudget))
 }

@@ -104,7 +104,7 @@ func (c *replicaController) reconcileGlobalSlots(w *store.Worker, cause *api.Cau
 		c.store.Block.Cost += slotReadCost
 		if c.needsSlotChange(c.store.Services.Get(index), c.store.Workers.Get(w.Index)) {
 			s := c.store.EditService(index)
-			c.toggleOrDeferGlobalSlot(s, w, c.work.getExclusionCause(w, s, cause))
+			c.toggleOrDeferGlobalSlot(s, w, getExclusionCause(w, s, cause))
 			c.store.Queues.Enqueue(s)
 		}
 	}

@@ -31,20 +31,19 @@ func (c *workerController) recordCommandCause(w *store.Worker, next *store.Worke
 			return !t.IsStopping() && !c.store.FindService(t.Template.ServiceID).Config.Placement.Admits(w.Terms)
 		})
 		if keepsCause && !w.Evicted {
-			c.work.recordExclusions(w, next.Spec, cause)
+			next.Exclusions = updateExclusions(c.store, w, next.Spec, cause)
 		}
 		if next.IsDraining() && !w.IsDraining() {
 			next.DrainCause = store.DeferCause(cause)
 		}
 	}
 	if !keepsCause {
-		next.ReconcileCause = cause
+		next.ReconcileCause, next.Exclusions = cause, nil
 	}
 }
 
 // reconcileChangedWorkers reconciles the workers that this block's commands changed, and then those of earlier blocks.
 func (c *workerController) reconcileChangedWorkers() {
-	c.work.indexExclusions()
 	c.work.limit = c.store.Block.Cost + c.work.budget.workers + c.work.commandCount*c.work.budget.workersPerCommand
 	for _, index := range c.work.foregroundWorkers {
 		if c.work.hasBudget() && c.store.WorkerSets.Unreconciled.Has(index) {
@@ -74,7 +73,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 			c.tasks.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
 		case t.Template.Global:
 		case w.Relabeled && !s.Config.Placement.Admits(w.Terms):
-			c.reconcileExcludedTask(w, t, c.work.getExclusionCause(w, s, cause))
+			c.reconcileExcludedTask(w, t, getExclusionCause(w, s, cause))
 		default:
 			c.reconcileTask(w, t, cause)
 		}
@@ -87,7 +86,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 		c.store.Block.HasAffinityChange = true
 	}
 	next := w.WorkerStatus
-	next.ReconcileCause, next.Relabeled = nil, false
+	next.ReconcileCause, next.Exclusions, next.Relabeled = nil, nil, false
 	if !w.IsDraining() {
 		next.DrainCause = nil
 	} else if w.DrainCause == nil && !c.store.IsLevel1() {

@@ -29,10 +29,6 @@ type workQueue struct {
 	volumeUsers map[store.VolumeID][]uint32
 	// hasExpensiveVolumeCheck is set once the block has checked a slot with more than maxCheapVolumeReads.
 	hasExpensiveVolumeCheck bool
-
-	// exclusions is only appended to, so a discarded fork leaves no entry. exclusionCauses is its index.
-	exclusions      []exclusion
-	exclusionCauses map[exclusionKey]*api.Cause
 }
 
 func (q *workQueue) hasBudget() bool { return q.store.Block.Cost < q.limit }

@@ -39,7 +39,7 @@ func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 		Index: w.Index, Spec: w.Spec, Availability: w.Availability, Down: w.Down, Evicted: w.Evicted, DrainCause: w.DrainCause,
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
-		Tunnel: w.Tunnel, Problem: w.Problem,
+		Tunnel: w.Tunnel, Problem: w.Problem, Exclusions: w.Exclusions,
 		DownAtMs: w.DownAtMs,
 	}
 }
@@ -50,7 +50,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 		Spec: record.GetSpec(), Availability: record.GetAvailability(), Down: record.GetDown(), Evicted: record.GetEvicted(), DrainCause: record.GetDrainCause(),
 		ReconcileCause: record.GetReviewCause(), Relabeled: record.GetRelabeled(), EvictionClockMs: record.GetEvictionClockMs(),
 		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
-		Tunnel: record.GetTunnel(), Problem: record.GetProblem(),
+		Tunnel: record.GetTunnel(), Problem: record.GetProblem(), Exclusions: record.GetExclusions(),
 		DownAtMs: record.GetDownAtMs(),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // Worker is a worker with its tasks.
@@ -44,6 +45,8 @@ type WorkerStatus struct {
 	Spec *api.WorkerSpec
 	// ReconcileCause is set while the tasks have not been checked against the other fields.
 	ReconcileCause *api.Cause
+	// Exclusions is statepb.WorkerRecord.Exclusions. It is immutable, and may be nil.
+	Exclusions *statepb.ExclusionList
 	// DrainCause is set while a reconciled worker is draining.
 	DrainCause   *api.Cause
 	Availability api.Availability

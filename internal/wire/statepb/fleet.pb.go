@@ -248,8 +248,10 @@ type WorkerRecord struct {
 	// The cluster time at which the worker was marked down. From feature level 3.
 	DownAtMs int64 `protobuf:"varint,50,opt,name=down_at_ms,json=downAtMs,proto3" json:"down_at_ms,omitempty"`
 	// From feature level 3.
-	Tunnel        *api.WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
-	Problem       *api.WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
+	Tunnel  *api.WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	Problem *api.WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Set only together with review_cause. From feature level 4.
+	Exclusions    *ExclusionList `protobuf:"bytes,75,opt,name=exclusions,proto3" json:"exclusions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,6 +405,112 @@ func (x *WorkerRecord) GetProblem() *api.WorkerProblem {
 	return nil
 }
 
+func (x *WorkerRecord) GetExclusions() *ExclusionList {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
+}
+
+// ExclusionList names the commands after that of WorkerRecord.review_cause whose labels have excluded a service from the worker.
+type ExclusionList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by service_id.
+	Entries       []*Exclusion `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExclusionList) Reset() {
+	*x = ExclusionList{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExclusionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExclusionList) ProtoMessage() {}
+
+func (x *ExclusionList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExclusionList.ProtoReflect.Descriptor instead.
+func (*ExclusionList) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExclusionList) GetEntries() []*Exclusion {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Exclusion is the cause for which the constraints of a service no longer admit a worker on which it has a task.
+type Exclusion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId     uint64                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	Cause         *api.Cause             `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exclusion) Reset() {
+	*x = Exclusion{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exclusion) ProtoMessage() {}
+
+func (x *Exclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
+func (*Exclusion) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Exclusion) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *Exclusion) GetCause() *api.Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
 // TemplateRecord is a task spec of one service.
 type TemplateRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +524,7 @@ type TemplateRecord struct {
 
 func (x *TemplateRecord) Reset() {
 	*x = TemplateRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +536,7 @@ func (x *TemplateRecord) String() string {
 func (*TemplateRecord) ProtoMessage() {}
 
 func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +549,7 @@ func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TemplateRecord.ProtoReflect.Descriptor instead.
 func (*TemplateRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TemplateRecord) GetServiceName() string {
@@ -502,7 +610,7 @@ type TaskRecord struct {
 
 func (x *TaskRecord) Reset() {
 	*x = TaskRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +622,7 @@ func (x *TaskRecord) String() string {
 func (*TaskRecord) ProtoMessage() {}
 
 func (x *TaskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +635,7 @@ func (x *TaskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskRecord.ProtoReflect.Descriptor instead.
 func (*TaskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TaskRecord) GetId() uint64 {
@@ -708,7 +816,7 @@ type SlotRecord struct {
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +828,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +841,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SlotRecord) GetServiceId() uint64 {
@@ -862,7 +970,7 @@ type ReservationRecord struct {
 
 func (x *ReservationRecord) Reset() {
 	*x = ReservationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +982,7 @@ func (x *ReservationRecord) String() string {
 func (*ReservationRecord) ProtoMessage() {}
 
 func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +995,7 @@ func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRecord.ProtoReflect.Descriptor instead.
 func (*ReservationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReservationRecord) GetWorkerIndex() uint32 {
@@ -960,7 +1068,7 @@ type VolumeClaimRecord struct {
 
 func (x *VolumeClaimRecord) Reset() {
 	*x = VolumeClaimRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1080,7 @@ func (x *VolumeClaimRecord) String() string {
 func (*VolumeClaimRecord) ProtoMessage() {}
 
 func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1093,7 @@ func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeClaimRecord.ProtoReflect.Descriptor instead.
 func (*VolumeClaimRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VolumeClaimRecord) GetKey() []byte {
@@ -1122,7 +1230,7 @@ type VolumeLocationRecord struct {
 
 func (x *VolumeLocationRecord) Reset() {
 	*x = VolumeLocationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1242,7 @@ func (x *VolumeLocationRecord) String() string {
 func (*VolumeLocationRecord) ProtoMessage() {}
 
 func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1255,7 @@ func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLocationRecord.ProtoReflect.Descriptor instead.
 func (*VolumeLocationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeLocationRecord) GetKey() []byte {
@@ -1196,7 +1304,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1316,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1329,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestartRecord) GetDueClockMs() int64 {
@@ -1309,7 +1417,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1429,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1442,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ServiceRecord) GetId() uint64 {
@@ -1488,7 +1596,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1608,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1621,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -1556,7 +1664,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1676,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1689,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -1696,7 +1804,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1816,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1829,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -1779,7 +1887,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1899,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1912,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -1875,7 +1983,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x12,\n" +
 	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\x12,\n" +
 	"\x12waiter_scan_cursor\x18G \x01(\x04R\x10waiterScanCursor\x127\n" +
-	"\x18is_waiter_scan_requested\x18H \x01(\bR\x15isWaiterScanRequested\"\xb7\x05\n" +
+	"\x18is_waiter_scan_requested\x18H \x01(\bR\x15isWaiterScanRequested\"\xf2\x05\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -1897,7 +2005,16 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"down_at_ms\x182 \x01(\x03R\bdownAtMs\x120\n" +
 	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
-	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"_\n" +
+	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x129\n" +
+	"\n" +
+	"exclusions\x18K \x01(\v2\x19.quorate.v1.ExclusionListR\n" +
+	"exclusions\"@\n" +
+	"\rExclusionList\x12/\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.quorate.v1.ExclusionR\aentries\"S\n" +
+	"\tExclusion\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\x04R\tserviceId\x12'\n" +
+	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"_\n" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
@@ -2066,61 +2183,66 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),          // 0: quorate.v1.FleetRecord
 	(*WorkerRecord)(nil),         // 1: quorate.v1.WorkerRecord
-	(*TemplateRecord)(nil),       // 2: quorate.v1.TemplateRecord
-	(*TaskRecord)(nil),           // 3: quorate.v1.TaskRecord
-	(*SlotRecord)(nil),           // 4: quorate.v1.SlotRecord
-	(*ReservationRecord)(nil),    // 5: quorate.v1.ReservationRecord
-	(*VolumeClaimRecord)(nil),    // 6: quorate.v1.VolumeClaimRecord
-	(*VolumeLocationRecord)(nil), // 7: quorate.v1.VolumeLocationRecord
-	(*RestartRecord)(nil),        // 8: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),        // 9: quorate.v1.ServiceRecord
-	(*ResizeRecord)(nil),         // 10: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),        // 11: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),           // 12: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil), // 13: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),  // 14: quorate.v1.NetworkSettings
-	(*api.WorkerSpec)(nil),       // 15: quorate.v1.WorkerSpec
-	(api.Availability)(0),        // 16: quorate.v1.Availability
-	(*api.Cause)(nil),            // 17: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),     // 18: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),    // 19: quorate.v1.WorkerProblem
-	(api.RolloutState)(0),        // 20: quorate.v1.RolloutState
-	(*api.Revision)(nil),         // 21: quorate.v1.Revision
-	(*api.TaskInfo)(nil),         // 22: quorate.v1.TaskInfo
+	(*ExclusionList)(nil),        // 2: quorate.v1.ExclusionList
+	(*Exclusion)(nil),            // 3: quorate.v1.Exclusion
+	(*TemplateRecord)(nil),       // 4: quorate.v1.TemplateRecord
+	(*TaskRecord)(nil),           // 5: quorate.v1.TaskRecord
+	(*SlotRecord)(nil),           // 6: quorate.v1.SlotRecord
+	(*ReservationRecord)(nil),    // 7: quorate.v1.ReservationRecord
+	(*VolumeClaimRecord)(nil),    // 8: quorate.v1.VolumeClaimRecord
+	(*VolumeLocationRecord)(nil), // 9: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),        // 10: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),        // 11: quorate.v1.ServiceRecord
+	(*ResizeRecord)(nil),         // 12: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),        // 13: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),           // 14: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil), // 15: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),  // 16: quorate.v1.NetworkSettings
+	(*api.WorkerSpec)(nil),       // 17: quorate.v1.WorkerSpec
+	(api.Availability)(0),        // 18: quorate.v1.Availability
+	(*api.Cause)(nil),            // 19: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),     // 20: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),    // 21: quorate.v1.WorkerProblem
+	(api.RolloutState)(0),        // 22: quorate.v1.RolloutState
+	(*api.Revision)(nil),         // 23: quorate.v1.Revision
+	(*api.TaskInfo)(nil),         // 24: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	14, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	15, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	16, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	17, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	17, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	18, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	19, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
-	2,  // 7: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	17, // 8: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	17, // 9: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	8,  // 10: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	5,  // 11: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	10, // 12: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	11, // 13: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	12, // 14: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	17, // 15: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	20, // 16: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	17, // 17: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	17, // 18: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	21, // 19: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	21, // 20: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	22, // 21: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	21, // 22: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	17, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	18, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	19, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	19, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	20, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	21, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	2,  // 7: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
+	3,  // 8: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	19, // 9: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	4,  // 10: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	19, // 11: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	19, // 12: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	10, // 13: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	7,  // 14: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	12, // 15: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	13, // 16: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	14, // 17: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	19, // 18: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	22, // 19: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	19, // 20: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	19, // 21: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	23, // 22: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	23, // 23: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	24, // 24: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	23, // 25: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -2128,14 +2250,14 @@ func file_internal_wire_statepb_fleet_proto_init() {
 	if File_internal_wire_statepb_fleet_proto != nil {
 		return
 	}
-	file_internal_wire_statepb_fleet_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_wire_statepb_fleet_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
