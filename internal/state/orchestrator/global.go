@@ -98,6 +98,15 @@ func (c *replicaController) recordInterruption(s *store.Service, w *store.Worker
 	}
 }
 
+// recordWorkerRemoval precedes the stops of the tasks of w, after which a slot no longer shows that it was evicted.
+func (c *replicaController) recordWorkerRemoval(w *store.Worker) {
+	for index := range c.store.GlobalServices.All() {
+		if c.store.Services.Get(index).GetSlot(w.Index+1) != nil && !c.store.IsBelowLevel4() {
+			c.recordInterruption(c.store.EditService(index), w)
+		}
+	}
+}
+
 // reconcileGlobalSlots adds and removes the slots of all global services on a worker that has changed.
 func (c *replicaController) reconcileGlobalSlots(w *store.Worker, cause *api.Cause) {
 	for index := range c.store.GlobalServices.All() {

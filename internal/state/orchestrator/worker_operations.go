@@ -109,6 +109,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	}
 	cause := o.acceptCommand(commandID)
 	w = o.store.EditWorker(w.Index)
+	o.replicas.recordWorkerRemoval(w)
 	var writers []*store.Task
 	for _, t := range slices.Clone(w.Tasks) {
 		switch {
@@ -134,9 +135,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	}
 	for serviceIndex := range o.store.GlobalServices.All() {
 		if o.store.Services.Get(serviceIndex).GetSlot(w.Index+1) != nil {
-			s := o.store.EditService(serviceIndex)
-			o.replicas.recordInterruption(s, w)
-			o.tasks.removeSlotAndSchedule(s, w.Index+1, cause)
+			o.tasks.removeSlotAndSchedule(o.store.EditService(serviceIndex), w.Index+1, cause)
 		}
 	}
 	o.store.DropReservationsOf(w)
