@@ -9,6 +9,8 @@ Found by a developer (a model), and reproduced by an independent tester (a model
 **Cause.** The witnesses count only the managers that report. The obvious fix lets a faulty manager steer placement: see
 [rare-failures.md](rare-failures.md).
 
-**Not fixed yet.** No fix was attempted.
+**Why it stays.** While one manager is down, a broken path to a second and a second that withholds its replies from chosen workers give the two others the
+same heartbeats and reports. A rule that excludes the worker in the first case lets one manager choose placements in the second, which P6 forbids. That rule
+existed, and the laboratory steered tasks with it.
 
 **Test.** `TestKnownIssues` expects `operations/worker-gets-unstartable-tasks.py` in `internal/e2e/knownissues/testdata` to fail.

@@ -9,6 +9,10 @@ the next secret update.
 attempts left, or under another condition, the record does not tell, and the slot still counts as failed. The raises to levels 2 and 3 are replayed,
 and cannot change, so `quorate feature-level` refuses them. The operation itself, from another client, still applies.
 
+**The opposite error.** A tester (a model) asked what a later change of that policy does. At level 1, each new revision erases the service's last failure,
+so after a higher `max-attempts`, 10 of 20 failed replicas counted as completed. Checking the policies of all kept revisions was tried, and changed nothing.
+The record of such a slot equals that of one that completed at its last attempt. `TestRaiseFromLevel1KeepsTheFailuresBeforeAChangeOfPolicy` is expected to fail.
+
 **Test.** `TestRaiseFromLevel1KeepsCompletedReplicasComplete`, `TestRaiseFromLevel1MustSkipTheLevelsThatLoseCompletions`.
 
 **Cost.** None.

@@ -184,3 +184,23 @@ func checkCompletionsAfterRaise(t *testing.T, level uint32) error {
 	}
 	return nil
 }
+
+func TestRaiseFromLevel1KeepsTheFailuresBeforeAChangeOfPolicy(t *testing.T) {
+	s, job := newRegionalSimulation(level1Reporter{t}, 1), makeServiceSpec("web", "v1", 2*maxExits)
+	job.Restart = &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_ON_FAILURE, MaxAttempts: 1}
+	s.deployService(job)
+	for range 2 {
+		s.runUntilSettled()
+		for _, info := range s.listAssignedTasks("web") {
+			s.failTask(info.GetId())
+		}
+	}
+	job.Restart.MaxAttempts = 5
+	s.deployService(job)
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
+	var violation error
+	if count := s.getService("web").GetCompletedTasks(); count > 0 {
+		violation = fmt.Errorf("%d failed replicas count as completed", count)
+	}
+	knownissue.ExpectFailure(t, "TOOL-8", violation)
+}
