@@ -272,7 +272,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-23-interrupted-start](task-23-interrupted-start.md): a task that never ran failed (partly fixed).
 - [task-24-reservation-in-restart-delay](task-24-reservation-in-restart-delay.md): A pinned task loses its reservation in the restart delay.
 - [task-25-worker-without-lease](task-25-worker-without-lease.md): a worker without a lease gets tasks while a manager is down (open).
-- [task-26-false-causes](task-26-false-causes.md): the task history named a false cause (partly fixed).
+- [task-26-false-causes](task-26-false-causes.md): the task history named a false cause.
 - [task-27-hung-disk-hides-exit](task-27-hung-disk-hides-exit.md): a hung disk of a process worker hid a task's exit.
 - [task-28-fallback-dropped](task-28-fallback-dropped.md): an update without tasks dropped the fallback.
 - [task-29-credentials-of-retained-revisions](task-29-credentials-of-retained-revisions.md): new registry credentials did not reach retained revisions.
@@ -362,7 +362,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-29-interrupted-global-job](client-29-interrupted-global-job.md): a global job whose task was stopped counted as complete.
 - [client-30-short-clock-jump](client-30-short-clock-jump.md): a short clock jump blocked a gateway's commands.
 - [client-31-live-task-shown-as-shutdown](client-31-live-task-shown-as-shutdown.md): `service ps` showed a live task as `shutdown`.
-- [client-32-global-job-wait-misses-exchange](client-32-global-job-wait-misses-exchange.md): a global job's wait misses a drain (open).
+- [client-32-global-job-wait-misses-exchange](client-32-global-job-wait-misses-exchange.md): a global job's wait misses a drain.
 - [client-33-reset-in-a-list](client-33-reset-in-a-list.md): `!reset` did not remove a key from a list.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
