@@ -47,6 +47,7 @@ var knownIssues = []knownIssue{
 	{id: "HALT-14", test: "internal/consensus/leadership/known_issues_test.go:TestOneRetransmissionCausesNoComplaint"},
 	{id: "HALT-23", test: "internal/manager/pool/known_issues_test.go:TestLeaderProposesAForwardedCommandWhoseRivalExpires"},
 	{id: "HALT-17", test: "internal/manager/slow_uplink_test.go:TestBlockThatOutlastsTheViewTimeoutCommits"},
+	{id: "CLIENT-33", test: "internal/frontend/compose/known_issues_test.go:TestResetInAnExtendedFileRemovesAKeyFromAList"},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
 	{id: "TOOL-15", test: "internal/state/foreign_names_test.go:TestRaiseToLevel3ReportsANetworkThatLeavesAPrefix"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
