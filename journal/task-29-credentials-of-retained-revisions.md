@@ -19,6 +19,10 @@ afterwards (`TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy`).
 
 **Both exceptions were too wide.** An independent tester of the operator's tools (a model) found rollbacks that restored a revoked password: after
 `service update --with-registry-auth` had retried a paused update within one registry, and after the rotation of a `--registry-secret` with two registries.
-A new version is now withheld only from a revision in another registry, and only if the secret is `SERVICE-registry-auth` or was written with the update
-(`TestRollbackUndoesOnlyTheRegistryCredentialsThatCameWithAnotherRegistry`, `TestNewRegistryCredentialsReachAnotherRegistryUnlessTheyHoldOnlyOne`).
+A new version was then withheld only from a revision in another registry, and only if the secret is `SERVICE-registry-auth` or was written with the update
+(`TestNewRegistryCredentialsReachAnotherRegistryUnlessTheyHoldOnlyOne`).
 `service update --rollback` ignored both flags for credentials, and now refuses them.
+
+**That was too narrow.** An independent tester of the state machine (a model) found that a rollback kept the wrong password, or another repository's token, of its
+failed update. Credentials that follow a new spec in one command are again withheld, and those of a retry reach only the same repository
+(`TestRollbackUndoesTheRegistryCredentialsThatCameWithItsUpdate`, `TestRegistryCredentialsOfARetryReachOnlyTheSameRepository`). TASK-55 remains.

@@ -16,3 +16,7 @@ registry, and a restored fallback, select it if it is still stored. A version be
 **Test.** `TestRollbackToAnotherRegistryRestoresItsNewestCredentials`, `TestRollbackSelectsNoCredentialsThatLevel3HasDeleted`.
 
 **Cost.** The credentials of an earlier registry stay stored, encrypted, until its last revision is dropped or the secret is removed.
+
+**A regression.** An independent tester of the state machine (a model) wrote new passwords for both registries with `secret update`, and the rollback restored
+the revoked one. `--with-registry-auth` always writes labels, so a write without labels now deletes the versions that were kept only for such a rollback
+(`TestRollbackToAnotherRegistryKeepsTheCredentialsOfASecretUpdate`). Its value must then hold the earlier registry too, as in 0.3.0.

@@ -20,6 +20,13 @@ func buildPrivateDeploy(image string) *api.Operation {
 	})
 }
 
+// buildRegistryAuthWrite returns the write of --with-registry-auth, which labels the secret with its owner.
+func (c *cluster) buildRegistryAuthWrite(content string) *api.Operation {
+	operation := c.buildPutSecret(webRegistrySecret, content)
+	operation.GetPutSecret().Labels = []*api.Label{{Key: "quorate.service", Value: "web"}}
+	return operation
+}
+
 // completeWebRollout also leaves time for the sweep of secrets, and returns the version of the service's credentials.
 func (c *cluster) completeWebRollout(operations ...*api.Operation) uint64 {
 	c.applyOperations(operations...)
@@ -34,9 +41,9 @@ func (c *cluster) completeWebRollout(operations ...*api.Operation) uint64 {
 // newClusterAfterRegistryChange has written versions 1 and 2 of the credentials for one registry, and version 3 for the current one.
 func newClusterAfterRegistryChange(t *testing.T, level uint32) *cluster {
 	c := newClusterAtLevel(t, level)
-	c.completeWebRollout(buildAddContainerWorker("w0"), c.buildPutSecret(webRegistrySecret, "first"), buildPrivateDeploy("first.example/web"))
-	c.completeWebRollout(c.buildPutSecret(webRegistrySecret, "first, rotated"))
-	require.EqualValues(t, 3, c.completeWebRollout(buildPrivateDeploy("second.example/web"), c.buildPutSecret(webRegistrySecret, "second")))
+	c.completeWebRollout(buildAddContainerWorker("w0"), c.buildRegistryAuthWrite("first"), buildPrivateDeploy("first.example/web"))
+	c.completeWebRollout(c.buildRegistryAuthWrite("first, rotated"))
+	require.EqualValues(t, 3, c.completeWebRollout(buildPrivateDeploy("second.example/web"), c.buildRegistryAuthWrite("second")))
 	return c
 }
 
@@ -50,7 +57,7 @@ func TestRollbackToAnotherRegistryRestoresItsNewestCredentials(t *testing.T) {
 	require.EqualValues(t, 3, c.completeWebRollout(buildWebRollback(0)))
 	require.EqualValues(t, 2, c.completeWebRollout(buildWebRollback(1)))
 	require.Equal(t, []uint64{2, 3}, c.listSecretVersions(webRegistrySecret))
-	require.EqualValues(t, 4, c.completeWebRollout(c.buildPutSecret(webRegistrySecret, "first, rotated again")))
+	require.EqualValues(t, 4, c.completeWebRollout(c.buildRegistryAuthWrite("first, rotated again")))
 	require.Equal(t, []uint64{3, 4}, c.listSecretVersions(webRegistrySecret))
 }
 
@@ -59,4 +66,10 @@ func TestRollbackSelectsNoCredentialsThatLevel3HasDeleted(t *testing.T) {
 	c.activateLevel4()
 	require.Equal(t, []uint64{3}, c.listSecretVersions(webRegistrySecret))
 	require.EqualValues(t, 3, c.completeWebRollout(buildWebRollback(1)))
+}
+
+func TestRollbackToAnotherRegistryKeepsTheCredentialsOfASecretUpdate(t *testing.T) {
+	c := newClusterAfterRegistryChange(t, 4)
+	c.applyOperations(c.buildPutSecret(webRegistrySecret, "first and second, rotated"))
+	require.EqualValues(t, 4, c.completeWebRollout(buildWebRollback(1)))
 }

@@ -128,9 +128,9 @@ func normalizeShares(shares *api.SecretShares, set *api.ManagerSet) (*api.Secret
 }
 
 // partitionVersions splits versions into those that a task spec still uses and the others.
-func (c secretController) partitionVersions(name string, versions []*statepb.SecretVersion) (used, unused []*statepb.SecretVersion) {
+func partitionVersions(name string, versions []*statepb.SecretVersion, isUsed func(name string, version uint64) bool) (used, unused []*statepb.SecretVersion) {
 	for _, version := range versions {
-		if c.getStore().IsSecretVersionUsed(name, version.Version) {
+		if isUsed(name, version.Version) {
 			used = append(used, version)
 		} else {
 			unused = append(unused, version)
@@ -195,7 +195,12 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 			return err
 		}
 	}
-	used, unused := c.partitionVersions(name, existing.GetVersions())
+	isUsed := c.getStore().IsSecretVersionUsed
+	if len(labels) == 0 {
+		// --with-registry-auth always writes labels. Another value may hold several registries, so it supersedes the versions of all.
+		isUsed = c.getStore().IsSecretVersionReferenced
+	}
+	used, unused := partitionVersions(name, existing.GetVersions(), isUsed)
 	if exists && len(labels) == 0 {
 		labels = existing.Labels
 	}
@@ -330,7 +335,7 @@ func (c secretController) sweepSecrets() {
 	names, c.header.SecretCursor = listKeysFrom(c.secrets, c.header.SecretCursor, secretSweepRows)
 	for _, name := range names {
 		stored, _ := c.secrets.Get(name)
-		used, unused := c.partitionVersions(name, stored.Versions[:len(stored.Versions)-1])
+		used, unused := partitionVersions(name, stored.Versions[:len(stored.Versions)-1], c.getStore().IsSecretVersionUsed)
 		if len(unused) > 0 {
 			c.deletePayloads(name, unused)
 			c.secrets.Set(name, &statepb.Secret{

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -26,10 +27,16 @@ func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, ver
 	if o.store.IsBelowLevel4() {
 		return 0
 	}
-	// The service's own registry secret holds only the current image's registry, and so may credentials that come with an update.
-	isForOneRegistry := name == s.GetName()+api.RegistrySecretSuffix || bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId)
+	hasBegunRollout := bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId)
+	// Credentials that come with a new spec may be wrong or limited to its image, so its rollback undoes them.
+	if hasBegunRollout && o.isSpecReplacedInBlock(s) {
+		return 0
+	}
+	current := s.Config.Spec.GetTask()
 	rollSpec := func(earlier *api.ServiceSpec) (_ *api.ServiceSpec, isChanged bool) {
-		if isForOneRegistry && earlier.GetTask().GetRegistryHost() != s.Config.Spec.GetTask().GetRegistryHost() {
+		// Credentials that retry an update may be limited to its repository, and the service's own secret holds only its registry.
+		if hasBegunRollout && store.GetRepository(earlier.GetTask()) != store.GetRepository(current) ||
+			name == s.GetName()+api.RegistrySecretSuffix && earlier.GetTask().GetRegistryHost() != current.GetRegistryHost() {
 			return earlier, false
 		}
 		rolled := setSecretVersion(earlier, name, version, digest)
@@ -58,6 +65,16 @@ func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, ver
 		o.work.scheduleService(s, cause)
 	}
 	return cost
+}
+
+// isSpecReplacedInBlock reports whether the newest revision of s has this block's time, and replaces tasks for more than secret versions.
+func (o *Orchestrator) isSpecReplacedInBlock(s *store.Service) bool {
+	revisions := s.Config.Revisions
+	if len(revisions) < 2 || revisions[len(revisions)-1].GetCreatedAtMs() != o.store.TimeMs {
+		return false
+	}
+	previous := revisions[len(revisions)-2].GetSpec()
+	return store.ReplacesTasks(previous, s.Config.Spec) && !spec.ServiceEqualsExceptSecretVersions(previous, s.Config.Spec)
 }
 
 // preferTargetCredentials returns the resolver for a rollback to target, given one that selects the versions in preferred. If target

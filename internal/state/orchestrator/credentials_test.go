@@ -1,11 +1,13 @@
 package orchestrator
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestNewRegistryCredentialsReachTheRevisionsBeforeAnUnfinishedUpdate(t *testing.T) {
@@ -27,20 +29,63 @@ func TestNewRegistryCredentialsReachTheRevisionsBeforeAnUnfinishedUpdate(t *test
 	}
 }
 
-func TestRollbackUndoesOnlyTheRegistryCredentialsThatCameWithAnotherRegistry(t *testing.T) {
-	for image, expectedVersion := range map[string]uint64{"v2": 2, "registry.example/v2": 1} {
+// deployWithCredentials applies the command of `service update --with-registry-auth`, which writes version 2 of the credentials.
+func (s *simulation) deployWithCredentials(service *api.ServiceSpec, image string) {
+	service.Task.Image = image
+	s.runBlock(func(o *Orchestrator) {
+		id := s.nextCommandID()
+		_, err := o.DeployService(id, &api.DeployService{Spec: service}, s.resolveSecret)
+		s.requireNoError(err)
+		o.RollSecret(id, "key", 2, []byte{2})
+	})
+	s.secretVersions["key"] = 2
+}
+
+func (s *simulation) rollBackAndGetCredentialsVersion() uint64 {
+	s.requireNoError(s.rollBackWeb(0))
+	return s.getService("web").Spec.Task.Secrets[0].Version
+}
+
+func TestRollbackUndoesTheRegistryCredentialsThatCameWithItsUpdate(t *testing.T) {
+	for _, image := range []string{"v1", "v1:next", "v2", "registry.example/v2"} {
 		s, service := newCredentialsSimulation(t, 3)
-		service.Task.Image = image
-		s.runBlock(func(o *Orchestrator) {
-			id := s.nextCommandID()
-			_, err := o.DeployService(id, &api.DeployService{Spec: service}, s.resolveSecret)
-			s.requireNoError(err)
-			o.RollSecret(id, "key", 2, []byte{2})
-		})
-		s.secretVersions["key"] = 2
-		s.requireNoError(s.rollBackWeb(0))
-		require.Equal(t, expectedVersion, s.getService("web").Spec.Task.Secrets[0].Version, image)
+		service.Task.ForceUpdate++
+		s.deployWithCredentials(service, image)
+		require.EqualValues(t, 1, s.rollBackAndGetCredentialsVersion(), image)
 	}
+}
+
+func TestRollbackKeepsARotationThatCameWithItsUpdate(t *testing.T) {
+	s, service := newCredentialsSimulation(t, 3)
+	s.deployWithCredentials(service, "v1:next")
+	var violation error
+	if version := s.rollBackAndGetCredentialsVersion(); version != 2 {
+		violation = fmt.Errorf("the rollback pulls with the revoked version %d, expected 2", version)
+	}
+	knownissue.ExpectFailure(t, "TASK-55", violation)
+}
+
+func TestRegistryCredentialsOfARetryReachOnlyTheSameRepository(t *testing.T) {
+	for image, expectedVersion := range map[string]uint64{"v1:next": 2, "v2": 1, "registry.example/v1": 1} {
+		s, service := newCredentialsSimulation(t, 3)
+		s.deployImage(service, image)
+		s.failTaskOfImage(image)
+		s.deployWithCredentials(service, image)
+		require.Equal(t, expectedVersion, s.rollBackAndGetCredentialsVersion(), image)
+	}
+}
+
+func TestRollbackKeepsRegistryCredentialsThatCameWithAnotherSecret(t *testing.T) {
+	s, service := newCredentialsSimulation(t, 3)
+	s.secretVersions["mounted"], service.Task.Secrets = 1, append(service.Task.Secrets, &api.SecretReference{Name: "mounted"})
+	s.deployService(service)
+	s.runUntilSettled()
+	s.runBlock(func(o *Orchestrator) {
+		id := s.nextCommandID()
+		o.RollSecret(id, "mounted", 2, []byte{2})
+		o.RollSecret(id, "key", 2, []byte{2})
+	})
+	require.EqualValues(t, 2, s.rollBackAndGetCredentialsVersion())
 }
 
 func TestNewRegistryCredentialsReachAnotherRegistryUnlessTheyHoldOnlyOne(t *testing.T) {

@@ -42,6 +42,11 @@ func (st *Store) IterateSecretConsumers(name string) func(yield func(*Service) b
 // IsSecretVersionUsed reports whether a current spec, the target of an automatic rollback, a rollback to another
 // registry or an assigned task needs this version of the secret.
 func (st *Store) IsSecretVersionUsed(name string, version uint64) bool {
+	return st.IsSecretVersionReferenced(name, version) || st.isNeededForRollback(name, version)
+}
+
+// IsSecretVersionReferenced is IsSecretVersionUsed without the rollbacks to another registry.
+func (st *Store) IsSecretVersionReferenced(name string, version uint64) bool {
 	prefix := makeSecretKey(name, version)
 	for key, referenceCount := range st.SecretUses.Ascend(prefix) {
 		if !strings.HasPrefix(key, prefix) {
@@ -51,7 +56,7 @@ func (st *Store) IsSecretVersionUsed(name string, version uint64) bool {
 			return true
 		}
 	}
-	return st.isNeededForRollback(name, version)
+	return false
 }
 
 // findSecretUser returns the service in a key of SecretUses.

@@ -63,10 +63,7 @@ func hashVolumeName(name string) VolumeID {
 const imageHashBytes = volumeHashBytes / 2
 
 func hashProgram(taskSpec *api.TaskSpec) string {
-	image, _, _ := strings.Cut(taskSpec.GetImage(), "@")
-	if colon := strings.LastIndexByte(image, ':'); colon > strings.LastIndexByte(image, '/') {
-		image = image[:colon]
-	}
+	image := GetRepository(taskSpec)
 	return string(hashVolumeName(image)[:imageHashBytes] + hashVolumeName(strings.Join(taskSpec.GetCommand(), "\x00"))[imageHashBytes:])
 }
 

@@ -1,0 +1,15 @@
+# TASK-55: a rollback selects registry credentials that cannot pull (open)
+
+Found by a developer (a model), from the conflicting cases that two independent testers (models) reported for TASK-29.
+
+**Trigger.** `service update --with-registry-auth` replaces tasks and a revoked password at once, and is rolled back before it completes. The rollback restores
+the revoked password. By reading the code, the reverse happens after `stack deploy` or a completed update within one registry: the rollback keeps the new
+credentials, even if they are limited to another repository.
+
+**Effect.** Workers without the image cannot pull it until the credentials are written again.
+
+**Cause.** A spec has one version of its credentials, and the state machine can neither read them nor ask the registry which version works.
+
+**Tried.** Keeping the new version within one registry broke the rollback of an update with a wrong password, and was undone. A fix needs pulls that try both versions.
+
+**Test.** `TestRollbackKeepsARotationThatCameWithItsUpdate`, an expected failure.
