@@ -301,6 +301,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-52-credentials-reference-moves](task-52-credentials-reference-moves.md): a rotation of registry credentials replaced all tasks.
 - [task-53-restore-grace-message](task-53-restore-grace-message.md): the wait after a restore named an end that never came.
 - [task-54-stalls-of-sharing-services](task-54-stalls-of-sharing-services.md): five plain uses of a common volume stayed pending.
+- [task-55-rollback-selects-unusable-credentials](task-55-rollback-selects-unusable-credentials.md): a rollback selects registry credentials that cannot pull (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
