@@ -19,3 +19,5 @@ the same mistake in `Claim.Attracts`, in the slot numbers and in `service move`.
 **Later finds,** by a second tester (a model). The fix stalled an update that adds a host path to a slot with another one; such a slot is no rename
 (`TestNewestCopyOfAnAddedHostPathDelaysNoUpdate`). A removed trial with the new argument preceded the newer copy; the slot now waits for a selection
 (`TestNewestCopyCountsBesideThatOfARemovedTrial`).
+Another command of the same image also lowered a database's slot number; it no longer counts if it runs, has run beside that service, or is on an
+excluded worker (`TestSlotNumberIgnoresAnotherCommandOfTheSameImage`).

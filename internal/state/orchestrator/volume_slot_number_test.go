@@ -76,3 +76,30 @@ func TestSlotNumberSurvivesARenameToANameWithAnotherVolume(t *testing.T) {
 	s.runUntilSettled()
 	s.requireOnlySlot("earlier", 2)
 }
+
+func TestSlotNumberIgnoresAnotherCommandOfTheSameImage(t *testing.T) {
+	for _, action := range []string{"create again", "rename", "scale", "exclude worker"} {
+		t.Run(action, func(t *testing.T) {
+			mount := makePerSlotMount("", false)
+			s, db := newScaledDownSimulation(t, mount), makeRenamedSpec("db", mount)
+			s.deployAndSettle(constrainSpec(makeRenamedSpec("queue"), "worker-2"))
+			s.deployAndSettle(addArgument(makeRenamedSpec("queue", mount)))
+			s.requireOnlySlot("queue", 1)
+			switch action {
+			case "scale":
+				s.removeServiceAndSettle("queue")
+				s.scaleService("db", 0)
+			case "exclude worker":
+				s.removeServiceAndSettle("queue")
+				constrainSpec(db, "worker-1")
+			case "rename":
+				db.Name = "renamed"
+			}
+			if action != "scale" {
+				s.removeServiceAndSettle("db")
+			}
+			s.deployAndSettle(db)
+			s.requireOnlySlot(db.Name, 2)
+		})
+	}
+}

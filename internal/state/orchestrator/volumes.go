@@ -63,7 +63,7 @@ func (c *replicaController) selectNewSlot(s *store.Service) uint32 {
 		next := findHighestSlot(s) + 1
 		located := c.store.Volumes.SeekLocatedSlot(s.GetName(), next)
 		if !c.store.IsBelowLevel4() {
-			located = c.store.SeekClaimedSlot(c.findNumberingTemplate(s), next)
+			located = c.store.SeekClaimedSlot(c.findNumberingRevision(s), next)
 		}
 		if next = cmp.Or(located, next); next < 1<<store.SlotNumberBits {
 			return next
@@ -72,19 +72,19 @@ func (c *replicaController) selectNewSlot(s *store.Service) uint32 {
 	return s.Slots.FindFreeIndex() + 1
 }
 
-// findNumberingTemplate returns the template whose volumes select the number of a new slot of s. For a first slot without
+// findNumberingRevision returns the revision whose volumes select the number of a new slot of s. For a first slot without
 // volumes that is the newest revision with further mounts, which a rollback may restore.
-func (c *replicaController) findNumberingTemplate(s *store.Service) *store.Template {
-	template := s.GetNewSlotRevision(c.store).Template
-	if s.Slots.Len() > 0 || len(template.Data.Mounts) > 0 {
-		return template
+func (c *replicaController) findNumberingRevision(s *store.Service) *store.ParsedRevision {
+	r := s.GetNewSlotRevision(c.store)
+	if s.Slots.Len() > 0 || len(r.Template.Data.Mounts) > 0 {
+		return r
 	}
 	for _, revision := range slices.Backward(s.Config.Revisions) {
-		if len(revision.GetSpec().GetTask().GetContainer().GetMounts()) > len(template.Spec.GetContainer().GetMounts()) {
-			return store.ParseRevision(s.ID, revision).Template
+		if len(revision.GetSpec().GetTask().GetContainer().GetMounts()) > len(r.Template.Spec.GetContainer().GetMounts()) {
+			return store.ParseRevision(s.ID, revision)
 		}
 	}
-	return template
+	return r
 }
 
 // placeRestrictedSlot gives a vacant slot a task or makes it unplaced, if its data restricts it. It reports whether it

@@ -422,10 +422,11 @@ func (st *Store) AdmitsClaim(r *ParsedRevision, claim *Claim) bool {
 	return byName.Admits(terms)
 }
 
-// SeekClaimedSlot returns the lowest slot number from first on under which a task of template finds data, or 0. That is a
+// SeekClaimedSlot returns the lowest slot number from first on under which a task of r finds data, or 0. That is a
 // slot of its own name or else one of another service, whose replica then keeps its number in a rename. A volume for each slot
 // also counts while it is in use: a slot cannot change its number once that use has ended.
-func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint32) {
+func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32) {
+	template := r.Template
 	claims, owner := &st.Volumes.claims, template.GetOwner()
 	own := seekClaim(&claims.bySlot, owner.makeKey(), owner.makeSlotKey(first))
 	if own != nil {
@@ -434,7 +435,7 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 	// A volume that all slots mount does not lead a replica away from the volume that its number selects.
 	numbered := st.findPerSlotClaim(template, number)
 	keepsNumber := numbered != nil
-	hasCurrentData := keepsNumber && numbered.ServiceId == template.ServiceID && numbered.IsWriter && !numbered.IsSuperseded()
+	hasCurrentData := keepsNumber && numbered.ServiceId == template.ServiceID && numbered.IsWriter && numbered.IsCurrent()
 	// The other volumes of an earlier service with this name do not select among the volumes for each slot.
 	mayYield := own != nil && own.ServiceId != template.ServiceID && !keepsNumber &&
 		slices.ContainsFunc(template.Data.Mounts, func(mount VolumeMount) bool { return mount.IsPerSlot })
@@ -481,7 +482,11 @@ func (st *Store) SeekClaimedSlot(template *Template, first uint32) (number uint3
 	}
 	preferred := PreferSameProgram(candidates, template)
 	// A rename that changes the command may leave lower slots whose volumes the new command has not used yet.
-	sameImage := slices.DeleteFunc(slices.Clone(candidates), func(c *Claim) bool { return len(c.PatternHash) == 0 || !c.HasImageOf(template) })
+	// A service that runs, or has run beside this one, is no earlier name.
+	sameImage := slices.DeleteFunc(slices.Clone(candidates), func(c *Claim) bool {
+		isConcurrent := st.KeepsVolume(c) || (hasCurrentData && st.GetReleaseTimeMs(c) > st.FindService(template.ServiceID).CreatedAtMs)
+		return len(c.PatternHash) == 0 || !c.HasImageOf(template) || isConcurrent || (!c.IsShared() && !st.AdmitsClaim(r, c))
+	})
 	for _, c := range slices.Concat(preferred, sameImage) {
 		if number == 0 || c.Slot < number {
 			number = c.Slot
