@@ -152,12 +152,12 @@ func (f *fakeCluster) serveStream(index int, stream transport.Stream) {
 		stream.Send(response)
 	}
 	notify := func(response *api.ClientResponse) { respond(&api.ClientRequest{}, response) }
+	f.update(func() { f.streams[index] = stream })
 	done := make(chan struct{})
 	defer close(done)
 	go func() {
 		for {
 			f.update(func() {
-				f.streams[index] = stream
 				notify(&api.ClientResponse{Readiness: &api.Readiness{Ready: true, ClockMs: time.Now().UnixMilli(), Credits: fakeCredits, ReadHeight: f.getReadHeight(index)}})
 			})
 			select {
