@@ -23,10 +23,16 @@ These are the seconds for three rounds of secrets on real processes, with `tbf` 
 | 256 kbit/s | 40 of 7 KiB | over 50 | 34, with refusals |
 | 128 kbit/s | 1 of 64 KiB | over 50 | 42, 49, refused |
 
+**A regression of the fix,** found by an independent tester of consensus (a model). A link counted as congested after a fixed second, but the last returned
+probe of an idle link is up to two round trips old. At 750 ms, leaders held their blocks, and followers complained 12 times in 40 s. The threshold now adds twice
+the certified round trip, or twice the lowest of the last 32 if that is longer: `TestLinkWithALongRoundTripIsCongestedOnlyOnceProbesStop`.
+
 **Tried.** Timeouts of 4 s while two links are congested helped at 12 KiB/s in virtual time, but not at 8 or 16 KiB/s, and were not kept.
 
 **What remains.** An idle manager sends about 600 kbit/s if it can. On links that are slower, or on which a block takes longer than 4 s, commits can still
 pause for over 10 s. Nothing was tried for [30% loss](catch-up-under-attack-and-loss.md), which has no test, or for one [gap of 3.3 s](order-pacing.md).
+A sudden rise of the round trip by about 500 ms counts as congestion for 32 probes. Above 1 s no probe returns in time, so the link stays congested:
+`TestCongestionEndsAfterARiseAboveTheProbeTimeout` is expected to fail.
 
 **Cost.** A large command that its client has not delivered to the leader takes one more round trip, and a faulty leader can restart its time once. After a
 partition that breaks no stream, repetitions resume up to 1 s later.

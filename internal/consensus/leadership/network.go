@@ -191,7 +191,13 @@ func (p *Policy) IsAvailable(now time.Time, peer int) bool {
 // IsCongested reports whether the probes of peer have stopped returning in time. What it has been sent since is then
 // probably still queued, and a repetition would only lengthen that queue.
 func (p *Policy) IsCongested(now time.Time, peer int) bool {
-	return p.IsInTransit(peer, now.Add(-pingTimeout))
+	if p.self == NoPeer {
+		return false
+	}
+	// One probe is outstanding at a time, so deliveredUntil lags by up to two round trips on an idle link. The measured
+	// minimum covers a lasting rise above the certified round trip.
+	roundTrip := max(p.network.roundTrips[p.self][peer], p.network.links[peer].minimum)
+	return p.IsInTransit(peer, now.Add(-pingTimeout-2*roundTrip))
 }
 
 // IsNetworkCongested reports whether the links to two peers are congested, which the faulty manager cannot cause alone.
