@@ -17,8 +17,9 @@ differ, the manager replays again with each charge up to that block. The certifi
 
 **Live blocks.** A vote has one state hash, so this release cannot agree with both. The first fix always followed 0.2.0, and a cluster with two managers of
 0.3.0 still stopped. But an upgrade starts from only one of them, and each manager's report in the state has the newest level of its release. The charge is now
-that of 0.3.0 while more managers report level 3 than level 2. It depends on the state alone, so a manager that starts from a snapshot agrees. A faulty manager's
-false level cannot outvote two managers of the earlier release. It can tie with the last one, which then diverges at such a command until it is upgraded.
+that of 0.3.0 while at least two managers report level 3 or [an upgrade from it](tool-25-return-to-the-third-release.md), and fewer report level 2.
+It depends on the state alone, so a manager that starts from a snapshot agrees. A faulty manager's
+false level cannot outvote two honest reports.
 
 **Rejected.** Keeping the charge of 0.3.0 after such a replay: managers that start from a later snapshot would disagree with the others. Leaving
 such commands out of blocks: a leader of an earlier release still proposes them, and the client would get no rejection.

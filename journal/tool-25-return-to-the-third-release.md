@@ -1,4 +1,4 @@
-# TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0
+# TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0 (partly fixed)
 
 Found by an independent tester of the fixes (a model).
 
@@ -8,8 +8,17 @@ returned to 0.3.0 exited with "this build replays the log differently".
 **Cause.** Once no manager reported an earlier release, commands got the charge of 0.2.0: see [HALT-18](halt-18-charge-of-later-fields.md).
 
 **Fix.** The state of level 2 can have no new field, but every release stores the sequence number of each manager's last report, which only has to rise.
-This release makes it odd while the charge is that of 0.3.0. If the reported levels do not decide, two odd numbers do, so one faulty manager cannot.
+This release makes it odd while two reports name 0.3.0 or are odd themselves, and fewer name 0.2.0. The same condition selects the charge of 0.3.0.
 
-**Test.** `TestPreviousReleaseReplaysALevel2BlockOfFourUpgradedManagers`, for both releases and each step of the upgrade.
+In the first version, one reported level outweighed all odd numbers, so a faulty manager could select either charge permanently. Reports of level 1 also had a
+random parity. An independent tester of consensus (a model) found both by reading.
 
-**Cost.** None. A replacement clears the reports, so a block before the first two reports of the new epoch still has the charge of 0.2.0.
+**What remains.** A replacement clears the reports. The first blocks of the new epoch have the charge of 0.2.0, and a faulty manager can select the charge until two
+honest managers of the old set have reported. They remember the parity only in memory, so it is lost for good if two of the three restart in that window.
+The state of level 2 cannot keep the reports, because both earlier releases hash it without them.
+
+**Tests.** `TestPreviousReleaseReplaysALevel2BlockOfFourUpgradedManagers`, for both releases and each step of the upgrade,
+`TestFaultyManagerCannotSelectTheChargeAtLevel2`, `TestReportsAtLevel1HaveNoAccidentalMark` and `TestTwoManagersRestoreTheChargeAtLevel2AfterAReplacement`.
+None runs release 0.3.0 itself. `TestFirstBlockAfterAReplacementKeepsTheChargeAtLevel2` is expected to fail.
+
+**Cost.** A single manager that moves to 0.3.0 after an upgrade from 0.2.0 cannot be told from a faulty one, and diverges at such a command.
