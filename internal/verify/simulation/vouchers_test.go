@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -139,4 +141,48 @@ func TestLaggingSurvivorCatchesUpFromTheOnlyOtherOne(t *testing.T) {
 	s.machines[managerA].startProcess(false)
 	s.waitUntilApplied(livenessBound, managerA)
 	require.Equal(t, 1, s.counts["snapshot transferred"])
+}
+
+func TestPingsCarryManifestSignaturesOfTheNewEpochAfterAReplacement(t *testing.T) {
+	s := startWithSnapshots(t)
+	s.prepareLearner()
+	// No further snapshot is scheduled.
+	s.tuning.SnapshotWeight = 1 << 30
+	s.cutPower(0, 1, 2, 3)
+	s.startAllProcesses()
+	var signature *peerpb.ManifestSignature
+	s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
+		if from.id == managerA && to.id == managerB && message.Ping != nil {
+			signature = message.Ping.ManifestSignature
+		}
+		return true
+	}
+	s.commitCommands(1, 0, 1, 2, 3)
+	s.runFor(time.Second)
+	previous := signature
+	require.EqualValues(t, 1, previous.GetEpoch())
+	s.submitReconfiguration(s.machines[learner], managerZ)
+	s.waitUntil("A signs a manifest in epoch 2", livenessBound, func() bool { return signature.GetEpoch() == 2 })
+	require.Equal(t, previous.Height, signature.Height)
+}
+
+func TestLaggingSurvivorCatchesUpBesideAPeerThatOnlyClaimsToBeAhead(t *testing.T) {
+	s := startWithSnapshots(t)
+	s.cutPower(managerA)
+	s.commitCommands(longOutageCommands, managerZ, managerB, managerC)
+	s.runFor(time.Second)
+	s.cutPower(managerB)
+	s.network.filter = func(from, _ *machine, message *peerpb.PeerMessage) bool {
+		return from.id != managerZ || message.Ping != nil
+	}
+	s.machines[managerA].startProcess(false)
+	s.runFor(livenessBound)
+	var violation error
+	if s.counts["snapshot transferred"] == 0 {
+		violation = errors.New("manager A has not copied the snapshot that B has signed and C offers")
+	}
+	// The workaround.
+	s.cutPower(managerZ)
+	s.waitUntilApplied(livenessBound, managerA)
+	knownissue.ExpectFailure(t, "HALT-33", violation)
 }
