@@ -26,6 +26,8 @@ These are the seconds for three rounds of secrets on real processes, with `tbf` 
 **A regression of the fix,** found by an independent tester of consensus (a model). A link counted as congested after a fixed second, but the last returned
 probe of an idle link is up to two round trips old. At 750 ms, leaders held their blocks, and followers complained 12 times in 40 s. The threshold now adds twice
 the certified round trip, or twice the lowest of the last 32 if that is longer: `TestLinkWithALongRoundTripIsCongestedOnlyOnceProbesStop`.
+One run each at 600 and 750 ms then had no complaint. With one secret of 90 KiB at 256 kbit/s, 6 of 13 runs had a refusal with either threshold. The median
+of their longest outages was 8.8 s before (7 to 19 s) and 10.7 s after (5 to 21 s).
 
 **Tried.** Timeouts of 4 s while two links are congested helped at 12 KiB/s in virtual time, but not at 8 or 16 KiB/s, and were not kept.
 
