@@ -249,6 +249,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-30-no-voucher-after-hung-disk](halt-30-no-voucher-after-hung-disk.md): the cluster stopped for good after a hung data disk was replaced.
 - [halt-31-requested-snapshots-displaced-manifests](halt-31-requested-snapshots-displaced-manifests.md): a faulty manager displaced the manifests that two others needed after a loss of data.
 - [halt-32-common-volumes-stop-commits](halt-32-common-volumes-stop-commits.md): services that mount the same volumes stop all commits.
+- [halt-33-false-second-source](halt-33-false-second-source.md): a faulty manager keeps a lagging survivor from catching up (open).
 - [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
 - [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
 - [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.
@@ -390,7 +391,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-22-silent-refusal-of-succession](tool-22-silent-refusal-of-succession.md): workers refused a succession without a message.
 - [tool-23-salvage-with-client-in-next-epoch](tool-23-salvage-with-client-in-next-epoch.md): a salvage was refused if only the client had stored a reconfiguration.
 - [tool-24-join-during-raise](tool-24-join-during-raise.md): a worker that joined during the raise to level 4 was told to upgrade.
-- [tool-25-return-to-the-third-release](tool-25-return-to-the-third-release.md): at level 2, one rejected command kept a manager from returning to 0.3.0.
+- [tool-25-return-to-the-third-release](tool-25-return-to-the-third-release.md): at level 2, one rejected command kept a manager from returning to 0.3.0 (partly fixed).
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers.
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
