@@ -12,3 +12,5 @@ argument whose lower slots have stayed pending, because a pending slot leaves no
 **Tried.** Preferring the same command loses the data of that rename instead, as in seed 502 of `TestRandomHistoriesWithNewArgumentsKeepEachVolume`.
 
 **Test.** `TestRecreatedServiceKeepsItsSlotBesideARemovedOneWithItsImage` is expected to fail.
+
+Seeds 23140, 43142, 51627 and 68853 of those histories also end in a higher slot than one that has had data. They have not been analyzed.

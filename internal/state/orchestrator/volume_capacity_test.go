@@ -73,3 +73,15 @@ func TestCapacityAndConstraintsOfAllUsersSelectTheWorkerOfANewVolume(t *testing.
 		}
 	}
 }
+
+func TestCapacityIsNotReservedOnAnExcludedWorker(t *testing.T) {
+	db := makeNamedSpec("db", localMount)
+	s := newFullSimulation(t, db)
+	s.scaleService("db", 0)
+	s.deployAndSettle(makeNamedSpec("other", localMount))
+	db.Placement = &api.Placement{Constraints: []string{"node.hostname!=worker-0"}}
+	s.removeServiceAndSettle("web")
+	s.replaceService("other", db)
+	reservations := s.fleet.store.Workers.Get(0).Reservations
+	s.require(len(reservations) == 0, "worker-0 has the reservations %v, expected none", reservations)
+}

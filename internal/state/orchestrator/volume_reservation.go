@@ -20,7 +20,7 @@ func (c *replicaController) planReservation(s *store.Service, number uint32, sl 
 		return nil
 	}
 	hasVolumes := s.IsGlobal() || c.scheduler.FindVolumeAffinity(r, number).Worker == w
-	if !hasVolumes || w.Free.CPUMillis < demand.CPUMillis || w.Free.MemoryMiB < demand.MemoryMiB {
+	if !hasVolumes || !r.Placement.Admits(w.Terms) || w.Free.CPUMillis < demand.CPUMillis || w.Free.MemoryMiB < demand.MemoryMiB {
 		return nil
 	}
 	return &statepb.ReservationRecord{WorkerIndex: w.Index, CpuMillis: demand.CPUMillis, MemoryMib: demand.MemoryMiB}
