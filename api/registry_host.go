@@ -14,3 +14,12 @@ func (x *TaskSpec) GetRegistryHost() string {
 	}
 	return host
 }
+
+// GetRepository returns the task's image without its tag and digest. The state machine depends on its results.
+func (x *TaskSpec) GetRepository() string {
+	image, _, _ := strings.Cut(x.GetImage(), "@")
+	if colon := strings.LastIndexByte(image, ':'); colon > strings.LastIndexByte(image, '/') {
+		return image[:colon]
+	}
+	return image
+}

@@ -3,8 +3,9 @@
 Found by a developer (a model), from the conflicting cases that two independent testers (models) reported for TASK-29.
 
 **Trigger.** `service update --with-registry-auth` replaces tasks and a revoked password at once, and is rolled back before it completes. The rollback restores
-the revoked password. By reading the code, the reverse happens after `stack deploy` or a completed update within one registry: the rollback keeps the new
-credentials, even if they are limited to another repository.
+the revoked password. By reading the code, the reverse happens after a completed update within one registry: the rollback keeps the new
+credentials, even if they are limited to another repository. A third tester (a model) showed that for a failed `stack deploy`, which is fixed: its plan
+writes the credentials after the spec whenever the repository changes (`TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy`).
 
 **Effect.** Workers without the image cannot pull it until the credentials are written again.
 

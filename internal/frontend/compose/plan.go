@@ -95,7 +95,7 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 		}
 		plan.Preconditions.ExpectService(desired.Name, existing)
 		plan.addService(desired.CloneVT(), existing.GetSpec(), newestVersions)
-		if existing != nil && existing.Spec.Task.GetRegistryHost() != desired.Task.GetRegistryHost() {
+		if existing != nil && existing.Spec.Task.GetRepository() != desired.Task.GetRepository() {
 			plan.deferCredentialsWrite(existing.Spec.Task, desired.Task)
 		}
 	}

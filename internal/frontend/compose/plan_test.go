@@ -121,7 +121,7 @@ func TestPlanForLevel3NamesServiceIDsAndRefusesToReleaseASecret(t *testing.T) {
 }
 
 func TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy(t *testing.T) {
-	for image, expectedIndex := range map[string]int{"old.example/web:2": 0, "new.example/web:2": 1, "library/web:2": 1} {
+	for image, expectedIndex := range map[string]int{"old.example/web:2": 0, "old.example/other:1": 1, "new.example/web:2": 1, "library/web:2": 1} {
 		current := &api.ServiceSpec{Name: "shop_web", Stack: "shop", Task: &api.TaskSpec{
 			Image: "old.example/web:1", Secrets: []*api.SecretReference{{Name: "login", RegistryCredentials: true}},
 		}}

@@ -35,7 +35,7 @@ func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, ver
 	current := s.Config.Spec.GetTask()
 	rollSpec := func(earlier *api.ServiceSpec) (_ *api.ServiceSpec, isChanged bool) {
 		// Credentials that retry an update may be limited to its repository, and the service's own secret holds only its registry.
-		if hasBegunRollout && store.GetRepository(earlier.GetTask()) != store.GetRepository(current) ||
+		if hasBegunRollout && earlier.GetTask().GetRepository() != current.GetRepository() ||
 			name == s.GetName()+api.RegistrySecretSuffix && earlier.GetTask().GetRegistryHost() != current.GetRegistryHost() {
 			return earlier, false
 		}

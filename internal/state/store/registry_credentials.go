@@ -7,15 +7,6 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// GetRepository returns the image of taskSpec without its tag and digest.
-func GetRepository(taskSpec *api.TaskSpec) string {
-	image, _, _ := strings.Cut(taskSpec.GetImage(), "@")
-	if colon := strings.LastIndexByte(image, ':'); colon > strings.LastIndexByte(image, '/') {
-		return image[:colon]
-	}
-	return image
-}
-
 // FindRegistryCredentials returns the newest version of the service's own registry secret that was written for host, or nil.
 // A version was written for the registry of the first revision that has it. Later revisions may have inherited it.
 func (s *Service) FindRegistryCredentials(host string) (newest *api.SecretReference) {

@@ -63,7 +63,7 @@ func hashVolumeName(name string) VolumeID {
 const imageHashBytes = volumeHashBytes / 2
 
 func hashProgram(taskSpec *api.TaskSpec) string {
-	image := GetRepository(taskSpec)
+	image := taskSpec.GetRepository()
 	return string(hashVolumeName(image)[:imageHashBytes] + hashVolumeName(strings.Join(taskSpec.GetCommand(), "\x00"))[imageHashBytes:])
 }
 
