@@ -108,3 +108,21 @@ func TestNewestCopyOfAnAddedHostPathDelaysNoUpdate(t *testing.T) {
 		s.require(s.getService("db").GetUpdatedTasks() == 1, "db has the tasks %v, expected an updated one", s.listTasks("db"))
 	}
 }
+
+func TestUpdateThatReceivesAHostPathDoesNotStartWithoutIt(t *testing.T) {
+	for _, logMount := range []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/srv/logs", Target: "/logs"}, {Source: "logs", Target: "/logs"}} {
+		for _, isPruned := range []bool{false, true} {
+			s := newContainerSimulation(t, 2)
+			s.deployServices(makeRenamedSpec("blue", bindMount, logMount), makeRenamedSpec("green", logMount))
+			s.runUntilSettled()
+			s.require(s.listAssignedTasks("blue")[0].GetWorker() != s.listAssignedTasks("green")[0].GetWorker(), "the tasks %v share a worker", s.listTasks(""))
+			if green := makeRenamedSpec("green", bindMount, logMount); isPruned {
+				s.replaceService("blue", green)
+			} else {
+				s.deployServices(makeRenamedSpec("blue", logMount), green)
+			}
+			s.runFor(60)
+			s.require(s.getService("green").GetUpdatedTasks() == 0, "green has the tasks %v, expected no updated one", s.listTasks("green"))
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -73,7 +74,7 @@ func (sc *Scheduler) ListCopies(r *store.ParsedRevision, number uint32, mount *s
 	case own != nil || !mount.IsBind:
 		return copies, true
 	default:
-		if copies, isBinding = sc.selectHostPathCopies(r, number, copies); isBinding {
+		if copies, isBinding = sc.selectHostPathCopies(r, number, mount, copies); isBinding {
 			return copies, true
 		}
 	}
@@ -111,12 +112,17 @@ func (sc *Scheduler) findNewestClaim(claims []*store.Claim) *store.Claim {
 }
 
 // selectHostPathCopies is the end of ListCopies for a host path on which the slot with number has no claim.
-func (sc *Scheduler) selectHostPathCopies(r *store.ParsedRevision, number uint32, copies []*store.Claim) (_ []*store.Claim, isBinding bool) {
+func (sc *Scheduler) selectHostPathCopies(
+	r *store.ParsedRevision, number uint32, mount *store.VolumeMount, copies []*store.Claim,
+) (_ []*store.Claim, isBinding bool) {
 	template, ownVolume := r.Template, sc.findOwnVolume(r.Template, number)
 	isUpdate := slices.ContainsFunc(sc.store.ListSlotClaims(template.GetOwner(), number), func(claim *store.Claim) bool {
 		return claim.ServiceId == template.ServiceID && claim.IsWriter && !claim.IsShared() && template.Data.FindMount(claim.Volume, number) != nil
 	})
 	mayBeEarlierName := func(claim *store.Claim) bool {
+		if isUpdate && sc.isHostPathTransferred(template, mount, claim) {
+			return true
+		}
 		if claim.IsJob || ownVolume == nil {
 			return !claim.IsJob && !isUpdate
 		}
@@ -136,6 +142,21 @@ func (sc *Scheduler) selectHostPathCopies(r *store.ParsedRevision, number uint32
 	})
 	isElsewhere := func(claim *store.Claim) bool { return string(claim.WorkerKey) != string(newest.WorkerKey) }
 	return copies, newest.HasImageOf(template) && mayBeEarlierName(newest) && !r.Spec.GetJob() && !slices.ContainsFunc(copies, isElsewhere)
+}
+
+// isHostPathTransferred reports whether claim has the program of template, and was released when or after the service of
+// template got mount.
+func (sc *Scheduler) isHostPathTransferred(template *store.Template, mount *store.VolumeMount, claim *store.Claim) bool {
+	s := sc.store.FindService(template.ServiceID)
+	if s == nil || s.Config == nil || claim.IsJob || !claim.HasProgramOf(template) || sc.store.KeepsVolume(claim) {
+		return false
+	}
+	return slices.ContainsFunc(s.Config.Revisions, func(revision *api.Revision) bool {
+		return revision.GetCreatedAtMs() <= sc.store.GetReleaseTimeMs(claim) &&
+			slices.ContainsFunc(revision.GetSpec().GetTask().GetContainer().GetMounts(), func(other *api.Mount) bool {
+				return other.GetSource() == template.Spec.GetContainer().GetMounts()[mount.Index].GetSource()
+			})
+	})
 }
 
 // preferClaims returns those of claims for which isPreferred holds, or all if there is none.
