@@ -26,3 +26,5 @@ files no longer have the old service, so `stack deploy` refuses these three case
 
 **Still open.** `service create`, the API and clients of 0.3.0 have no such check. A global service with a host path runs beside its old name if the rename
 changes only its variables, secrets or ports. `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.
+
+An independent tester (a model) showed that `stack deploy` does not refuse such a rename if it also adds a local mount, because the check compares all mounts.

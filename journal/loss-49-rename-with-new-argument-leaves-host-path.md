@@ -21,3 +21,7 @@ the same mistake in `Claim.Attracts`, in the slot numbers and in `service move`.
 (`TestNewestCopyCountsBesideThatOfARemovedTrial`).
 Another command of the same image also lowered a database's slot number; it no longer counts if it runs, has run beside that service, or is on an
 excluded worker (`TestSlotNumberIgnoresAnotherCommandOfTheSameImage`).
+
+A third tester (a model) found that the first of those changes gave an update an empty host path, if the same deploy took it from a service with the same
+program. Beside a named volume, that had always happened. Such a transfer now binds the slot (`TestUpdateThatReceivesAHostPathDoesNotStartWithoutIt`).
+The second change caused [TASK-56](task-56-rename-beside-removed-sibling.md).

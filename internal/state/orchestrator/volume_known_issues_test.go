@@ -54,3 +54,12 @@ func TestRecreatedServiceKeepsItsSlotBesideARemovedOneWithItsImage(t *testing.T)
 	s.deployAndSettle(makeRenamedSpec("db", mount))
 	knownissue.ExpectFailure(t, "LOSS-52", s.checkTasks(s.listAssignedTasks("db")[0].GetSlot() == 2, "db in slot 2"))
 }
+
+func TestRenameStartsBesideTheHostPathOfARemovedSibling(t *testing.T) {
+	s := newDatabaseSimulation(t, bindMount)
+	s.deployAndSettle(constrainSpec(addArgument(makeRenamedSpec("queue", bindMount)), "worker-1"))
+	s.removeServiceAndSettle("db")
+	s.removeServiceAndSettle("queue")
+	s.deployAndSettle(makeRenamedSpec("database", bindMount))
+	knownissue.ExpectFailure(t, "TASK-56", s.checkTasks(len(s.listAssignedTasks("database")) == 1, "a task of database"))
+}

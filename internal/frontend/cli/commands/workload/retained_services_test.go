@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/frontend/compose"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func makeMountingSpec(name, image, source string) *api.ServiceSpec {
@@ -54,4 +55,12 @@ func TestRenameWithoutPruneIsRefusedUnlessTheManagersDelayIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSecondStackFileMayUseAHostPathOnOtherWorkers(t *testing.T) {
+	web, queue := makeMountingSpec("app_web", "web:1", "/srv/logs"), makeMountingSpec("app_queue", "queue:1", "/srv/logs")
+	web.Placement = &api.Placement{Constraints: []string{"node.hostname==w1"}}
+	queue.Placement = &api.Placement{Constraints: []string{"node.hostname==w2"}}
+	stack := &compose.Stack{Name: "app", Services: []*api.ServiceSpec{queue}}
+	knownissue.ExpectFailure(t, "CLIENT-34", checkRenames(stack, []*api.ServiceInfo{{Spec: web}}, false))
 }
