@@ -141,6 +141,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [measurements-of-level-3](measurements-of-level-3.md): every run of the targets, beside release 0.2.0.
 - [runs-of-release-0.2.0](runs-of-release-0.2.0.md): each case of the fault matrix, and the lab's runs on lossy links.
 - [retired-measurements](retired-measurements.md): costs of single components that once stood in the manual.
+- [fault-matrix-at-level-4](fault-matrix-at-level-4.md): each case of the fault matrix, at peak load and on a lossy network.
 - [cost-of-the-fixes](cost-of-the-fixes.md): peak load before and after the fixes of feature level 4.
 
 ## Not in the product

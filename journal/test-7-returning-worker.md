@@ -13,5 +13,5 @@ history differs from there on. At level 3 it still failed.
 
 **Test.** `TestTaskThatStopsBeforeItsWorkerReturnsWasNotServing` runs that seed at level 3.
 
-**Not fixed.** The [published fault matrix](runs-of-release-0.2.0.md) is that of 0.2.0, and the hour-long run has no verdict. Both need new runs on an
+**Not fixed.** The fault matrix has [run again](fault-matrix-at-level-4.md), but the hour-long run has no verdict. It needs a new run on an
 idle machine, so no test shows this.
