@@ -305,6 +305,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-53-restore-grace-message](task-53-restore-grace-message.md): the wait after a restore named an end that never came.
 - [task-54-stalls-of-sharing-services](task-54-stalls-of-sharing-services.md): five plain uses of a common volume stayed pending.
 - [task-55-rollback-selects-unusable-credentials](task-55-rollback-selects-unusable-credentials.md): a rollback selects registry credentials that cannot pull (open).
+- [task-56-rename-beside-removed-sibling](task-56-rename-beside-removed-sibling.md): a rename waits because of a removed sibling (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
@@ -368,6 +369,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-31-live-task-shown-as-shutdown](client-31-live-task-shown-as-shutdown.md): `service ps` showed a live task as `shutdown`.
 - [client-32-global-job-wait-misses-exchange](client-32-global-job-wait-misses-exchange.md): a global job's wait misses a drain.
 - [client-33-reset-in-a-list](client-33-reset-in-a-list.md): `!reset` did not remove a key from a list (partly fixed).
+- [client-34-second-stack-file-refused](client-34-second-stack-file-refused.md): the check for renames refuses an unrelated service (open).
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
 - [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down.
