@@ -13,3 +13,16 @@ commands. Each cell is the range of the three runs.
 | Resident memory of a manager (MiB) | 275 to 283 | 284 to 294 |
 
 No scenario with faults or volumes was part of these runs.
+
+The same measurement after the later fixes:
+
+| figure | 0.3.0 (5f91c20) | 67f78c3e |
+| --- | --- | --- |
+| Effect latency, p50 (ms) | 50.1 to 54.2 | 50.3 to 50.4 |
+| Effect latency, p99 (ms) | 67.2 to 76.2 | 67.0 to 67.4 |
+| Read latency, p99 (ms) | 87.3 to 87.6 | 87.4 to 87.6 |
+| Longest commit gap (ms) | 38 to 51 | 38 to 42 |
+| Cores of the busiest manager | 1.07 to 1.16 | 1.14 to 1.16 |
+| Resident memory of a manager (MiB) | 276 to 281 | 287 to 304 |
+
+In the slowest run of 0.3.0, three managers complained about a late block.
