@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestServicesExchangeTheirVolumes(t *testing.T) {
@@ -54,4 +55,9 @@ func TestServicesWithSeveralReplicasExchangeTheirVolumes(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestExchangeOfVolumesWithANewImage(t *testing.T) {
+	s, db := exchangeVolumesAndImages(t, "v2")
+	knownissue.ExpectFailure(t, "TASK-37", s.checkTasks(db.GetUpdatedTasks() == 3, "three updated tasks of db"))
 }

@@ -22,11 +22,6 @@ func TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval(t *testing.T) {
 	knownissue.ExpectFailure(t, "LOSS-25", s.checkTasks(s.listAssignedTasks("postgres")[0].GetWorker() == "worker-0", "postgres on worker-0"))
 }
 
-func TestExchangeOfVolumesWithANewImage(t *testing.T) {
-	s, db := exchangeVolumesAndImages(t, "v2")
-	knownissue.ExpectFailure(t, "TASK-37", s.checkTasks(db.GetUpdatedTasks() == 3, "three updated tasks of db"))
-}
-
 func TestHostPathOnARemovedWorkerBlocksNoSecondDatabase(t *testing.T) {
 	s := newDatabaseSimulation(t, &api.Mount{Source: "first", Target: "/first"}, bindMount)
 	s.removeServiceAndSettle("db")
