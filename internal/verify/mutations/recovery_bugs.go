@@ -65,7 +65,7 @@ var recoveryBugs = []plantedBug{
 		name: "a commit in a start-up reply is dropped", file: "internal/replica/node/rejoin.go",
 		original:    "check.commit != nil && n.isCoreCurrent()",
 		replacement: "false",
-		test:        "internal/verify/simulation TestCommitShownOnlyInAStartupReplyIsApplied",
+		test:        "internal/replica/node TestCommitThatOnlyAStartupReplyContainsEndsTheStartupCheck",
 	},
 	{
 		name: "a wiped manager does not vouch for its own snapshots", file: "internal/replica/node/download.go",
