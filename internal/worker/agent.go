@@ -85,10 +85,11 @@ type Agent struct {
 	description *workerpb.AgentDescription
 	// endRun makes Run return its argument.
 	endRun context.CancelCauseFunc
-	// background counts the goroutines that reconcile, that prepare or start a task, and that write the mark.
+	// background counts the goroutines that reconcile, that prepare or start a task, and that write a file.
 	background sync.WaitGroup
 	// trustFileMutex serializes the writes of the trust chain.
-	trustFileMutex sync.Mutex
+	trustFileMutex   sync.Mutex
+	orderedStopsFile orderedStopsFile
 	// directoryResponses is nil without Config.Endpoints.
 	directoryResponses chan directoryResponse
 
@@ -186,11 +187,12 @@ func (a *Agent) Run(parent context.Context) error {
 	}
 	defer a.config.Driver.Detach()
 	a.checkLocation(records)
+	stopping := a.loadOrderedStops()
 
 	a.mutex.Lock()
 	a.guard.RestoreMark(mark)
 	a.markFile.saved = mark
-	a.adoptTasks(records)
+	a.adoptTasks(records, stopping)
 	a.running = true
 	a.heartbeatInterval = streampb.HeartbeatInterval
 	a.heartbeatTimer = time.AfterFunc(addJitter(a.heartbeatInterval), a.sendHeartbeats)

@@ -32,8 +32,8 @@ type task struct {
 	cancelPrepare context.CancelFunc
 	// isOmitted is set once an authorized assignment lacks the task, and isStopping once the driver was told to stop it.
 	isOmitted, isStopping bool
-	// isUnconfirmed is set for an adopted task until an authorized assignment has it. After a restore or a new join, the
-	// managers do not know such a task.
+	// isUnconfirmed is set for an adopted task until an authorized assignment has it, unless it is among the ordered
+	// stops. After a restore or a new join, the managers do not know such a task.
 	isUnconfirmed bool
 	// stopAt is the end of the stop delay of an omitted task.
 	stopAt time.Time
@@ -48,6 +48,10 @@ type slotKey struct {
 func (t *task) getSlot() slotKey { return slotKey{t.Service, t.Slot} }
 
 func (t *task) isRunning() bool { return t.phase == phaseLaunched && !t.Status.Exited }
+
+func (t *task) isRunningWriter() bool { return t.isRunning() && len(t.WritableSources) > 0 }
+
+func (t *task) isConfirmedWriter() bool { return !t.isUnconfirmed && t.isRunningWriter() }
 
 func getIdentity(assigned *workerpb.AssignedTask) driver.Identity {
 	return driver.Identity{
@@ -64,12 +68,12 @@ func isAssigned(assignment *workerpb.Assignment, identity driver.Identity) (hasI
 }
 
 // adoptTasks merges the driver's records with the reports that have arrived since it attached.
-func (a *Agent) adoptTasks(records []driver.Record) {
+func (a *Agent) adoptTasks(records []driver.Record, stopping []driver.Identity) {
 	for _, record := range records {
 		if early, found := a.tasks[record.ID]; found {
 			record.Status = record.Status.Merge(early.Status)
 		}
-		a.tasks[record.ID] = &task{Record: record, isUnconfirmed: true}
+		a.tasks[record.ID] = &task{Record: record, isUnconfirmed: !slices.Contains(stopping, record.Identity)}
 	}
 }
 
@@ -145,6 +149,12 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 		if hasIdentity && !known.isOmitted {
 			known.isUnconfirmed = false
 			continue
+		}
+		if !known.isOmitted && known.isConfirmedWriter() {
+			a.background.Go(a.saveOrderedStops)
+		} else if !known.isOmitted && known.isRunningWriter() {
+			a.config.Logger.Warn("the assignment lacks an adopted task, so other writers of its volumes wait for its exit",
+				"task", id, "service", known.Service)
 		}
 		a.markOmitted(known)
 		if known.phase == phasePreparing || known.phase == phaseStarting {
