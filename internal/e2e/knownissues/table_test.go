@@ -59,7 +59,6 @@ var knownIssues = []knownIssue{
 	{id: "TASK-60", scripts: []script{{path: "transfers/agent-with-own-mount-namespace.sh", dependsOnTiming: true}}},
 	{id: "TASK-59", test: "client/images/known_issues_test.go:TestChangeOfAGeneratedVolumesDriverIsRefused"},
 	{id: "TASK-58", scripts: []script{{path: "transfers/watcher-completes-stopped-job.sh", dependsOnTiming: true}}},
-	{id: "TASK-57", test: "internal/worker/adoption_known_issues_test.go:TestTaskThatWasStoppingBeforeARestartDelaysNoOtherWriter"},
 	{id: "TASK-56", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameStartsBesideTheHostPathOfARemovedSibling"},
 	{id: "TASK-55", test: "internal/state/orchestrator/credentials_test.go:TestRollbackKeepsARotationThatCameWithItsUpdate"},
 	{id: "TASK-7", scripts: []script{{path: "operations/eviction-after-outage.py", dependsOnTiming: true, isExtended: true}}},
