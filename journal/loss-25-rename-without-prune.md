@@ -21,10 +21,14 @@ no move could end its wait.
 **The command line.** With another program and a host path, the operations equal those that add an unrelated service, which must not wait
 ([TASK-33](task-33-removed-service-blocks-host-path.md)). A service with another program also joins a running writer if a job has written the same copy. A
 volume that was generated for an image has the service's name; an independent tester of the volumes (a model) saw that. Only the client knows that the
-files no longer have the old service, so `stack deploy` refuses these three cases if both services write the same local mounts. The test is
+files no longer have the old service, so `stack deploy` refuses these three cases. The test is
 `TestRenameWithoutPruneIsRefusedUnlessTheManagersDelayIt`. A stack that is deployed one file at a time needs both files once to add such a service.
 
 **Still open.** `service create`, the API and clients of 0.3.0 have no such check. A global service with a host path runs beside its old name if the rename
 changes only its variables, secrets or ports. `TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval` is expected to fail.
 
-An independent tester (a model) showed that `stack deploy` does not refuse such a rename if it also adds a local mount, because the check compares all mounts.
+An independent tester (a model) showed that `stack deploy` did not refuse such a rename if it also added a local mount, because the check required equal mounts.
+One common source now suffices, at any target, and a generated volume also counts if a deploy without the registry omits it
+(`TestRenameWithoutPruneIsRefusedIfItAlsoChangesMounts`). The cost is that more unrelated services are refused ([CLIENT-34](client-34-second-stack-file-refused.md)).
+Two services still count as unrelated if each has a mount whose source and target the other lacks, as a database and a queue with a common log directory do.
+So a rename that both removes one mount and adds another is not refused.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,26 +117,27 @@ func protectImageVolumes(
 }
 
 // checkRenames compares each service that the files of stack no longer have with each that they create.
-func checkRenames(stack *compose.Stack, current []*api.ServiceInfo, prune bool) error {
+// It calls readPlacement, which returns the result of readStackPlacement, only for an apparent rename without prune.
+func checkRenames(stack *compose.Stack, current []*api.ServiceInfo, prune bool, readPlacement func() (*api.QueryResult, error)) error {
 	created := slices.Clone(stack.Services)
-	var removed []*api.ServiceSpec
+	var omitted []*api.ServiceInfo
 	for _, existing := range current {
 		if index := slices.IndexFunc(created, func(spec *api.ServiceSpec) bool { return spec.Name == existing.GetSpec().GetName() }); index >= 0 {
 			created = slices.Delete(created, index, index+1)
 		} else if existing.GetSpec().GetStack() == stack.Name {
-			removed = append(removed, existing.Spec)
+			omitted = append(omitted, existing)
 		}
 	}
-	for _, removedSpec := range removed {
+	for _, existing := range omitted {
 		for _, createdSpec := range created {
-			var err error
 			if prune {
-				err = images.CheckRename(removedSpec, createdSpec)
-			} else {
-				err = checkRetainedService(removedSpec, createdSpec, current)
-			}
-			if err != nil {
-				return err
+				if err := images.CheckRename(existing.Spec, createdSpec); err != nil {
+					return err
+				}
+			} else if refusal := checkRetainedService(existing.Spec, createdSpec, current); refusal != nil {
+				if cluster, err := readPlacement(); err != nil || !selectsOtherWorkers(createdSpec, existing, cluster) {
+					return cmp.Or(err, refusal)
+				}
 			}
 		}
 	}

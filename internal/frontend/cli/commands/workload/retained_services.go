@@ -1,20 +1,26 @@
 package workload
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/spec/registry"
+	"github.com/quorate/quorate/internal/state/spec"
 )
+
+// timeZonePaths hold no data of a service, although stack files often mount them without `ro`.
+var timeZonePaths = []string{"/etc/localtime", "/etc/timezone"}
 
 // checkRetainedService returns an error if created may be retained under a new name, and the managers would not make it wait
 // for the data. Only a client knows that the stack's files no longer have retained. current holds the stack's services.
 func checkRetainedService(retained, created *api.ServiceSpec, current []*api.ServiceInfo) error {
-	sources := mapDataSources(retained)
-	if retained.Job || created.Job || !maps.Equal(sources, mapDataSources(created)) {
+	sources, createdSources := mapDataSources(retained), mapDataSources(created)
+	if retained.Job || created.Job || hasUnmatchedMount(sources, createdSources) && hasUnmatchedMount(createdSources, sources) {
 		return nil
 	}
 	hasSameImage := getImageName(retained) == getImageName(created)
@@ -23,9 +29,9 @@ func checkRetainedService(retained, created *api.ServiceSpec, current []*api.Ser
 	for _, target := range slices.Sorted(maps.Keys(sources)) {
 		var advice string
 		switch source := sources[target]; {
-		case source == "" && hasSameImage:
+		case source == "" && hasSameImage && !hasExplicitMount(created, target):
 			advice = "to keep the data, add --prune and mount the volume with the name " + api.FormatImageVolumeName(retained.Name, target)
-		case source != "" && !hasSameProgram && !isStopped && (path.IsAbs(source) || isWrittenByJob(source, current)):
+		case hasSource(createdSources, source) && !hasSameProgram && !isStopped && (path.IsAbs(source) || isWrittenByJob(source, current)):
 			advice = "to rename it, add --prune"
 		default:
 			continue
@@ -42,6 +48,7 @@ func mapDataSources(service *api.ServiceSpec) map[string]string {
 	for _, mount := range service.GetTask().GetContainer().GetMounts() {
 		switch target := path.Clean(mount.Target); {
 		case mount.ReadOnly || mount.Source == "" || mount.ResolveScope() != api.MountScope_MOUNT_SCOPE_LOCAL:
+		case slices.Contains(timeZonePaths, path.Clean(mount.Source)):
 		case mount.Source == api.FormatImageVolumeName(service.Name, target):
 			sources[target] = ""
 		default:
@@ -51,9 +58,71 @@ func mapDataSources(service *api.ServiceSpec) map[string]string {
 	return sources
 }
 
+// hasSource reports whether sources, a result of mapDataSources, has the named volume or host path source at any target.
+func hasSource(sources map[string]string, source string) bool {
+	return source != "" && slices.Contains(slices.Collect(maps.Values(sources)), source)
+}
+
+// hasUnmatchedMount reports whether sources has a named volume or host path whose source and target otherSources both lacks.
+func hasUnmatchedMount(sources, otherSources map[string]string) bool {
+	for target, source := range sources {
+		if _, hasTarget := otherSources[target]; source != "" && !hasTarget && !hasSource(otherSources, source) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasExplicitMount reports whether service names the data at target, or declares it disposable. A deploy without the registry
+// generates no volume, so an absent or anonymous mount counts as a generated one.
+func hasExplicitMount(service *api.ServiceSpec, target string) bool {
+	return slices.ContainsFunc(service.GetTask().GetContainer().GetMounts(), func(mount *api.Mount) bool {
+		isNamed := mount.Source != "" && mount.Source != api.FormatImageVolumeName(service.Name, target)
+		isDisposable := mount.Type == api.MountType_MOUNT_TYPE_TMPFS || mount.Scope == api.MountScope_MOUNT_SCOPE_DISPOSABLE
+		return path.Clean(mount.Target) == target && (isNamed || isDisposable)
+	})
+}
+
+// readStackPlacement returns the tasks of the stack with stackName, and all workers.
+func readStackPlacement(ctx context.Context, conn *app.Connection, stackName string) (*api.QueryResult, error) {
+	tasks, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Stack: stackName})
+	if err != nil {
+		return nil, err
+	}
+	workers, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS})
+	return &api.QueryResult{Tasks: tasks.Tasks, Workers: workers.GetWorkers()}, err
+}
+
+// selectsOtherWorkers reports whether the constraints of created admit a worker, and none that has a task of retained.
+// cluster is the result of readStackPlacement. The constraints of retained do not locate its data, because a pinned task
+// stays on a worker that has lost a label. The location is unknown if retained is stopped or has a replica without a worker.
+func selectsOtherWorkers(created *api.ServiceSpec, retained *api.ServiceInfo, cluster *api.QueryResult) bool {
+	hasTask, taskCount := map[string]bool{}, uint32(0)
+	for _, task := range cluster.Tasks {
+		if task.Service == retained.Spec.Name && task.Worker != "" {
+			hasTask[task.Worker] = true
+			taskCount++
+		}
+	}
+	placement, err := spec.ParsePlacement(created.Placement)
+	if err != nil || retained.PendingTasks > 0 || taskCount < max(retained.DesiredTasks, 1) {
+		return false
+	}
+	admitsWorker := false
+	for _, worker := range cluster.Workers {
+		if placement.Admits(spec.ListWorkerTerms(worker.GetSpec())) {
+			if hasTask[worker.GetSpec().GetName()] {
+				return false
+			}
+			admitsWorker = true
+		}
+	}
+	return admitsWorker
+}
+
 func isWrittenByJob(source string, services []*api.ServiceInfo) bool {
 	return slices.ContainsFunc(services, func(info *api.ServiceInfo) bool {
-		return info.GetSpec().GetJob() && slices.Contains(slices.Collect(maps.Values(mapDataSources(info.Spec))), source)
+		return info.GetSpec().GetJob() && hasSource(mapDataSources(info.Spec), source)
 	})
 }
 

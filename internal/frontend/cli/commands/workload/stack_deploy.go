@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
@@ -147,7 +148,8 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err := applyImageOptionsToStack(ctx, conn, options.image, stack, current); err != nil {
 		return err
 	}
-	if err := checkRenames(stack, current.Services, options.prune); err != nil {
+	readPlacement := sync.OnceValues(func() (*api.QueryResult, error) { return readStackPlacement(ctx, conn, stack.Name) })
+	if err := checkRenames(stack, current.Services, options.prune, readPlacement); err != nil {
 		return err
 	}
 	// The reads have followed any reconfiguration, so the client's trust names the current managers.
