@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -78,4 +80,36 @@ func TestDockerInterruptedStartOnTheHostNetworkRunsNoCommand(t *testing.T) {
 			require.FileExists(t, filepath.Join(outputDirectory, "file"))
 		})
 	}
+}
+
+func TestDockerAgentWithOwnNamespacesRunsTasksWithoutServiceNetworks(t *testing.T) {
+	const hostVariable, imageVariable = "QUORATE_TEST_ENGINE", "QUORATE_TEST_IMAGE"
+	if os.Getenv(hostVariable) == "" {
+		newDockerFixture(t)
+		for _, flags := range []string{"--mount", "--pid --fork --mount-proc"} {
+			command := exec.Command("unshare", append(strings.Fields(flags), "--propagation=slave", lo.Must(os.Executable()), "-test.run=^"+t.Name()+"$")...)
+			command.Env = append(os.Environ(), hostVariable+"="+shared.engine.Host, imageVariable+"="+shared.image)
+			output, err := command.CombinedOutput()
+			require.NoError(t, err, "unshare %s: %s", flags, output)
+		}
+		return
+	}
+	f := newFixture(t)
+	f.openDriver = func() driver.Driver {
+		return lo.Must(docker.Open(t.Context(), docker.Config{Directory: f.directory, Host: os.Getenv(hostVariable), SecretsDirectory: f.secretsDirectory}))
+	}
+	f.restartAgent()
+	for index, hasHostNetwork := range []bool{true, false} {
+		taskID, settings := uint64(index+1), &api.ContainerSpec{HostNetwork: hasHostNetwork}
+		task := createTask(taskID, &api.TaskSpec{Image: os.Getenv(imageVariable), Command: []string{"exit=7"}, Container: settings})
+		if !hasHostNetwork {
+			task.Address = 10<<24 | 2
+		}
+		require.NoError(t, f.Prepare(t.Context(), task))
+		f.recordStatus(f.Start(task))
+		f.expectExit(taskID, 7, "")
+	}
+	problem := f.GetTraits().Problem.Load()
+	require.Equal(t, api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS, problem.GetScope())
+	require.Contains(t, problem.String(), "namespace")
 }

@@ -72,7 +72,7 @@ type Driver struct {
 	pullWatchdog pullWatchdog
 	clock        clockMonitor
 
-	// routerError, if set, is why router is nil.
+	// routerError, if set, is why no container can be attached. It is set if router is nil.
 	routerError error
 	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
 	owner  string
@@ -138,6 +138,10 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
+	}
+	if d.router != nil {
+		// The router stays for the ingress ports and the adopted containers.
+		d.routerError = d.checkNamespaces(ctx)
 	}
 	if !config.lacksWatcher {
 		if err := d.startWatcher(); err != nil {

@@ -33,8 +33,11 @@ type gatedCommand struct {
 	routerVersion uint64
 }
 
-// canUseGate reports whether the driver has a directory for the gate of t, and can see the gate's process.
-func (d *Driver) canUseGate(t *task) bool { return d.router != nil && t.EngineInstance != "" }
+// canUseGate reports whether the engine can see a directory for the gate of t, and the driver the gate's process.
+func (d *Driver) canUseGate(t *task) bool {
+	enginePID, _, isVisible := strings.Cut(t.EngineInstance, "/")
+	return d.router != nil && isVisible && !d.lacksRouterDirectory(enginePID)
+}
 
 // addGate makes the gate the entrypoint of the container in options.
 func (d *Driver) addGate(t *task, image *localImage, options *client.ContainerCreateOptions) error {

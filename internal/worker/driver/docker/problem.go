@@ -34,7 +34,7 @@ func (d *Driver) findDiskOrNetworkProblem(engineDirectory string) *api.WorkerPro
 	if err := d.checkDisksWritable(engineDirectory); err != nil {
 		return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_CONTAINERS, err)
 	}
-	if d.router == nil {
+	if d.routerError != nil {
 		return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS, d.routerError)
 	}
 	return d.router.GetProblem()
