@@ -21,3 +21,6 @@ beside 11 KB of them. The checks now use the constraints that the state has alre
 fill every block. From feature level 4, each KiB takes 256 bytes from the signer's byte budget, and such a command waits while that is empty, whatever its size.
 [HALT-28](halt-28-uncharged-work-on-stored-state.md) does the same for the other work on stored state.
 `TestWorkOnStoredStateIsLimitedInABlockAndChargedToItsKey` replaces a test that demanded a dry run without that work, which could not check its outcome.
+That test was an expected failure and never passed: a rollback is rejected if its target violates the signer's bounds, grants or quotas, so its dry run has to read that spec.
+`TestDryRunOfARollbackIsChargedLikeThatOfADeployOfItsTarget` keeps its scenario and its factor of two, and compares the work for each charged byte:
+a rollback allocates 7.3 bytes, and a deploy of the same spec 6.6.

@@ -22,3 +22,4 @@ The state of level 2 cannot keep the reports, because both earlier releases hash
 None runs release 0.3.0 itself. `TestFirstBlockAfterAReplacementKeepsTheChargeAtLevel2` is expected to fail.
 
 **Cost.** A single manager that moves to 0.3.0 after an upgrade from 0.2.0 cannot be told from a faulty one, and diverges at such a command.
+The first version handled that case, so `TestLiveBlockAtLevel2HasTheStateHashOfASingleManagerOfThePreviousRelease` keeps it as an expected failure.

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -37,15 +39,26 @@ func signLevel3Command(chain *managertest.Chain, sequence uint64) *state.Command
 	return chain.SignCommand(0, &api.Command{Sequence: sequence, Operations: slices.Repeat([]*api.Operation{move}, 40)})
 }
 
-// OverrideCharge stands for the earlier release.
+// checkLiveBlockHash compares a block's state hash with that of the release with reportedLevels[0], for which OverrideCharge stands.
+func checkLiveBlockHash(t *testing.T, reportedLevels ...uint32) error {
+	chain := newMixedChain(t, reportedLevels...)
+	command := signLevel3Command(chain, 1)
+	expected, _ := chain.State.Execute(state.Block{Height: chain.State.Height() + 1, Commands: []*state.Command{chain.State.OverrideCharge(command, reportedLevels[0])}})
+	if chain.Execute(state.Block{Commands: []*state.Command{command}}); chain.State.Hash() != expected.Hash() {
+		return fmt.Errorf("managers with the levels %v: the state hash is %v, expected %v", reportedLevels, chain.State.Hash(), expected.Hash())
+	}
+	return nil
+}
+
 func TestLiveBlockAtLevel2HasTheStateHashOfTheOtherManagers(t *testing.T) {
 	for _, levels := range [][]uint32{{3, 3, 4, 4}, {3, 3, 2, 4}, {2, 2, 4, 4}, {2, 3, 4, 4}} {
-		chain := newMixedChain(t, levels...)
-		command := signLevel3Command(chain, 1)
-		expected, _ := chain.State.Execute(state.Block{Height: chain.State.Height() + 1, Commands: []*state.Command{chain.State.OverrideCharge(command, levels[0])}})
-		chain.Execute(state.Block{Commands: []*state.Command{command}})
-		require.Equal(t, expected.Hash(), chain.State.Hash(), "managers with the levels %v", levels)
+		require.NoError(t, checkLiveBlockHash(t, levels...))
 	}
+}
+
+// The reports of this release have no mark, as after an upgrade from 0.2.0.
+func TestLiveBlockAtLevel2HasTheStateHashOfASingleManagerOfThePreviousRelease(t *testing.T) {
+	knownissue.ExpectFailure(t, "TOOL-25", checkLiveBlockHash(t, 3, 4, 4, 4))
 }
 
 // OverrideCharge stands for the earlier release.
