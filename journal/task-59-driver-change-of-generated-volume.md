@@ -1,13 +1,16 @@
-# TASK-59: a new driver for a generated volume stops the service (open)
+# TASK-59: a new driver for a generated volume stopped the service
 
 Found by an independent tester of workers (a model), in 2 of 2 runs.
 
 **Trigger.** An update adds a volume driver, but no name, to the mount at an image's `VOLUME` path.
 
-**Effect.** The old task stops, and the new one fails.
+**Effect.** The old task stopped, and the new one failed, because a worker refuses an existing volume with another driver.
 
-**Cause.** `addVolume` generates the same name for every driver, and the client does not refuse the change.
+**Cause.** `addVolume` generates the same name for every driver, and the client did not refuse the change.
 
-**Not fixed.** No fix was attempted.
+**Fix.** `ProtectVolumes` returns `ErrAmbiguousVolume` if it would give the current name to a mount with another driver or other options, also if they are removed. It needs no
+registry for that. A name that depends on the driver was rejected, because the task would start without its data.
 
-**Test.** `TestChangeOfAGeneratedVolumesDriverIsRefused` is expected to fail.
+**Test.** `TestChangeOfAGeneratedVolumesDriverIsRefused`.
+
+**Cost.** The client cannot know whether the volume exists. To correct a misspelled driver, the mount needs a name, which may be the generated one.

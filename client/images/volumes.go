@@ -36,8 +36,10 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 		return nil, nil
 	}
 	for _, target := range listGeneratedTargets(current) {
-		if !p.EditsCurrentSpec || findMount(service, target) != nil {
-			addVolume(service, target)
+		if (!p.EditsCurrentSpec || findMount(service, target) != nil) && addVolume(service, target) {
+			if err := checkVolumeDriver(findMount(service, target), findMount(current, target)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if p.Policy == ResolveNever || !service.Task.HasImageDigest() || !mayHaveNewVolumes(service, current) {
@@ -61,6 +63,31 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 		}
 	}
 	return notices, nil
+}
+
+// checkVolumeDriver fails if mount, to which addVolume has given the source of currentMount, has another driver or other
+// options. A worker would refuse the existing volume, but only after the old task has stopped.
+func checkVolumeDriver(mount, currentMount *api.Mount) error {
+	driver, options := normalizeVolumeDriver(mount)
+	currentDriver, currentOptions := normalizeVolumeDriver(currentMount)
+	// An external mount does not state the driver of its volume.
+	if mount.External || currentMount.External || driver == currentDriver && maps.Equal(options, currentOptions) {
+		return nil
+	}
+	return fmt.Errorf("%w: the data at %q is in %s, whose driver and options cannot change; to keep the data, mount the path with "+
+		"the current driver and options; to start empty, give the new volume a name", ErrAmbiguousVolume, mount.Target, mount.Source)
+}
+
+// normalizeVolumeDriver returns the driver and the options of mount in the form that a worker compares.
+func normalizeVolumeDriver(mount *api.Mount) (driver string, options map[string]string) {
+	driver, options = strings.TrimSuffix(cmp.Or(mount.VolumeDriver, "local"), ":latest"), map[string]string{}
+	for _, option := range mount.VolumeOptions {
+		options[option.Key] = option.Value
+	}
+	if driver == "local" && options["size"] == "0" {
+		delete(options, "size")
+	}
+	return driver, options
 }
 
 // checkGeneratedMounts compares the generated mounts of current with imageTargets, the VOLUME paths of the image of

@@ -119,6 +119,39 @@ func TestGeneratedMountIsNeitherKeptNorDroppedAgainstItsImage(t *testing.T) {
 	}
 }
 
+func TestChangeOfAGeneratedVolumesDriverIsRefused(t *testing.T) {
+	const (
+		plugin = `volume_driver: "lvm" `
+		size   = `volume_options {key: "size" value: "1G"} `
+		thin   = `volume_options {key: "type" value: "thin"} `
+	)
+	for name, test := range map[string]struct {
+		current, requested string
+		expected           error
+	}{
+		"added driver":     {"", `volume_driver: "nfs"`, ErrAmbiguousVolume},
+		"removed driver":   {plugin, "", ErrAmbiguousVolume},
+		"added option":     {"", size, ErrAmbiguousVolume},
+		"removed option":   {plugin + size + thin, plugin + size, ErrAmbiguousVolume},
+		"order of options": {plugin + size + thin, plugin + thin + size, nil},
+		"default driver":   {"", `volume_driver: "local"`, nil},
+		"default tag":      {plugin, `volume_driver: "lvm:latest"`, nil},
+		"default size":     {"", `volume_options {key: "size" value: "0"}`, nil},
+		"scope":            {"", "scope: MOUNT_SCOPE_LOCAL", nil},
+		"disposable":       {"", plugin + "scope: MOUNT_SCOPE_DISPOSABLE", nil},
+		"new name":         {"", plugin + `source: "rows"`, nil},
+		"explicit name":    {plugin, `source: "GENERATED"`, nil},
+		"external before":  {"external: true", plugin, nil},
+	} {
+		for _, isEdit := range []bool{false, true} {
+			current := parseService("db:1", `task {container {mounts {source: "GENERATED" target: "/data" `+test.current+`}}}`)
+			service := parseService("db:1", `task {container {mounts {target: "/data" `+test.requested+`}}}`)
+			_, err := (&Pinner{EditsCurrentSpec: isEdit}).ProtectVolumes(t.Context(), service, current)
+			require.ErrorIs(t, err, test.expected, name)
+		}
+	}
+}
+
 func TestRenameDoesNotAbandonAGeneratedVolume(t *testing.T) {
 	removed := parseService("db:1@sha256:0", `task {container {mounts {source: "GENERATED" target: "/data"}}}`)
 	for _, test := range []struct {
