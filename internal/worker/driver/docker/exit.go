@@ -3,9 +3,8 @@ package docker
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"time"
 
 	"github.com/moby/moby/api/types/container"
@@ -45,17 +44,40 @@ func (d *Driver) observeContainer(ctx context.Context, t *task) (seen observatio
 		}
 		return seen, nil
 	}
-	hasCompleted := d.hasMarker(t, markerCompleted)
-	if seen.state == nil && (hasCompleted || d.findSuccessEvent(ctx, t)) {
-		seen.state = &container.State{Status: container.StateExited}
-	}
-	if hasCompleted || seen.state == nil || seen.state.Status == container.StateCreated || seen.state.ExitCode != 0 {
+	if seen.state != nil && (seen.state.Status == container.StateCreated || seen.state.ExitCode != 0) {
 		return seen, nil
 	}
-	if seen.failure, err = d.findInterruption(ctx, t, instance); err == nil && seen.failure == "" {
-		d.writeMarker(t, markerCompleted)
+	return d.classifyExit(ctx, t, seen.state, instance)
+}
+
+// classifyExit decides whether t has completed. state has the exit code 0, or is nil for a removed container.
+func (d *Driver) classifyExit(ctx context.Context, t *task, state *container.State, engineInstance string) (seen observation, err error) {
+	seen.state = cmp.Or(state, &container.State{Status: container.StateExited})
+	if d.hasMarker(t, markerCompleted) {
+		return seen, nil
 	}
-	return seen, err
+	if d.hasMarker(t, markerInterrupted) {
+		return observation{state: seen.state, failure: externalStopMessage}, nil
+	}
+	history := d.listExitEvents(ctx, t)
+	if ctx.Err() != nil {
+		return observation{}, ctx.Err()
+	}
+	if exit := findExitEvent(history); state == nil && (exit == nil || exit.Actor.Attributes["exitCode"] != "0") {
+		return observation{}, nil
+	}
+	if seen.failure, err = d.findInterruption(ctx, t, engineInstance); err != nil || seen.failure != "" {
+		return seen, err
+	}
+	d.mutex.Lock()
+	isOwnStop := t.isStopping
+	d.mutex.Unlock()
+	marker := markerCompleted
+	if !isOwnStop && t.hasExitedAtStopSignal(history) {
+		marker, seen.failure = markerInterrupted, externalStopMessage
+	}
+	d.writeMarker(t, marker)
+	return seen, nil
 }
 
 // findInterruption returns what may have sent the stop signal to a container since it was last seen running, or "".
@@ -74,22 +96,32 @@ func (d *Driver) findInterruption(ctx context.Context, t *task, engineInstance s
 	return "interrupted by a restart of the engine", nil
 }
 
-// findSuccessEvent reports whether the engine's recent events show that a removed container had exited with 0.
-func (d *Driver) findSuccessEvent(ctx context.Context, t *task) (hasSucceeded bool) {
+// listExitEvents returns the signals and exits of t among the engine's recent events, oldest first. An error ends the list.
+func (d *Driver) listExitEvents(ctx context.Context, t *task) (history []events.Message) {
 	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
 	defer cancel()
 	stream := d.getEngine().Events(ctx, client.EventsListOptions{
 		Since: "1", Until: time.Now().Format(time.RFC3339Nano),
-		Filters: client.Filters{}.Add("container", t.containerID).Add("event", string(events.ActionDie)),
+		Filters: client.Filters{}.Add("container", t.containerID).Add("event", string(events.ActionKill), string(events.ActionDie)),
 	})
 	for {
 		select {
 		case event := <-stream.Messages:
-			hasSucceeded = event.Actor.Attributes["exitCode"] == "0"
-		case err := <-stream.Err:
-			return hasSucceeded && errors.Is(err, io.EOF)
+			history = append(history, event)
+		case <-stream.Err: //nolint:errcheck // The engine may have dropped the events anyway.
+			return history
 		}
 	}
+}
+
+// findExitEvent returns the last exit in history, or nil.
+func findExitEvent(history []events.Message) *events.Message {
+	for _, event := range slices.Backward(history) {
+		if event.Action == events.ActionDie {
+			return &event
+		}
+	}
+	return nil
 }
 
 // waitForExit finishes t once it has no process. It believes only an inspection, because a wait also ends when the
@@ -141,6 +173,8 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 		d.markRunning(t)
 		d.publishStatus(t)
 	}
+	pid := t.pid
+	d.runInBackground(func() { d.trackIgnoredSignals(ctx, t, pid) })
 	d.mutex.Unlock()
 	waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
 	// An engine whose runtime hangs still responds, but learns of no exit.

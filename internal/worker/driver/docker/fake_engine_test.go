@@ -58,7 +58,7 @@ type fakeEngine struct {
 	volumes        map[string]volume.Volume
 	images         map[string]image.InspectResponse
 	info           system.Info
-	exitEvents     map[string]events.Message
+	exitEvents     map[string][]events.Message
 	logLines       []logLine
 	execOutput     string
 	execInspection container.ExecInspectResponse
@@ -78,7 +78,7 @@ func newFakeEngine(t *testing.T) *fakeEngine {
 	socketDirectory := lo.Must(os.MkdirTemp("", "engine"))
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(socketDirectory)) })
 	e := &fakeEngine{
-		t: t, containers: map[string]*fakeContainer{}, volumes: map[string]volume.Volume{}, exitEvents: map[string]events.Message{},
+		t: t, containers: map[string]*fakeContainer{}, volumes: map[string]volume.Volume{}, exitEvents: map[string][]events.Message{},
 		images: map[string]image.InspectResponse{localImageName: {ID: "sha256:local"}}, info: system.Info{DockerRootDir: t.TempDir()},
 		config: Config{
 			Directory: filepath.Join(t.TempDir(), "containers"), Host: "unix://" + socketDirectory + "/socket", SecretsDirectory: t.TempDir(),
@@ -140,7 +140,12 @@ func (e *fakeEngine) createHandler() http.Handler {
 				body = map[string]any{"message": body}
 			}
 			response.Header().Set("Content-Type", "application/json")
-			if response.WriteHeader(status); body != nil {
+			response.WriteHeader(status)
+			if stream, isStream := body.([]events.Message); isStream {
+				for _, event := range stream {
+					_ = json.NewEncoder(response).Encode(event)
+				}
+			} else if body != nil {
 				_ = json.NewEncoder(response).Encode(body)
 			}
 		})
@@ -197,7 +202,7 @@ func (e *fakeEngine) addRoutes() {
 			return http.StatusCreated, created
 		},
 		"GET /events": func(request *http.Request) (int, any) {
-			containerID, _ := lo.FindKeyBy(e.exitEvents, func(id string, _ events.Message) bool { return strings.Contains(request.FormValue("filters"), id) })
+			containerID, _ := lo.FindKeyBy(e.exitEvents, func(id string, _ []events.Message) bool { return strings.Contains(request.FormValue("filters"), id) })
 			return findObject(e.exitEvents, containerID)
 		},
 		"GET /containers/json": func(request *http.Request) (int, any) {
@@ -256,7 +261,9 @@ func (e *fakeEngine) interceptRequests(suffix string, hook func(*http.Request)) 
 func (e *fakeEngine) exitContainer(c *fakeContainer, exitCode int) {
 	if c.state.Running {
 		c.state = container.State{Status: container.StateExited, ExitCode: exitCode}
-		e.exitEvents[c.id] = events.Message{Actor: events.Actor{Attributes: map[string]string{"exitCode": strconv.Itoa(exitCode)}}}
+		e.exitEvents[c.id] = append(e.exitEvents[c.id], events.Message{
+			Action: events.ActionDie, Actor: events.Actor{Attributes: map[string]string{"exitCode": strconv.Itoa(exitCode)}},
+		})
 		close(c.exited)
 	}
 }

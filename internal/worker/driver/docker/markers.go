@@ -24,6 +24,8 @@ const (
 	// an exit with code 0 that nothing had caused.
 	markerHealthy   markerKind = ".healthy"
 	markerCompleted markerKind = ".completed"
+	// markerInterrupted is empty too. It means that a stop signal from the engine has caused an exit with code 0.
+	markerInterrupted markerKind = ".interrupted"
 )
 
 func (d *Driver) getMarkerDirectory() string { return filepath.Join(d.config.Directory, "markers") }
@@ -84,7 +86,7 @@ func (d *Driver) readRecords() (map[string]record, error) {
 }
 
 func (d *Driver) removeMarkers(t *task) {
-	for _, kind := range []markerKind{markerStarted, markerHealthy, markerCompleted} {
+	for _, kind := range []markerKind{markerStarted, markerHealthy, markerCompleted, markerInterrupted} {
 		if err := os.Remove(d.getMarkerPath(t.containerID, kind)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			d.config.Logger.Error("cannot remove the stored state of a task", "task", t.ID, "error", err)
 		}

@@ -2,6 +2,7 @@ package docker
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/containerd/errdefs"
@@ -33,6 +34,8 @@ type task struct {
 	pid int
 	// isDisconnected is set by disconnectIfExited. Only waitForExit writes it.
 	isDisconnected bool
+	// ignoredSignalMask has the signals that are known to have no effect on the main process.
+	ignoredSignalMask atomic.Uint64
 
 	// hasBeenStarted is set before the engine is asked to start the container.
 	hasBeenStarted, isStopping bool

@@ -130,6 +130,9 @@ func (d *Driver) watchContainer(t *task) {
 	_ = wait.Until(d.ctx, pingInterval, func() bool {
 		seen, err := d.observeContainer(d.ctx, t)
 		if err == nil && isRunning(seen.state) {
+			ctx, cancel := context.WithCancel(d.ctx)
+			defer cancel()
+			go d.trackIgnoredSignals(ctx, t, t.pid)
 			waiter := d.getEngine().ContainerWait(d.ctx, t.containerID, client.ContainerWaitOptions{})
 			select {
 			case <-waiter.Result:
