@@ -307,7 +307,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-55-rollback-selects-unusable-credentials](task-55-rollback-selects-unusable-credentials.md): a rollback selects registry credentials that cannot pull (open).
 - [task-56-rename-beside-removed-sibling](task-56-rename-beside-removed-sibling.md): a rename waits because of a removed sibling (open).
 - [task-57-stopping-task-blocks-after-restart](task-57-stopping-task-blocks-after-restart.md): a stopping task blocked other writers after a restart.
-- [task-58-stopped-job-counts-as-complete](task-58-stopped-job-counts-as-complete.md): a job that `docker stop` interrupts counts as complete (open).
+- [task-58-stopped-job-counts-as-complete](task-58-stopped-job-counts-as-complete.md): a job that `docker stop` interrupted counted as complete.
 - [task-59-driver-change-of-generated-volume](task-59-driver-change-of-generated-volume.md): a new driver for a generated volume stopped the service.
 - [task-60-gate-in-own-mount-namespace](task-60-gate-in-own-mount-namespace.md): host-network tasks failed in an agent's own mount namespace.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
