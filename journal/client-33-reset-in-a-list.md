@@ -1,4 +1,4 @@
-# CLIENT-33: `!reset` did not remove a key from a list (partly fixed)
+# CLIENT-33: `!reset` did not remove a key from a list
 
 Found by an independent tester of the clients (a model). A base file had `labels: [traefik.enable=true]`, and an override `traefik.enable: !reset null`.
 The label was deployed without a notice. Sysctls behaved alike.
@@ -15,5 +15,7 @@ The label was deployed without a notice. Sysctls behaved alike.
 ignores the tag there. Removing the key afterwards would miss the services that extend this one, so such a file is now refused, with the key's path.
 The test is `TestResetThatTheLibraryIgnoresIsAnError`.
 
-**Not fixed.** The library alone reads a file that `extends` names, so a tag in that file is neither applied to a list nor refused. No fix was attempted.
-`TestResetInAnExtendedFileRemovesAKeyFromAList` is expected to fail.
+**A third case.** The library alone read a file that `extends` names, so a tag in that file was neither applied to a list nor refused. `checkExtendedResets` now follows each service's
+chain through those files. It refuses a tag whose key is still in the result, with the file and the key's path, unless a nearer service sets the key again. Services outside the chain are
+not checked. The test is `TestResetInAnExtendedFileIsAppliedOrRefused`. As a cost, such files are parsed twice and have the size limit of a stack file. A service whose `extends` names a file in one
+document, and is a plain string in a later one, is now an error.

@@ -4,7 +4,8 @@ Found by an independent tester of workers (a model), in 2 of 2 runs.
 
 **Trigger.** An update adds a volume driver, but no name, to the mount at an image's `VOLUME` path.
 
-**Effect.** The old task stopped, and the new one failed, because a worker refuses an existing volume with another driver.
+**Effect.** The old task stopped, and the new one failed, because a worker refuses an existing volume with another driver. In a developer's (a model's) reproduction,
+with an image without a digest, the new task failed in the same way, but the old one kept running.
 
 **Cause.** `addVolume` generates the same name for every driver, and the client did not refuse the change.
 

@@ -66,7 +66,7 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 }
 
 // checkVolumeDriver fails if mount, to which addVolume has given the source of currentMount, has another driver or other
-// options. A worker would refuse the existing volume, but only after the old task has stopped.
+// options. A worker would refuse the existing volume, possibly after the old task has stopped.
 func checkVolumeDriver(mount, currentMount *api.Mount) error {
 	driver, options := normalizeVolumeDriver(mount)
 	currentDriver, currentOptions := normalizeVolumeDriver(currentMount)

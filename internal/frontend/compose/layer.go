@@ -68,13 +68,9 @@ func (r *layerReader) readFiles(ctx context.Context, files []File, directory str
 	return nil
 }
 
-func (r *layerReader) readLayer(ctx context.Context, file File, directory string, environment types.Mapping, includers []string) error {
-	resetPaths, err := findResetPaths(file.Content, "!reset", "!override")
-	if err != nil {
-		return err
-	}
-	mountOptions := mountOptionChecker{loadedTexts: map[string]bool{}}
-	layer, err := loader.LoadModelWithContext(ctx, types.ConfigDetails{
+// loadModel lets the library parse and interpolate file. Its relative paths start at directory.
+func (r *layerReader) loadModel(ctx context.Context, file File, directory string, environment types.Mapping, setOptions func(*loader.Options)) (mapping, error) {
+	return loader.LoadModelWithContext(ctx, types.ConfigDetails{
 		WorkingDir: directory, Environment: environment.Clone(),
 		// The first entry makes the library accept a file that has only a version.
 		ConfigFiles: []types.ConfigFile{{Filename: file.Path, Config: mapping{"services": mapping{}}}, {Filename: file.Path, Content: file.Content}},
@@ -82,6 +78,20 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 		// The library's include would read .env.
 		options.SkipInclude, options.SkipInterpolation = true, r.skipInterpolation
 		options.SetProjectName(loader.NormalizeProjectName(r.stackName), true)
+	}, setOptions)
+}
+
+func (r *layerReader) readLayer(ctx context.Context, file File, directory string, environment types.Mapping, includers []string) error {
+	resetPaths, err := findResetPaths(file.Content, "!reset", "!override")
+	if err != nil {
+		return err
+	}
+	mountOptions := mountOptionChecker{loadedTexts: map[string]bool{}}
+	extendsFile := false
+	layer, err := r.loadModel(ctx, file, directory, environment, func(options *loader.Options) {
+		options.Listeners = append(options.Listeners, func(event string, metadata map[string]any) {
+			extendsFile = extendsFile || event == "extends" && metadata["file"] != nil
+		})
 		options.Interpolate.Substitute = func(text string, lookUp template.Mapping) (string, error) {
 			r.notices.addUnsetVariables(text, lookUp)
 			substituted, err := template.Substitute(text, lookUp)
@@ -94,6 +104,11 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 	}
 	if err := checkResetsApplied(layer, file.Content); err != nil {
 		return err
+	}
+	if extendsFile {
+		if err := r.checkExtendedResets(ctx, layer, file, directory, environment); err != nil {
+			return fmt.Errorf("extends: %w", err)
+		}
 	}
 	var includes []types.IncludeConfig
 	if err := loader.Transform(layer["include"], &includes); err != nil {

@@ -62,17 +62,26 @@ func getEntryKey(listName string, entry any) string {
 func checkResetsApplied(layer mapping, content []byte) error {
 	paths, err := findResetPaths(content, "!reset")
 	for _, path := range paths {
-		parent, rest := layer, path
-		for ; len(rest) > 2; rest = rest[1:] {
-			parent = getMapping(parent, rest[0])
-		}
-		entries, _ := parent[rest[0]].([]any)
-		if len(rest) == 2 && slices.ContainsFunc(entries, func(entry any) bool { return getEntryKey(rest[0], entry) == rest[1] }) {
-			return fmt.Errorf("%s: !reset cannot remove this key from an extended service or an earlier document: "+
-				"tag %s with !override, and list the keys to keep", strings.Join(path, "."), rest[0])
+		if hasListEntry(layer, path) {
+			return newIgnoredResetError(path)
 		}
 	}
 	return err
+}
+
+// hasListEntry reports whether path names an entry of a list of KEY=VALUE below parent.
+func hasListEntry(parent mapping, path []string) bool {
+	for ; len(path) > 2; path = path[1:] {
+		parent = getMapping(parent, path[0])
+	}
+	entries, _ := parent[path[0]].([]any)
+	return len(path) == 2 && slices.ContainsFunc(entries, func(entry any) bool { return getEntryKey(path[0], entry) == path[1] })
+}
+
+// newIgnoredResetError describes the tag !reset at path, which names an entry of a list.
+func newIgnoredResetError(path []string) error {
+	return fmt.Errorf("%s: !reset cannot remove this key from an extended service or an earlier document: "+
+		"tag %s with !override, and list the keys to keep", strings.Join(path, "."), path[len(path)-2])
 }
 
 // listIdentities has, for each list of a service whose entries replace one another, what identifies an entry.
