@@ -50,7 +50,6 @@ var knownIssues = []knownIssue{
 	{id: "HALT-23", test: "internal/manager/pool/known_issues_test.go:TestLeaderProposesAForwardedCommandWhoseRivalExpires"},
 	{id: "HALT-17", test: "internal/manager/slow_uplink_test.go:TestBlockThatOutlastsTheViewTimeoutCommits"},
 	{id: "CLIENT-34", test: "internal/frontend/cli/commands/workload/retained_services_test.go:TestSecondStackFileMayUseAHostPathOnAnyWorker"},
-	{id: "CLIENT-33", test: "internal/frontend/compose/known_issues_test.go:TestResetInAnExtendedFileRemovesAKeyFromAList"},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
 	{id: "TOOL-25", test: "internal/state/level2_charge_test.go:TestFirstBlockAfterAReplacementKeepsTheChargeAtLevel2"},
 	{id: "TOOL-15", test: "internal/state/foreign_names_test.go:TestRaiseToLevel3ReportsANetworkThatLeavesAPrefix"},
