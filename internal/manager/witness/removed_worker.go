@@ -41,10 +41,23 @@ func (l LiveTasks) applyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
 	}
 }
 
+// recordStopsOfRejoinedWorkers counts a removed worker as stopped once a new agent with its name has no process of a deleted task.
+// An agent adopts the processes on its machine before it sends its first status.
+func (w *Witness) recordStopsOfRejoinedWorkers(workers *query.Reader) {
+	isDeleted := func(taskID uint64) bool { return !workers.HasTask(taskID) }
+	for removedKey, rejoined := range workers.GetRejoinedWorkers() {
+		o := w.observations[certificate.PublicKey(rejoined.GetKey())]
+		if o != nil && o.liveTasks != nil && !o.lastSeenAt.IsZero() && !o.condition.LacksEngine &&
+			!slices.ContainsFunc(slices.Collect(maps.Keys(o.liveTasks)), isDeleted) {
+			w.stoppedWorkers[certificate.PublicKey([]byte(removedKey))] = struct{}{}
+		}
+	}
+}
+
 // listStopConditions forgets the stopped workers for which no fence waits, and returns the conditions of the others. They are sorted, so
 // that managers select the same ones, and leave half of a report's conditions to the other workers.
 func (w *Witness) listStopConditions(workers *query.Reader) (conditions []*statepb.WorkerCondition) {
-	if len(w.stoppedWorkers) == 0 {
+	if w.recordStopsOfRejoinedWorkers(workers); len(w.stoppedWorkers) == 0 {
 		return nil
 	}
 	isFenced := workers.GetFencedWorkerKeys()

@@ -7,7 +7,7 @@ import (
 )
 
 // A forced removal does not state that the worker's tasks have stopped. Even if the worker is up, its agent may have ended or may
-// lack its engine. Their shared volumes are therefore fenced until that agent confirms the stop, a new agent joins under its name, or the
+// lack its engine. Their shared volumes are therefore fenced until that agent or a new one with its name confirms the stop, or the
 // operator repeats the removal without force.
 
 // fenceVolumesIndefinitely sets those fences for t.
@@ -29,10 +29,10 @@ func (c *taskController) fenceVolumesIndefinitely(t *store.Task) {
 	}
 }
 
-// ReleaseRemovedWorker ends the indefinite fences of the worker that operation names, unless it is forced. It reports whether
-// there were any, in which case no worker has that name.
+// ReleaseRemovedWorker ends the indefinite fences of the worker that operation names, unless it is forced or a worker has
+// that name again. It reports whether it has ended any.
 func (o *Orchestrator) ReleaseRemovedWorker(operation *api.RemoveWorker) bool {
-	if operation.GetForce() {
+	if operation.GetForce() || o.store.WorkersByName.Has(operation.GetName()) {
 		return false
 	}
 	claims := o.store.ListIndefiniteFences(operation.GetName())

@@ -10,7 +10,7 @@ import (
 )
 
 func TestForcedRemovalOfADownWorkerStartsNoSecondWriter(t *testing.T) {
-	for _, release := range []string{"join", "removal"} {
+	for _, release := range []string{"join", "join and removal", "removal"} {
 		t.Run(release, func(t *testing.T) {
 			s := newDatabaseSimulation(t, sharedMount)
 			submitRemoval := func(isForced bool) (err error) {
@@ -21,6 +21,7 @@ func TestForcedRemovalOfADownWorkerStartsNoSecondWriter(t *testing.T) {
 				})
 				return err
 			}
+			removed := s.fleet.store.Workers.Get(0)
 			s.setWorkersDown(true, 0)
 			s.requireNoError(submitRemoval(true))
 			s.requireRejection(submitRemoval(true), api.ResultCode_RESULT_CODE_NOT_FOUND, "worker-0")
@@ -28,8 +29,15 @@ func TestForcedRemovalOfADownWorkerStartsNoSecondWriter(t *testing.T) {
 			s.requirePending("db", "if that machine is off, 'node rm worker-0' without --force")
 			s.replaceService("db", makeRenamedSpec("db2", sharedMount))
 			s.requirePending("db2", "if that machine is off")
-			if release == "join" {
+			if release != "removal" {
 				s.addWorkers(3, 1, func(_ int, worker *api.WorkerSpec) { worker.Name = "worker-0" })
+				s.runFor(120)
+				if s.requirePending("db2", "its agent has not confirmed the stop"); release == "join" {
+					s.runBlock(func(o *Orchestrator) { confirmStop(o, removed) })
+				} else {
+					s.requireNoError(submitRemoval(false))
+					s.require(!s.fleet.store.WorkersByName.Has("worker-0"), "worker-0 exists, expected its removal")
+				}
 				s.runFor(10)
 				s.requirePending("db2", "the wait ends in")
 				s.runFor(30)

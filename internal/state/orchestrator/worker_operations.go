@@ -36,7 +36,6 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 	index = o.store.Workers.FindFreeIndex()
 	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
-	o.scheduleFenceExpiry(o.store.ListIndefiniteFences(workerSpec.GetName()))
 	// The key of a removed worker can return once the cluster has forgotten its removal.
 	o.store.Block.HasAffinityChange = true
 	return index, nil
@@ -110,6 +109,10 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	cause := o.acceptCommand(commandID)
 	w = o.store.EditWorker(w.Index)
 	o.replicas.recordWorkerRemoval(w)
+	if !operation.GetForce() {
+		// The operator's statement also covers an earlier worker with this name.
+		o.scheduleFenceExpiry(o.store.ListIndefiniteFences(w.Spec.GetName()))
+	}
 	var writers []*store.Task
 	for _, t := range slices.Clone(w.Tasks) {
 		switch {

@@ -72,6 +72,12 @@ func (q *Reader) IsRemovedWorker(key certificate.PublicKey) bool {
 // GetFencedWorkerKeys returns the keys of the removed workers for whose stop a volume waits. There are none below feature level 4.
 func (q *Reader) GetFencedWorkerKeys() map[string]bool { return q.store.GetFencedWorkerKeys() }
 
+// GetRejoinedWorkers maps each key of GetFencedWorkerKeys to the new worker that can confirm the stop instead, if there is one.
+func (q *Reader) GetRejoinedWorkers() map[string]*api.WorkerSpec { return q.store.GetRejoinedWorkers() }
+
+// HasTask reports whether the task with taskID is assigned or stopping.
+func (q *Reader) HasTask(taskID uint64) bool { return q.store.FindTask(taskID) != nil }
+
 // NeedsCondition reports whether condition would change the worker with index.
 func (q *Reader) NeedsCondition(index uint32, condition *statepb.WorkerCondition) bool {
 	return q.store.NeedsCondition(index, condition)

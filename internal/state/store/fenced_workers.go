@@ -1,5 +1,7 @@
 package store
 
+import "github.com/quorate/quorate/api"
+
 const (
 	// UpWorkerFenceFlag is added to the FenceClockMs of an indefinite fence if its worker was up at the removal. Its task may then
 	// be stopping, so no command ends that fence at once.
@@ -37,4 +39,17 @@ func (st *Store) ListIndefiniteFencesByKey(workerKey []byte) (claims []*Claim) {
 		}
 	}
 	return claims
+}
+
+// GetRejoinedWorkers maps each key of GetFencedWorkerKeys to the worker that now has its name, if that one runs containers.
+func (st *Store) GetRejoinedWorkers() map[string]*api.WorkerSpec {
+	workers := map[string]*api.WorkerSpec{}
+	for _, c := range st.Volumes.claims.fenced.All() {
+		if index, found := st.WorkersByName.Get(c.WorkerName); found && c.FenceClockMs >= IndefiniteFenceClockMs {
+			if w := st.Workers.Get(index); runsContainers(w.Spec) {
+				workers[string(c.WorkerKey)] = w.Spec
+			}
+		}
+	}
+	return workers
 }

@@ -1,0 +1,18 @@
+# LOSS-53: a join under a removed worker's name started a second writer
+
+**Found by** a developer (a model), who reproduced the limit that [the fix of LOSS-47](loss-47-forced-removal-without-a-stop.md) had left.
+
+**How it showed.** A worker lost its directory, was removed with `--force` and joined again. Its new agent was killed 2 s later, during the old task's grace
+period. The replacement then wrote the shared mount beside the old container, until that agent ran again.
+
+**Cause.** The join itself started the timed wait, which assumed that the new agent would stop the task.
+
+**Fix,** from feature level 4. A join changes no fence. A manager reports `has_stopped` for the removed worker once the agent with its name runs containers,
+has its engine, and has no process of a task that the state has deleted. `node rm` without `--force` of the new worker removes it, and starts the timed wait.
+
+**Tests.** `TestFenceOfARejoinedWorkerEndsWhenItsNewAgentHasStoppedTheOldTasks` and `TestForcedRemovalOfADownWorkerStartsNoSecondWriter`. The latter and
+`TestSharingAfterAForcedRemovalWaitsForTheStopTimeOfTheOldTask` expected a join to start the wait, and now confirm the stop first.
+
+**Cost.** The replacement starts later by the time that the stop takes.
+
+**Limits.** The name is all that identifies the machine. Another machine that joins under it has no old process, and so confirms the stop at once.
