@@ -206,6 +206,8 @@ func TestEveryEditOfAnExportFailsVerification(t *testing.T) {
 		"gap with wrong hash": strings.Join(slices.Concat(lines[:1], []string{`{"gap":{"stream":"commands","last":{"sequence":1}}}` + "\n"}, lines[2:]), ""),
 		"appended event":      content + strings.Replace(lines[5], `"sequence":5`, `"sequence":6`, 1),
 		"empty file":          "",
+		"swapped streams":     replaceFirst(`"access","commands"`, `"commands","access"`),
+		"repeated stream":     replaceFirst(`"access","commands"`, `"access","access","commands"`),
 	}
 	for index, line := range lines[:len(lines)-1] {
 		edits["removed "+line] = strings.Join(slices.Concat(lines[:index], lines[index+1:]), "")

@@ -53,6 +53,8 @@ type chain struct {
 	hash             certificate.Hash
 	// hasUncertifiedEvents forbids a gap, after which no checkpoint could certify them.
 	hasUncertifiedEvents bool
+	// completeNumber is the Event.Number up to which an export has finished this stream.
+	completeNumber uint64
 	// openGap lacks its end, which the next event or checkpoint certifies.
 	openGap *Gap
 }
@@ -65,8 +67,7 @@ type verifier struct {
 	summary          Summary
 	uncertifiedCount int
 	encoded          []byte
-	// streamIndex is the index in summary.Streams of the round's last event. highestNumber is the highest Event.Number so far.
-	streamIndex   int
+	// highestNumber is the highest Event.Number so far.
 	highestNumber uint64
 }
 
@@ -108,7 +109,11 @@ func (v *verifier) addHeader(header *api.ExportHeader) error {
 		return errors.New("the header lists no stream")
 	}
 	v.chains, v.summary.Streams = map[api.EventStream]*chain{}, header.Streams
-	for _, stream := range header.Streams {
+	for index, stream := range header.Streams {
+		// No checkpoint certifies this order, against which addEvent checks that of the events.
+		if index > 0 && stream <= header.Streams[index-1] {
+			return fmt.Errorf("the stream %s is repeated or out of order in the header", apijson.FormatEnum(stream))
+		}
 		v.chains[stream] = &chain{}
 	}
 	return nil
@@ -141,13 +146,15 @@ func (v *verifier) addEvent(target *chain, event *api.Event) error {
 		return fmt.Errorf("event %d has the sequence %d in the stream %s, expected %d: events are missing, repeated or out of order",
 			event.Number, event.Sequence, apijson.FormatEnum(event.Stream), target.sequence+1)
 	}
-	// A round returns to an earlier stream only after an interruption, and then with events that have happened since.
-	streamIndex := slices.Index(v.summary.Streams, event.Stream)
-	if streamIndex < v.streamIndex && event.Number < v.highestNumber {
+	if event.Number < target.completeNumber {
 		return fmt.Errorf("event %d of the stream %s follows the later event %d of another stream: events were moved",
-			event.Number, apijson.FormatEnum(event.Stream), v.highestNumber)
+			event.Number, apijson.FormatEnum(event.Stream), target.completeNumber)
 	}
-	v.streamIndex, v.highestNumber = streamIndex, max(v.highestNumber, event.Number)
+	v.highestNumber = max(v.highestNumber, event.Number)
+	// A round returns to an earlier stream only after an interruption, and then with events that have happened since.
+	for _, stream := range v.summary.Streams[:slices.Index(v.summary.Streams, event.Stream)] {
+		v.chains[stream].completeNumber = v.highestNumber
+	}
 	v.closeGap(target, event.TimeMs)
 	v.encoded = api.AppendEncoded(v.encoded[:0], event)
 	target.sequence, target.number, target.timeMs = event.Sequence, event.Number, event.TimeMs
@@ -183,7 +190,6 @@ func (v *verifier) addCheckpoint(certified *api.ExportCheckpoint) error {
 		target.hasUncertifiedEvents = false
 	}
 	v.summary.Height, v.summary.TimeMs, v.uncertifiedCount = checkpoint.Height, certified.History.TimeMs, 0
-	v.streamIndex = 0
 	return nil
 }
 
