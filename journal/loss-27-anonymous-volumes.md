@@ -32,6 +32,9 @@ A container of 0.3.0 does not record a mount's scope, so even its disposable vol
 A start-first update then moved the slot, which started empty. After a drain brought it back, it served the first worker's outdated data without a message. The agent also cannot tell
 a job from a service. A fix needs the managers to pin the slot.
 
+Two more ideas were rejected without a prototype. The client could read the paths from its own machine's engine, but an unresolved tag may name another image on the workers, whose files
+the mount would hide. The managers could pin every slot with an unresolved image, but stateless services would then block drains and not fail over.
+
 **What remains:** Without a generated mount, the next task still starts empty.
 A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
 slot. An existing service gets its volume with its next image, because adding a mount replaces the task, and would itself lose the data.

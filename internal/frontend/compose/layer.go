@@ -127,8 +127,7 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 	mountOptions.omitLoadedTexts(services)
 	for _, name := range slices.Sorted(maps.Keys(services)) {
 		service := getMapping(services, name)
-		expandPortRanges(service)
-		if err := cmp.Or(mountOptions.checkService(service), r.splitCommands(name, service), r.resolveEnvironment(service, environment)); err != nil {
+		if err := cmp.Or(expandPortRanges(service), mountOptions.checkService(service), r.splitCommands(name, service), r.resolveEnvironment(service, environment)); err != nil {
 			return fmt.Errorf("services.%s.%w", name, err)
 		}
 	}
@@ -174,11 +173,15 @@ func (r *layerReader) readInclude(ctx context.Context, include types.IncludeConf
 }
 
 // expandPortRanges publishes a target on every port of its range, as Swarm does. It leaves a range that is too long.
-func expandPortRanges(service mapping) {
+func expandPortRanges(service mapping) error {
 	ports, _ := service["ports"].([]any)
 	var expanded []any
 	for _, entry := range ports {
-		port := entry.(mapping)
+		port, isParsed := entry.(mapping)
+		if !isParsed {
+			// With SkipInterpolation, the library leaves the whole list as it is if it cannot parse an entry.
+			return fmt.Errorf("ports: %v cannot be parsed without interpolation; use the long syntax, with published and target", ports)
+		}
 		first, last, err := nat.ParsePortRange(fmt.Sprint(port["published"]))
 		if err != nil || len(expanded)+int(last-first) >= MaxPorts {
 			expanded = append(expanded, port)
@@ -192,6 +195,7 @@ func expandPortRanges(service mapping) {
 	if expanded != nil {
 		service["ports"] = expanded
 	}
+	return nil
 }
 
 // splitCommands replaces command strings by lists, because the library would split them by other rules than Docker's.
