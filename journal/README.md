@@ -375,6 +375,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-32-global-job-wait-misses-exchange](client-32-global-job-wait-misses-exchange.md): a global job's wait misses a drain.
 - [client-33-reset-in-a-list](client-33-reset-in-a-list.md): `!reset` did not remove a key from a list.
 - [client-34-second-stack-file-refused](client-34-second-stack-file-refused.md): the check for renames refuses an unrelated service (partly fixed).
+- [client-35-port-variable-without-interpolation](client-35-port-variable-without-interpolation.md): `stack config --skip-interpolation` did not name a port that it could not parse.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
 - [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down.
