@@ -42,6 +42,7 @@ func (o *Orchestrator) migrateLevel3Volumes() {
 			o.migrateLevel3AbsentSlots(s)
 		}
 	}
+	o.store.MigrateLevel3Takeovers()
 	o.store.Block.HasAffinityChange = true
 }
 

@@ -1,6 +1,10 @@
 package orchestrator
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
 
 func TestRaiseKeepsTheGlobalVolumeOfAWorkerWithoutASlot(t *testing.T) {
 	for _, condition := range []string{"is draining", "is down"} {
@@ -12,7 +16,7 @@ func TestRaiseKeepsTheGlobalVolumeOfAWorkerWithoutASlot(t *testing.T) {
 			s.setWorkersDown(true, 2)
 			s.setAvailability("worker-2", active)
 		}
-		s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+		s.raiseToNewestLevel()
 		s.checked = false
 		s.removeServiceAndSettle("db")
 		s.deployService(makeNamedSpec("db", localMount))
@@ -30,11 +34,77 @@ func TestRaiseRequiresTheVolumeOfAStoppedService(t *testing.T) {
 			} else {
 				s.exitTask(s.requireWorker("db", "worker-0"), 1)
 			}
-			s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+			s.raiseToNewestLevel()
 			s.scaleService("db", 1)
 			s.runFor(10)
 			mask := s.requireWorker("db", "worker-0").RequiredVolumeMask
 			s.require(mask == 1, "the task of db has RequiredVolumeMask %d, expected 1", mask)
 		})
+	}
+}
+
+func (s *simulation) raiseToNewestLevel() {
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+}
+
+func TestRaiseKeepsTheHostPathOfARemovedService(t *testing.T) {
+	s := newContainerSimulation(level3Reporter{t}, 3)
+	s.deployAndSettle(constrainSpec(makeRenamedSpec("db", bindMount), "worker-2"))
+	s.completeJob(constrainSpec(makeJobSpec(bindMount), "worker-1"))
+	s.removeServiceAndSettle("job")
+	s.removeServiceAndSettle("db")
+	s.raiseToNewestLevel()
+	s.deployAndSettle(makeRenamedSpec("database", bindMount))
+	s.requireWorker("database", "worker-2")
+}
+
+func TestRaiseKeepsTheVolumesOfTwoRemovedDatabasesApart(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, bindMount} {
+		s := newContainerSimulation(level3Reporter{t}, 3)
+		s.deployAndSettle(constrainSpec(makeRenamedSpec("first", mount), "worker-1"))
+		s.deployAndSettle(constrainSpec(makeRenamedSpec("second", mount), "worker-2"))
+		s.removeServiceAndSettle("first")
+		s.removeServiceAndSettle("second")
+		s.raiseToNewestLevel()
+		s.deployAndSettle(makeRenamedSpec("second", mount))
+		s.requireWorker("second", "worker-2")
+	}
+}
+
+func TestRaiseKeepsATakeoverFromAServiceWithoutReplicas(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, bindMount, sharedMount} {
+		t.Run(mount.Source, func(t *testing.T) {
+			s := newContainerSimulation(level3Reporter{t}, 1)
+			s.deployAndSettle(makeRenamedSpec("blue", mount))
+			s.scaleService("blue", 0)
+			s.runUntilSettled()
+			s.deployAndSettle(makeRenamedSpec("green", mount))
+			s.raiseToNewestLevel()
+			s.requireWaitForGreen(1)
+		})
+	}
+}
+
+func TestRaiseKeepsATransferFromBeingRolledBack(t *testing.T) {
+	s := newDatabaseSimulation(level3Reporter{t}, localMount)
+	s.deployAndSettle(makeDatabaseSpec("v2", 1, secondMount))
+	s.deployAndSettle(constrainSpec(makeNamedSpec("receiver", localMount), "worker-0"))
+	s.raiseToNewestLevel()
+	s.runBlock(func(o *Orchestrator) {
+		_, err := o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `volume data is being transferred to service "receiver"`)
+	})
+}
+
+func TestRaiseKeepsTheServicesOfOneDeployTogether(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, sharedMount} {
+		s, idle := newContainerSimulation(level3Reporter{t}, 3), makeRenamedSpec("idle", mount)
+		idle.Replicas = new(uint32(0))
+		s.deployServices(makeRenamedSpec("first", mount), idle, makeRenamedSpec("last", mount))
+		s.runUntilSettled()
+		s.raiseToNewestLevel()
+		s.scaleService("idle", 1)
+		s.runUntilSettled()
+		s.require(s.getService("idle").GetRunningTasks() == 1, "idle has the tasks %v, expected 1 running", s.listTasks("idle"))
 	}
 }

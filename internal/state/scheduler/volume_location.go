@@ -140,6 +140,10 @@ func (sc *Scheduler) selectHostPathCopies(
 	copies = preferClaims(copies, func(claim *store.Claim) bool {
 		return claim.ServiceId == newest.ServiceId || !sc.isReleasedAfter(newest, claim)
 	})
+	if !newest.HasImageOf(template) {
+		// The services that were removed before the raise have neither an image nor a time of release.
+		copies = preferClaims(copies, func(claim *store.Claim) bool { return claim.IsLevel3Location && claim.IsCurrent() })
+	}
 	isElsewhere := func(claim *store.Claim) bool { return string(claim.WorkerKey) != string(newest.WorkerKey) }
 	return copies, newest.HasImageOf(template) && mayBeEarlierName(newest) && !r.Spec.GetJob() && !slices.ContainsFunc(copies, isElsewhere)
 }

@@ -43,6 +43,7 @@ func (st *Store) migrateLevel3Location(location *statepb.VolumeLocationRecord, n
 	}
 	// The location under anyServiceName shows whether a later service has succeeded a removed one.
 	last := st.Volumes.FindLocation(anyServiceName, number, Volume{hash: string(volume)})
+	c.IsLevel3Location = !st.HasService(c.ServiceId) && last.GetServiceId() == c.ServiceId
 	if !st.HasService(c.ServiceId) && last.GetServiceId() > c.ServiceId {
 		c.TakeoverSequence, c.IsContested = last.GetServiceId()>>ServiceIndexBits, string(last.GetWorkerKey()) != string(c.WorkerKey)
 		if c.IsContested {

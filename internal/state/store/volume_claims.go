@@ -71,7 +71,7 @@ func (st *Store) DraftClaim(template *Template, number uint32, mount *VolumeMoun
 		c.SharedDriverHash, c.IsConfirmed, c.IsAdopted = []byte(mount.driverHash), false, false
 	}
 	c.IsWriter, c.IsReleased, c.IsContested, c.TakeoverSequence, c.PatternHash = c.IsWriter || mount.IsWritable, false, false, 0, nil
-	c.ProgramHash, c.ReleasedAtMs = []byte(template.Data.programHash), 0
+	c.ProgramHash, c.ReleasedAtMs, c.IsLevel3Location = []byte(template.Data.programHash), 0, false
 	if mount.IsPerSlot {
 		c.PatternHash = []byte(mount.patternID)
 	}

@@ -1061,9 +1061,11 @@ type VolumeClaimRecord struct {
 	// takes the volume over.
 	ProgramHash []byte `protobuf:"bytes,16,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
 	// The block time at which the slot released the claim, or 0.
-	ReleasedAtMs  int64 `protobuf:"varint,17,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReleasedAtMs int64 `protobuf:"varint,17,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
+	// At the raise, feature level 3 would have sent a new service with this volume to this copy.
+	IsLevel3Location bool `protobuf:"varint,20,opt,name=is_level3_location,json=isLevel3Location,proto3" json:"is_level3_location,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VolumeClaimRecord) Reset() {
@@ -1213,6 +1215,13 @@ func (x *VolumeClaimRecord) GetReleasedAtMs() int64 {
 		return x.ReleasedAtMs
 	}
 	return 0
+}
+
+func (x *VolumeClaimRecord) GetIsLevel3Location() bool {
+	if x != nil {
+		return x.IsLevel3Location
+	}
+	return false
 }
 
 // VolumeLocationRecord names the worker that has one local volume of one slot, at feature level 3. A record with only a
@@ -2072,7 +2081,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xdb\x04\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\x89\x05\n" +
 	"\x11VolumeClaimRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2096,7 +2105,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x13provisional_task_id\x18\x0e \x01(\x04R\x11provisionalTaskId\x12$\n" +
 	"\x0efence_clock_ms\x18\x0f \x01(\x03R\ffenceClockMs\x12!\n" +
 	"\fprogram_hash\x18\x10 \x01(\fR\vprogramHash\x12$\n" +
-	"\x0ereleased_at_ms\x18\x11 \x01(\x03R\freleasedAtMs\"\x87\x01\n" +
+	"\x0ereleased_at_ms\x18\x11 \x01(\x03R\freleasedAtMs\x12,\n" +
+	"\x12is_level3_location\x18\x14 \x01(\bR\x10isLevel3Location\"\x87\x01\n" +
 	"\x14VolumeLocationRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +

@@ -268,6 +268,7 @@ func (m *VolumeClaimRecord) CloneVT() *VolumeClaimRecord {
 	r.ProvisionalTaskId = m.ProvisionalTaskId
 	r.FenceClockMs = m.FenceClockMs
 	r.ReleasedAtMs = m.ReleasedAtMs
+	r.IsLevel3Location = m.IsLevel3Location
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -980,6 +981,9 @@ func (this *VolumeClaimRecord) EqualVT(that *VolumeClaimRecord) bool {
 		return false
 	}
 	if this.ReleasedAtMs != that.ReleasedAtMs {
+		return false
+	}
+	if this.IsLevel3Location != that.IsLevel3Location {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2289,6 +2293,18 @@ func (m *VolumeClaimRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLevel3Location {
+		i--
+		if m.IsLevel3Location {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ReleasedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAtMs))
 		i--
@@ -3530,6 +3546,9 @@ func (m *VolumeClaimRecord) SizeVT() (n int) {
 	}
 	if m.ReleasedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedAtMs))
+	}
+	if m.IsLevel3Location {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6577,6 +6596,26 @@ func (m *VolumeClaimRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLevel3Location", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLevel3Location = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
