@@ -219,6 +219,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-51-takeover-in-a-higher-slot](loss-51-takeover-in-a-higher-slot.md): a scale-up started a second writer beside a receiver without slot 1.
 - [loss-52-removed-service-lowers-slot-number](loss-52-removed-service-lowers-slot-number.md): a removed service of the same image lowers a slot number (open).
 - [loss-53-join-ends-fence-without-confirmation](loss-53-join-ends-fence-without-confirmation.md): a join under the name of a removed worker ended its fence, although the new agent had stopped nothing.
+- [loss-54-host-path-removed-before-raise](loss-54-host-path-removed-before-raise.md): a rename after the raise missed the host path of a service that was removed before it.
+- [loss-55-takeover-before-raise](loss-55-takeover-before-raise.md): the raise forgot a takeover between existing services.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -311,6 +313,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-58-stopped-job-counts-as-complete](task-58-stopped-job-counts-as-complete.md): a job that `docker stop` interrupted counted as complete.
 - [task-59-driver-change-of-generated-volume](task-59-driver-change-of-generated-volume.md): a new driver for a generated volume stopped the service.
 - [task-60-gate-in-own-mount-namespace](task-60-gate-in-own-mount-namespace.md): host-network tasks failed in an agent's own mount namespace.
+- [task-61-siblings-wait-after-raise](task-61-siblings-wait-after-raise.md): after the raise, a service waited for another one of its deploy.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
