@@ -1,4 +1,4 @@
-# SEC-2: a read-only bind mount could write into other containers
+# SEC-2: a read-only bind mount could write into other containers (partly fixed)
 
 **Found by:** an independent tester of containers (a model).
 
@@ -22,3 +22,14 @@ containers keep their mounts until they are replaced.
 **What remains:** A grant for `/proc` or `/run` itself. Requiring `bind:` for them would also allow a writable `/proc`, and hiding their content would break
 the programs that mount them.
 `TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers` is expected to fail.
+
+**Second attempt:** These variants of a read-only bind of `/proc` ran on Docker 20.10 with runc 1.1.5. None was adopted.
+
+| Variant | Write through `/proc/PID/root` | What monitoring loses |
+| --- | --- | --- |
+| Drop one default capability, so that the kernel's ptrace check fails | Refused for a default container, but not for one with `--cap-drop ALL` | `/proc/PID/io` |
+| Bind a copy of the mount that has `nosymfollow` | Succeeds, because the read-only remount clears the option | Nothing |
+| The same, read-only only on the host | Refused | `/proc/net` and `/proc/self`, which are links |
+
+The manual's exporter also has `host-pid`, with which the write succeeded without any bind mount. No variant was tried for `/run`: programs mount it for its sockets,
+and those are what gives the access.

@@ -15,8 +15,12 @@ registry, the agent downloads them and compares their hashes. Refusing such imag
 `TestDockerAnotherRegistryMustHaveTheCachedLayersOfAPrivateImage`.
 
 **Cost and limits:** An image that was pulled by hand no longer starts for a new service while its registry is down; one from `docker load` does.
-Shared layers are downloaded once more. The containerd image store may not record whether an image was pulled or built. Such an image still runs while
-its registry is unreachable, because local builds would otherwise never run.
+Shared layers are downloaded once more.
 
-**What remains:** Without that record, the agent cannot tell such an image from a local build.
-`TestPulledImageOfTheContainerdStoreNeedsItsRegistry` is expected to fail.
+**Second fix:** With the containerd image store and API 1.48 to 1.52, an inspection does not tell a pulled image from a local build, so both ran while the registry was
+unreachable, and neither ran if it refused. containerd does label each manifest that it pulls, and copies the label into the index of an export. The driver now reads that
+index. A loaded image can have the label too, but its descriptor has annotations, which that of a pulled image lacks.
+`TestPulledImageOfTheContainerdStoreNeedsItsRegistry` and `TestOnlyALocalImageOfTheContainerdStoreRunsWithoutItsRegistry` failed before this fix. On a real cluster with Docker 28.3.3 and
+an unreachable registry, the pulled image ran before and was refused after. A loaded image, an imported one, and those of both builders still ran. Docker 29 was not run.
+
+**Cost of the second fix:** After a failed pull, the agent streams such an image from the engine once, without storing it. An image that the engine cannot export needs its registry.

@@ -71,6 +71,8 @@ type Driver struct {
 	imageAccess  *imageAccessStore
 	pullWatchdog pullWatchdog
 	clock        clockMonitor
+	// exportedOrigins maps an image ID to its imageOrigin.
+	exportedOrigins sync.Map
 
 	// routerError, if set, is why no container can be attached. It is set if router is nil.
 	routerError error

@@ -57,6 +57,7 @@ type fakeEngine struct {
 	createdCount   int
 	volumes        map[string]volume.Volume
 	images         map[string]image.InspectResponse
+	imageArchive   []byte
 	info           system.Info
 	exitEvents     map[string][]events.Message
 	logLines       []logLine
@@ -130,6 +131,9 @@ func (e *fakeEngine) createHandler() http.Handler {
 				}
 			}
 		})
+	})
+	mux.HandleFunc("GET /images/get", func(response http.ResponseWriter, _ *http.Request) {
+		e.configure(func() { _, _ = response.Write(e.imageArchive) })
 	})
 	for pattern := range e.routes {
 		mux.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {

@@ -50,6 +50,9 @@ func findOrigin(inspected imagetypes.InspectResponse) imageOrigin {
 		return originLocal
 	case inspected.Descriptor == nil || identity != nil && len(identity.Pull) > 0:
 		return originRegistry
+	case identity != nil && len(identity.Build) > 0, len(inspected.Descriptor.Annotations) > 0:
+		// A pull derives the descriptor from HTTP headers, so annotations are those of an archive or a build.
+		return originLocal
 	}
 	return originUnknown
 }
@@ -108,7 +111,7 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 		}, d.listImageIDs)
 	case pullErr == nil || ignoreNotFound(err) != nil:
 		return nil, err
-	case err == nil && d.imageAccess.getAccess(image.id).allowsFallback(request.Service, image.origin, pullErr) &&
+	case err == nil && d.allowsFallback(ctx, request.Service, image) &&
 		(image.origin == originLocal || d.checkLayerAccess(ctx, name, request, image) == nil):
 		d.config.Logger.Warn("cannot pull an image; running the engine's copy", "image", spec.Image, "error", pullErr)
 		return image, nil

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -35,22 +34,6 @@ type imageAccess struct {
 
 func (a imageAccess) admitsService(service string) bool {
 	return a.IsPublic || slices.Contains(a.Services, service) || slices.Contains(a.AdoptedServices, service)
-}
-
-// denialPattern matches a registry's refusal in the engine's errors, most of which have the HTTP status 500.
-var denialPattern = regexp.MustCompile(`(?i)denied|unauthorized|forbidden|authoriz\w+ failed|authentication required|` +
-	`no basic auth credentials`)
-
-// allowsFallback reports whether service may run the image although its pull has failed with pullErr.
-func (a imageAccess) allowsFallback(service string, origin imageOrigin, pullErr error) bool {
-	switch {
-	case a.admitsService(service):
-		return true
-	case len(a.Services) > 0:
-		return false
-	}
-	// This worker has not pulled the image. If someone else has, only its registry can say that it is not private.
-	return origin == originLocal || origin == originUnknown && !denialPattern.MatchString(pullErr.Error())
 }
 
 // imageAccessFile is the stored form of an imageAccessStore.

@@ -43,7 +43,7 @@ const (
 	defaultMaxDiskPercent = 85
 	// minUnusedImageAge keeps an image from its inspection for a task until that task's container holds it.
 	minUnusedImageAge = 10 * time.Minute
-	// layerCheckTimeout bounds the download of all layers that checkLayerAccess verifies for one image.
+	// layerCheckTimeout bounds the download of all layers that checkLayerAccess verifies for one image, and an image's export.
 	layerCheckTimeout = 30 * time.Minute
 	// maxLayerBytes bounds what the agent decompresses to verify one layer.
 	maxLayerBytes = 64 << 30
