@@ -63,7 +63,6 @@ var knownIssues = []knownIssue{
 	{id: "TASK-15", test: "internal/worker/driver/docker/known_issues_test.go:TestCompletionWithoutAnAgentOrWatcherOutlastsARestartOfTheEngine"},
 	{id: "SEC-7", test: "internal/state/revocation_test.go:TestJoinTokenEndsWithACreatorThatLevel3HasRemoved"},
 	{id: "SEC-2", test: "internal/worker/driver/docker_masks_test.go:TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers"},
-	{id: "SEC-3", test: "internal/worker/driver/docker/known_issues_test.go:TestPulledImageOfTheContainerdStoreNeedsItsRegistry"},
 	{id: "NET-32", test: "internal/worker/network/overlay/known_issues_test.go:TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped"},
 	{id: "NET-3", test: "internal/worker/network/overlay/known_issues_test.go:TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL"},
 	{id: "TASK-25", scripts: []script{{path: "operations/worker-gets-unstartable-tasks.py", dependsOnTiming: true}}},
