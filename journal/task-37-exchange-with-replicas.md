@@ -14,8 +14,15 @@ Found by an independent tester of the volumes (a model).
 
 **Test.** `TestServicesWithSeveralReplicasExchangeTheirVolumes`.
 
-**Still open.** An independent tester of the volumes (a model) showed that a mistyped image then stopped all replicas, so the fix applies only while the
-images stay the same. `TestExchangeOfVolumesWithANewImage` is expected to fail; it needs a pull before the slot may start. The same tester saw
-`stack deploy` exit with 6 before a successful exchange had finished.
-A prototype held a successor beside each blocking task until its image was pulled, and passed that test. It needs a new field in `RolloutRecord`, and is
-not merged.
+**New images.** An independent tester of the volumes (a model) showed that a mistyped image then stopped all replicas. No task of a cycle now stops beyond its
+batch until a worker has pulled each new image: `startTrialPull` holds a successor of the blocking task, and `Rollout.HasPreparedTask`, a new field of
+`RolloutRecord`, records its preparation. Tests: `TestExchangeOfVolumesPullsItsNewImages`, `TestExchangeWithOneMissingImageKeepsItsParallelismUntilItIsCorrected`.
+An image that can be pulled but crashes stops all replicas of its service, and a missing one still costs the replica of one batch.
+
+**Missed cycles.** Random faults during an exchange, by a developer (a model), showed cycles that closed without a reconciliation of either service, as at a worker's
+return. A service whose batch may wait for a volume is now reconciled every 5 s (`TestExchangeContinuesAfterTheReturnOfItsWorker`).
+The parallelism also canceled, without end, the held successor of a task that closes a cycle. `endsDeadlock` exempts it
+(`TestExchangeOfGlobalServicesCompletesWithBatchesOnDifferentWorkers`).
+
+**Still open.** The held task needs capacity on a worker that may run it, because its preparation creates volumes. Services that also exchange full workers
+therefore stall: `TestExchangeOfFullWorkersWithNewImages` is expected to fail. The tester also saw `stack deploy` exit with 6 before a successful exchange had finished.

@@ -107,11 +107,15 @@ func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID u
 		return nil
 	}
 	w := c.store.GetWorkerOf(predecessorID)
-	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) ||
-		len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
+	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) || !hasAssignmentCapacity(w, r) {
 		return nil
 	}
 	return w
+}
+
+// hasAssignmentCapacity reports whether the assignment of w can list one more task of r.
+func hasAssignmentCapacity(w *store.Worker, r *store.ParsedRevision) bool {
+	return len(w.Tasks) < store.MaxWorkerTasks && w.Free.SpecKiB >= r.Template.Demand.SpecKiB
 }
 
 // holdBesidePredecessor starts the held task of a vacant slot on its predecessor's worker, and reports whether it could.
@@ -163,6 +167,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 	}
 	vacant := current.Vacate(cause)
 	c.revisions.recordProgress(s, current, false)
+	c.recordPreparedTask(s, t)
 	c.store.Queues.Enqueue(s)
 	switch {
 	case current.PredecessorID == t.ID:
@@ -212,6 +217,9 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 
 // canStopPredecessor repeats the checks with which the rollout took a slot, without counting that slot as unready.
 func (c *rolloutController) canStopPredecessor(s *store.Service, sl *store.Slot) bool {
+	if c.endsDeadlock(s, sl.PredecessorID) {
+		return true
+	}
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
 	mayDisplace := hasUnplacedReplicas(s) && store.GetWorkerIndex(sl.TaskID) != store.GetWorkerIndex(sl.PredecessorID) &&
 		!c.gainsNothingByStop(s, c.store.FindTask(sl.PredecessorID))

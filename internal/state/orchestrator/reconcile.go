@@ -113,12 +113,15 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.
 func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
-	dueTimes := [3]int64{o.rollouts.getRolloutWakeTime(s)}
+	dueTimes := [4]int64{o.rollouts.getRolloutWakeTime(s)}
 	if s.Scan.Cause != nil {
 		dueTimes[1] = s.Scan.ResumeClockMs
 	}
 	if _, first := s.FindFirstSlot(store.PhaseDelayed); first != nil {
 		dueTimes[2] = first.Restart.DueClockMs
+	}
+	if mayAwaitVolume(s) && !o.store.IsBelowLevel4() {
+		dueTimes[3] = o.store.ClockMs + deadlockCheckIntervalMs
 	}
 	for _, dueClockMs := range dueTimes {
 		if dueClockMs > o.store.ClockMs && (wakeClockMs == 0 || dueClockMs < wakeClockMs) {

@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -59,5 +60,129 @@ func TestServicesWithSeveralReplicasExchangeTheirVolumes(t *testing.T) {
 
 func TestExchangeOfVolumesWithANewImage(t *testing.T) {
 	s, db := exchangeVolumesAndImages(t, "v2")
-	knownissue.ExpectFailure(t, "TASK-37", s.checkTasks(db.GetUpdatedTasks() == 3, "three updated tasks of db"))
+	s.require(db.GetUpdatedTasks() == 3, "db is %v, expected three updated tasks", db)
+}
+
+// deployVolumeCycle deploys one service of three tasks for each of images. The service with index i mounts volume i+shift.
+func (s *simulation) deployVolumeCycle(layout string, shift int, images ...string) {
+	var services []*api.ServiceSpec
+	for index, image := range images {
+		mount := sharedMount.CloneVT()
+		if strings.HasPrefix(layout, "local") {
+			mount = localMount.CloneVT()
+		}
+		mount.Source += fmt.Sprint("-", (index+shift)%len(images))
+		service := makeDatabaseSpec(image, 3, mount)
+		service.Name = fmt.Sprint("service-", index)
+		switch layout {
+		case "global", "local global":
+			service.Global, service.Replicas = true, nil
+			service.Task.Ports = []*api.Port{{Target: 80, Published: uint32(8000 + index)}}
+		case "per slot", "local per slot":
+			mount.Source += "-{{.Task.Slot}}"
+		case "local on one worker":
+			service.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-0"}}
+		case "local on two workers", "local on two full workers":
+			service.Placement = &api.Placement{Constraints: []string{fmt.Sprint("node.hostname==worker-", (index+shift)%len(images))}}
+			if strings.Contains(layout, "full") {
+				service.Task.CpuMillis = 10_000
+			}
+		case "start first":
+			service.Update = &api.UpdatePolicy{StartFirst: true}
+		case "continue":
+			service.Update = &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_CONTINUE}
+		case "rollback":
+			service.Update = &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK}
+		}
+		services = append(services, service)
+	}
+	s.deployServices(services...)
+}
+
+// requireExchangeCompletes restores a snapshot before each block, and requires that the services of deployVolumeCycle complete.
+func (s *simulation) requireExchangeCompletes(serviceCount int) {
+	s.t.Helper()
+	for range 120 {
+		restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
+		s.requireNoError(err)
+		s.fleet = restored
+		s.runFor(1)
+	}
+	for index := range serviceCount {
+		info := s.getService(fmt.Sprint("service-", index))
+		s.require(info.GetRolloutState() == api.RolloutState_ROLLOUT_STATE_COMPLETED && info.GetUpdatedTasks() == 3,
+			"the service is %v, expected a completed update", info)
+	}
+}
+
+var exchangeLayouts = []string{
+	"shared", "global", "per slot", "local", "local global", "local per slot", "local on one worker", "start first", "continue", "rollback",
+	"local on two workers",
+}
+
+func TestExchangeOfVolumesPullsItsNewImages(t *testing.T) {
+	for _, layout := range exchangeLayouts {
+		for _, images := range [][]string{{"a1", "b1"}, {"a2", "b1"}, {"a1", "b2"}, {"a2", "b2"}, {"a2", "b1", "c2"}} {
+			t.Run(fmt.Sprint(layout, images), func(t *testing.T) {
+				s := newContainerSimulation(t, 3)
+				s.deployVolumeCycle(layout, 0, []string{"a1", "b1", "c1"}[:len(images)]...)
+				s.runFor(60)
+				s.deployVolumeCycle(layout, 1, images...)
+				s.requireExchangeCompletes(len(images))
+			})
+		}
+	}
+}
+
+func TestExchangeWithOneMissingImageKeepsItsParallelismUntilItIsCorrected(t *testing.T) {
+	for _, layout := range exchangeLayouts {
+		for _, images := range [][]string{{"missing", "b1"}, {"a1", "missing"}, {"missing", "b2"}, {"a2", "missing"}} {
+			t.Run(fmt.Sprint(layout, images), func(t *testing.T) {
+				s := newContainerSimulation(t, 3)
+				s.deployVolumeCycle(layout, 0, "a1", "b1")
+				s.runFor(60)
+				s.deployVolumeCycle(layout, 1, images...)
+				for range 120 {
+					s.runFor(1)
+					for _, name := range []string{"service-0", "service-1"} {
+						s.require(s.getService(name).GetRunningTasks() >= 2, "%s has the tasks %v, expected two running ones", name, s.listTasks(name))
+					}
+				}
+				s.deployVolumeCycle(layout, 1, "a2", "b2")
+				s.requireExchangeCompletes(2)
+			})
+		}
+	}
+}
+
+func TestExchangeOfFullWorkersWithNewImages(t *testing.T) {
+	s := newContainerSimulation(t, 3)
+	s.deployVolumeCycle("local on two full workers", 0, "a1", "b1")
+	s.runFor(60)
+	s.deployVolumeCycle("local on two full workers", 1, "a2", "b2")
+	s.runFor(120)
+	knownissue.ExpectFailure(t, "TASK-37", s.checkTasks(s.getService("service-0").GetUpdatedTasks() == 3, "three updated tasks of service-0"))
+}
+
+func TestExchangeContinuesAfterTheReturnOfItsWorker(t *testing.T) {
+	s := newContainerSimulation(t, 3)
+	s.deployVolumeCycle("local on one worker", 0, "a1", "b1")
+	s.runFor(60)
+	s.deployVolumeCycle("local on one worker", 1, "a1", "b1")
+	s.setWorkersDown(true, 0)
+	s.runFor(10)
+	s.setWorkersDown(false, 0)
+	s.requireExchangeCompletes(2)
+}
+
+func TestExchangeOfGlobalServicesCompletesWithBatchesOnDifferentWorkers(t *testing.T) {
+	s := newContainerSimulation(t, 3)
+	s.deployVolumeCycle("local global", 0, "a1", "b1")
+	s.runFor(60)
+	s.deployVolumeCycle("local global", 1, "a1", "b1")
+	s.runFor(2)
+	s.setAvailability("worker-0", drain)
+	s.runFor(3)
+	s.setAvailability("worker-0", active)
+	s.requireExchangeCompletes(2)
 }
