@@ -22,3 +22,4 @@ Found by an independent tester of the volumes (a model), in the unreleased fixes
 service renamed. `TestHostPathOnARemovedWorkerBlocksNoSecondDatabase` is expected to fail.
 An attempt treated the two as unrelated if each writes another named volume. That test passed, but renames that also change a cache volume then started
 empty, in seeds 294, 1219, 1284 and 1637 of the random histories. The commands are the same in both cases, so the wait stays.
+No further record can help, because a named volume does not show whether it is a cache.

@@ -10,6 +10,8 @@ deployed under a new name.
 **Cause.** A fix of [LOSS-49](loss-49-rename-with-new-argument-leaves-host-path.md) takes a later use of the path by the same image for a rename with a new argument. A claim does not record whether its
 service ran beside the other.
 
-**Not fixed.** No fix was attempted. Undoing that change would let a rename start on an outdated copy again.
+**Not fixed.** The same commands, in the same order, also have another meaning: the first service was a trial of a new argument, the second was
+the database, and the new one is that database with the argument. A record of which services ran beside each other would be equal too. Any rule
+that starts the task therefore gives one of the two the wrong copy, so the wait stays.
 
 **Test.** `TestRenameStartsBesideTheHostPathOfARemovedSibling` is expected to fail.

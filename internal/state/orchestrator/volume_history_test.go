@@ -142,7 +142,8 @@ func (h *volumeHistory) resolveWaits(o *Orchestrator) {
 			workerName, _, _ := strings.Cut(advice, "'")
 			o.ReleaseRemovedWorker(&api.RemoveWorker{Name: workerName})
 		}
-		if slices.ContainsFunc([]string{"has been removed", "different copies", "two workers"}, isReason) || mayHaveOtherWriter && isReason("its own copy") {
+		if slices.ContainsFunc([]string{"has been removed", "different copies", "two workers"}, isReason) || mayHaveOtherWriter && isReason("its own copy") ||
+			h.hasTransfers && isReason("accept the former") {
 			worker := h.oracle.getContent(expandDataVolume(h.mount, info.GetSlot())).newestWorker
 			if !o.store.WorkersByName.Has(worker) {
 				worker = h.pickWorker(o).Spec.GetName()
@@ -468,5 +469,13 @@ func TestFeatureLevel3LosesVolumesAndRunsTwoWriters(t *testing.T) {
 		if violationCounts[expected] == 0 {
 			t.Errorf("no history violates %q", expected)
 		}
+	}
+}
+
+// In this seed, a database returns to a name with slot 3, and its previous name has an outdated claim in that slot and the data in slot 1.
+func TestRecordedHistoryWithAnOutdatedSlotKeepsEachVolume(t *testing.T) {
+	h := newVolumeHistory(t, 12648)
+	if h.run(); len(h.oracle.violations) > 0 {
+		t.Errorf("the history violates %v", h.oracle.violations)
 	}
 }

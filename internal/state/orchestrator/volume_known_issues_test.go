@@ -39,17 +39,6 @@ func TestBackupWithASecondVolumeThatPrecedesItsDatabase(t *testing.T) {
 	knownissue.ExpectFailure(t, "LOSS-31", s.checkTasks(len(tasks) == 0 || tasks[0].GetWorker() == "worker-2", "backup pending or on worker-2"))
 }
 
-func TestRecreatedServiceKeepsItsSlotBesideARemovedOneWithItsImage(t *testing.T) {
-	mount := makePerSlotMount("", false)
-	s := newScaledDownSimulation(t, mount)
-	s.deployAndSettle(makeRenamedSpec("queue"))
-	s.deployAndSettle(addArgument(makeRenamedSpec("queue", mount)))
-	s.removeServiceAndSettle("queue")
-	s.removeServiceAndSettle("db")
-	s.deployAndSettle(makeRenamedSpec("db", mount))
-	knownissue.ExpectFailure(t, "LOSS-52", s.checkTasks(s.listAssignedTasks("db")[0].GetSlot() == 2, "db in slot 2"))
-}
-
 func TestRenameStartsBesideTheHostPathOfARemovedSibling(t *testing.T) {
 	s := newDatabaseSimulation(t, bindMount)
 	s.deployAndSettle(constrainSpec(addArgument(makeRenamedSpec("queue", bindMount)), "worker-1"))

@@ -103,3 +103,126 @@ func TestSlotNumberIgnoresAnotherCommandOfTheSameImage(t *testing.T) {
 		})
 	}
 }
+
+// newSiblingSimulation returns db in slot 2 and sibling in slot 1, both with the first mount of sibling.
+func newSiblingSimulation(t *testing.T, sibling *api.ServiceSpec) *simulation {
+	s := newScaledDownSimulation(t, sibling.Task.Container.Mounts[0])
+	s.deployAndSettle(makeRenamedSpec(sibling.Name))
+	s.deployAndSettle(sibling)
+	s.requireOnlySlot(sibling.Name, 1)
+	return s
+}
+
+func TestRecreatedServiceKeepsItsSlotBesideARemovedOneWithItsImage(t *testing.T) {
+	for _, driver := range []string{"", "nfs"} {
+		mount := makePerSlotMount(driver, false)
+		for _, queue := range []*api.ServiceSpec{addArgument(makeRenamedSpec("queue", mount)), makeRenamedSpec("queue", mount)} {
+			for _, removalOrder := range [][]string{{"queue", "db"}, {"db", "queue"}} {
+				s := newSiblingSimulation(t, queue)
+				for _, name := range removalOrder {
+					s.removeServiceAndSettle(name)
+				}
+				s.deployAndSettle(makeRenamedSpec("db", mount))
+				if removalOrder[1] == "queue" && len(queue.Task.Command) == 0 {
+					// The new service may be queue, renamed.
+					s.requirePending("db", "begins at volume data-1, and that of another at data-2")
+					continue
+				}
+				s.requireOnlySlot("db", 2)
+				s.deployAndSettle(queue)
+				s.requireOnlySlot("queue", 1)
+			}
+		}
+	}
+}
+
+func TestSlotNumberSurvivesARenameAfterTheRemovalOfASibling(t *testing.T) {
+	for _, action := range []string{"remove first", "prune", "prune and change the command"} {
+		t.Run(action, func(t *testing.T) {
+			mount := makePerSlotMount("", false)
+			s, renamed := newSiblingSimulation(t, addArgument(makeRenamedSpec("queue", mount))), makeRenamedSpec("renamed", mount)
+			s.removeServiceAndSettle("queue")
+			if action == "prune and change the command" {
+				renamed.Task.Command = []string{"other"}
+			}
+			if action == "remove first" {
+				s.removeServiceAndSettle("db")
+				s.deployService(renamed)
+			} else {
+				s.replaceService("db", renamed)
+			}
+			s.runUntilSettled()
+			s.requireOnlySlot("renamed", 2)
+		})
+	}
+}
+
+// The new service may be db renamed, or queue renamed with the command of db.
+func TestAmbiguousSlotNumberWaitsForTheOperator(t *testing.T) {
+	for _, selection := range []string{"db", "queue", "move"} {
+		t.Run(selection, func(t *testing.T) {
+			mount := makePerSlotMount("", false)
+			previous, expectedSlot := addArgument(makeRenamedSpec("queue", mount)), uint32(1)
+			s, renamed := newSiblingSimulation(t, previous), makeRenamedSpec("renamed", mount)
+			s.removeServiceAndSettle("db")
+			s.removeServiceAndSettle("queue")
+			s.deployAndSettle(renamed)
+			s.requirePending("renamed", "begins at volume data-1, and that of another at data-2")
+			if selection == "db" {
+				previous, expectedSlot = makeRenamedSpec("db", mount), 2
+			}
+			if selection == "move" {
+				s.runBlock(func(o *Orchestrator) {
+					s.requireNoError(o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "renamed", Slot: 1, Worker: "worker-0"}))
+				})
+			} else {
+				s.removeServiceAndSettle("renamed")
+				s.deployAndSettle(previous)
+				s.deployAndSettle(makeRenamedSpec(previous.Name, mount))
+				s.replaceService(previous.Name, renamed)
+			}
+			s.runUntilSettled()
+			s.requireOnlySlot("renamed", expectedSlot)
+		})
+	}
+}
+
+func TestSlotThatWasPendingSinceARenameReturnsAfterScaling(t *testing.T) {
+	mount := makePerSlotMount("", false)
+	for _, renamed := range []*api.ServiceSpec{addArgument(makeRenamedSpec("new-command", mount)), makeNamedSpec("new-image", mount)} {
+		t.Run(renamed.Name, func(t *testing.T) {
+			s := newDatabaseSimulation(t, mount)
+			renamed.Replicas = new(uint32(2))
+			s.deployAndSettle(renamed)
+			s.requireOnlySlot(renamed.Name, 2)
+			s.scaleService(renamed.Name, 0)
+			s.removeServiceAndSettle("db")
+			s.scaleService(renamed.Name, 1)
+			s.runUntilSettled()
+			s.requireOnlySlot(renamed.Name, 1)
+			s.requireWorker(renamed.Name, "worker-0")
+		})
+	}
+}
+
+// In seed 1700, a slot returns while another service writes its volume. In seed 5922, two names have data in different slots.
+func TestRecordedHistoriesWithOtherFirstSlotsKeepEachVolume(t *testing.T) {
+	for _, seed := range []uint64{1700, 5922} {
+		h := newVolumeHistory(t, seed)
+		h.hasTransfers = true
+		if h.run(); len(h.oracle.violations) > 0 {
+			t.Errorf("seed %d violates %v", seed, h.oracle.violations)
+		}
+	}
+}
+
+// In these seeds, a renamed database is scaled to 0 while its lowest slot is pending.
+func TestRecordedHistoriesWithNewArgumentsKeepEachVolume(t *testing.T) {
+	for _, seed := range []uint64{23140, 43142, 51627, 68853} {
+		h := newVolumeHistory(t, seed)
+		h.changesProgram = true
+		if h.run(); len(h.oracle.violations) > 0 {
+			t.Errorf("seed %d violates %v", seed, h.oracle.violations)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -45,14 +46,7 @@ func hasPinnedSlots(st *store.Store, s *store.Service) bool {
 }
 
 // findHighestSlot returns the highest slot number of s, or 0.
-func findHighestSlot(s *store.Service) (number uint32) {
-	for bit := uint32(1) << (store.SlotNumberBits - 1); bit > 0; bit >>= 1 {
-		if _, sl := s.Slots.Seek(number + bit - 1); sl != nil {
-			number += bit
-		}
-	}
-	return number
-}
+func findHighestSlot(s *store.Service) uint32 { return s.FindSlotBelow(math.MaxUint32) }
 
 // selectNewSlot returns the number of the next slot that s adds. A service with local volumes adds and removes slots at
 // the high end, so that the replicas that stay in a scale-down are the oldest, and a scale-up returns to the same

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quorate/quorate/internal/state/stable"
@@ -70,7 +71,31 @@ func (u *volumeUse) explainDelay() string {
 			return fmt.Sprintf("a task on the removed worker %s may still write volume %s; %s", claim.WorkerName, name, u.explainFenceEnd(claim))
 		}
 	}
-	return u.explainTransfer()
+	return cmp.Or(u.explainTransfer(), u.explainAmbiguousNumber())
+}
+
+// explainAmbiguousNumber returns why a new service may have the wrong slot numbers for its data, or "".
+func (u *volumeUse) explainAmbiguousNumber() string {
+	if !u.mount.IsPerSlot || u.revision.Spec.GetJob() || u.store.LocateNewestTask(u.service.GetSlot(u.number)).ID != 0 {
+		return ""
+	}
+	first := u.number
+	if index, sl := u.service.Slots.Seek(0); sl != nil {
+		first = min(first, index+1)
+	}
+	if own := u.store.FindClaim(u.mount.GetID(first), u.revision.Template.GetOwner(), first); own != nil && own.IsCurrent() {
+		return ""
+	}
+	alternative := u.store.FindAlternativeFirstSlot(u.revision, u.mount, first)
+	if alternative == 0 {
+		return ""
+	}
+	var moveHint string
+	if !u.mount.IsShared {
+		moveHint = fmt.Sprintf(", or accept the former with 'service move %s.%d --without-data --to WORKER'", u.service.GetName(), first)
+	}
+	return fmt.Sprintf("the data of one earlier service with this image begins at volume %s, and that of another at %s; remove this service "+
+		"and create it with its previous name and command or a constraint to its worker%s", u.mount.GetName(first), u.mount.GetName(alternative), moveHint)
 }
 
 // explainRestoreGraceEnd names no fixed end while workers are down, because they extend the grace period.

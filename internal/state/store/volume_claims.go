@@ -75,6 +75,7 @@ func (st *Store) DraftClaim(template *Template, number uint32, mount *VolumeMoun
 	if mount.IsPerSlot {
 		c.PatternHash = []byte(mount.patternID)
 	}
+	st.recordLowerSlots(c)
 	return c
 }
 
@@ -257,7 +258,7 @@ func (st *Store) ListActiveWriterClaims(volume VolumeID, number uint32, includes
 	return active
 }
 
-// maxPredecessorCandidates bounds the owners that FindPredecessorService reads for one mount, outside any budget.
+// maxPredecessorCandidates bounds the owners that a search for a predecessor or an origin compares for one mount, outside any budget.
 const maxPredecessorCandidates = 32
 
 // FindPredecessorService returns Service.PredecessorServiceID for a new service with template: the newest such service, or 0.
@@ -358,6 +359,10 @@ func (st *Store) ListCounterparts(template *Template, number uint32, mount *Volu
 		case first.Owner == template.GetOwner() && (same != nil || s.Replicas != 1):
 		case first.Owner.IsGlobal == template.Global && same != nil:
 			counterparts = append(counterparts, same)
+			if isFirst && !template.Global && first.ServiceId > same.ServiceId && !same.IsCurrent() {
+				// An earlier service of that name has left same, and the later one has used other slot numbers.
+				counterparts = append(counterparts, first)
+			}
 		case !isFirst || (first.Owner.IsGlobal && template.Global):
 		case !first.Owner.IsGlobal:
 			counterparts = append(counterparts, first)
@@ -442,7 +447,7 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 	if number == first && !mayYield {
 		return number
 	}
-	var candidates []*Claim
+	var candidates, resumed []*Claim
 	for _, mount := range template.Data.Mounts {
 		index := &claims.byVolume
 		if mount.IsPerSlot {
@@ -451,11 +456,13 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 			continue
 		}
 		prefix := string(mount.patternID)
+		var eligible, inherited []*Claim
 		for other := range listFirstClaims(index, mount.patternID) {
 			c := seekClaim(index, prefix+other.Owner.makeKey(), prefix+other.Owner.makeSlotKey(first))
-			if c == nil || c.Owner.IsGlobal || c.IsJob || (!c.IsWriter && mount.IsWritable) || !c.Attracts(template) {
+			if c == nil || !c.mayNumberSlots(template, &mount) {
 				continue
 			}
+			eligible = append(eligible, c)
 			isInherited := st.IsIdle(c)
 			if mount.IsPerSlot {
 				isInherited = isInherited || (c.IsWriter && !hasCurrentData)
@@ -463,9 +470,14 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 				isInherited = (isInherited || c.HasProgramOf(template)) && !keepsNumber && (own.IsSuperseded() || st.hasPassedOn(c.Owner, own))
 			}
 			if isInherited {
-				candidates = append(candidates, c)
+				inherited = append(inherited, c)
 			}
 		}
+		if mount.IsPerSlot {
+			origins := slices.DeleteFunc(st.listOriginClaims(r, inherited), func(c *Claim) bool { return first > 1 && !c.mayHaveHadSlot(first-1) })
+			inherited, resumed = st.filterByOriginSlots(inherited, origins), append(resumed, st.listResumedClaims(r, eligible, origins)...)
+		}
+		candidates = append(candidates, inherited...)
 	}
 	if own != nil {
 		candidates = append(candidates, own)
@@ -485,9 +497,9 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 	// A service that runs, or has run beside this one, is no earlier name.
 	sameImage := slices.DeleteFunc(slices.Clone(candidates), func(c *Claim) bool {
 		isConcurrent := st.KeepsVolume(c) || (hasCurrentData && st.GetReleaseTimeMs(c) > st.FindService(template.ServiceID).CreatedAtMs)
-		return len(c.PatternHash) == 0 || !c.HasImageOf(template) || isConcurrent || (!c.IsShared() && !st.AdmitsClaim(r, c))
+		return len(c.PatternHash) == 0 || !c.HasImageOf(template) || isConcurrent || !st.mayMountCopy(r, c)
 	})
-	for _, c := range slices.Concat(preferred, sameImage) {
+	for _, c := range slices.Concat(preferred, sameImage, resumed) {
 		if number == 0 || c.Slot < number {
 			number = c.Slot
 		}

@@ -1062,6 +1062,10 @@ type VolumeClaimRecord struct {
 	ProgramHash []byte `protobuf:"bytes,16,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
 	// The block time at which the slot released the claim, or 0.
 	ReleasedAtMs int64 `protobuf:"varint,17,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
+	// With a pattern_hash, the lowest and the highest of the lower slot numbers that the service had at the slot's last
+	// task, or 0.
+	LowestSlot    uint32 `protobuf:"varint,18,opt,name=lowest_slot,json=lowestSlot,proto3" json:"lowest_slot,omitempty"`
+	PrecedingSlot uint32 `protobuf:"varint,19,opt,name=preceding_slot,json=precedingSlot,proto3" json:"preceding_slot,omitempty"`
 	// At the raise, feature level 3 would have sent a new service with this volume to this copy.
 	IsLevel3Location bool `protobuf:"varint,20,opt,name=is_level3_location,json=isLevel3Location,proto3" json:"is_level3_location,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1213,6 +1217,20 @@ func (x *VolumeClaimRecord) GetProgramHash() []byte {
 func (x *VolumeClaimRecord) GetReleasedAtMs() int64 {
 	if x != nil {
 		return x.ReleasedAtMs
+	}
+	return 0
+}
+
+func (x *VolumeClaimRecord) GetLowestSlot() uint32 {
+	if x != nil {
+		return x.LowestSlot
+	}
+	return 0
+}
+
+func (x *VolumeClaimRecord) GetPrecedingSlot() uint32 {
+	if x != nil {
+		return x.PrecedingSlot
 	}
 	return 0
 }
@@ -2090,7 +2108,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\x89\x05\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xd1\x05\n" +
 	"\x11VolumeClaimRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2114,7 +2132,10 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x13provisional_task_id\x18\x0e \x01(\x04R\x11provisionalTaskId\x12$\n" +
 	"\x0efence_clock_ms\x18\x0f \x01(\x03R\ffenceClockMs\x12!\n" +
 	"\fprogram_hash\x18\x10 \x01(\fR\vprogramHash\x12$\n" +
-	"\x0ereleased_at_ms\x18\x11 \x01(\x03R\freleasedAtMs\x12,\n" +
+	"\x0ereleased_at_ms\x18\x11 \x01(\x03R\freleasedAtMs\x12\x1f\n" +
+	"\vlowest_slot\x18\x12 \x01(\rR\n" +
+	"lowestSlot\x12%\n" +
+	"\x0epreceding_slot\x18\x13 \x01(\rR\rprecedingSlot\x12,\n" +
 	"\x12is_level3_location\x18\x14 \x01(\bR\x10isLevel3Location\"\x87\x01\n" +
 	"\x14VolumeLocationRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +

@@ -268,6 +268,8 @@ func (m *VolumeClaimRecord) CloneVT() *VolumeClaimRecord {
 	r.ProvisionalTaskId = m.ProvisionalTaskId
 	r.FenceClockMs = m.FenceClockMs
 	r.ReleasedAtMs = m.ReleasedAtMs
+	r.LowestSlot = m.LowestSlot
+	r.PrecedingSlot = m.PrecedingSlot
 	r.IsLevel3Location = m.IsLevel3Location
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -982,6 +984,12 @@ func (this *VolumeClaimRecord) EqualVT(that *VolumeClaimRecord) bool {
 		return false
 	}
 	if this.ReleasedAtMs != that.ReleasedAtMs {
+		return false
+	}
+	if this.LowestSlot != that.LowestSlot {
+		return false
+	}
+	if this.PrecedingSlot != that.PrecedingSlot {
 		return false
 	}
 	if this.IsLevel3Location != that.IsLevel3Location {
@@ -2309,6 +2317,20 @@ func (m *VolumeClaimRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.PrecedingSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrecedingSlot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LowestSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestSlot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ReleasedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedAtMs))
 		i--
@@ -3560,6 +3582,12 @@ func (m *VolumeClaimRecord) SizeVT() (n int) {
 	}
 	if m.ReleasedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedAtMs))
+	}
+	if m.LowestSlot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LowestSlot))
+	}
+	if m.PrecedingSlot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PrecedingSlot))
 	}
 	if m.IsLevel3Location {
 		n += 3
@@ -6609,6 +6637,44 @@ func (m *VolumeClaimRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleasedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LowestSlot", wireType)
+			}
+			m.LowestSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LowestSlot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrecedingSlot", wireType)
+			}
+			m.PrecedingSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrecedingSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
