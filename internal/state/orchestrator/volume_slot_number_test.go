@@ -226,3 +226,16 @@ func TestRecordedHistoriesWithNewArgumentsKeepEachVolume(t *testing.T) {
 		}
 	}
 }
+
+func TestAmbiguousSlotNumberOfEqualProgramsCanBeSelected(t *testing.T) {
+	mount := makePerSlotMount("", false)
+	for _, selection := range []*api.ServiceSpec{constrainSpec(makeRenamedSpec("db", mount), "worker-1"), makeRenamedSpec("db")} {
+		s := newSiblingSimulation(t, makeRenamedSpec("queue", mount))
+		s.removeServiceAndSettle("db")
+		s.removeServiceAndSettle("queue")
+		s.deployAndSettle(selection)
+		s.deployAndSettle(makeRenamedSpec("db", mount))
+		s.requireOnlySlot("db", 2)
+		s.requireWorker("db", "worker-1")
+	}
+}
