@@ -20,6 +20,11 @@ func CheckVolumeChanges(previous, next *api.ServiceSpec, isEdit bool) error {
 		if mount.Type == api.MountType_MOUNT_TYPE_VOLUME && len(mount.Source) == 1 && !mount.External && !mount.UsesPlugin() {
 			return fmt.Errorf("volume name %s has 1 character, and the engine needs at least 2", Quote(mount.Source))
 		}
+		// An existing service stays editable.
+		if !next.Global && !next.Job && isSharedPerWorker(mount) && !slices.ContainsFunc(previous.GetTask().GetContainer().GetMounts(), mount.EqualVT) {
+			return fmt.Errorf("the network volume %s is another one on each worker; state the scope local to keep each replica "+
+				"with its data, or shared to let it move without", Quote(mount.Source))
+		}
 	}
 	previousTag, _, _ := strings.Cut(previous.GetTask().GetImage(), "@")
 	if nextTag, _, _ := strings.Cut(next.Task.Image, "@"); nextTag != previousTag || next.Job {
@@ -42,4 +47,11 @@ func CheckVolumeChanges(previous, next *api.ServiceSpec, isEdit bool) error {
 		}
 	}
 	return nil
+}
+
+// isSharedPerWorker reports whether mount is shared by default, although the worker's name selects its data.
+func isSharedPerWorker(mount *api.Mount) bool {
+	hasDevice := slices.ContainsFunc(mount.VolumeOptions, func(option *api.Label) bool { return option.GetKey() == "device" })
+	return mount.Type == api.MountType_MOUNT_TYPE_VOLUME && mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO && !mount.ReadOnly && !hasDevice &&
+		mount.ResolveScope() == api.MountScope_MOUNT_SCOPE_SHARED && (strings.Contains(mount.Source, ".Node.Hostname") || strings.Contains(mount.Source, ".Node.ID"))
 }
