@@ -1,9 +1,15 @@
 package orchestrator
 
 import (
+	"fmt"
+	"maps"
 	"testing"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestRaiseKeepsTheGlobalVolumeOfAWorkerWithoutASlot(t *testing.T) {
@@ -107,4 +113,25 @@ func TestRaiseKeepsTheServicesOfOneDeployTogether(t *testing.T) {
 		s.runUntilSettled()
 		s.require(s.getService("idle").GetRunningTasks() == 1, "idle has the tasks %v, expected 1 running", s.listTasks("idle"))
 	}
+}
+
+func TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas(t *testing.T) {
+	const replicas = store.MaxStoppedTasks + 6
+	s := newContainerSimulation(level2Reporter{t}, 3)
+	listWorkers := func() map[uint32]string {
+		return lo.SliceToMap(s.listAssignedTasks("db"), func(info *api.TaskInfo) (uint32, string) { return info.GetSlot(), info.GetWorker() })
+	}
+	s.deployAndSettle(makeDatabaseSpec("v1", replicas, makePerSlotMount("", false)))
+	expected := listWorkers()
+	s.require(len(expected) == replicas, "db has %d tasks, expected %d", len(expected), replicas)
+	s.scaleService("db", 0)
+	s.runUntilSettled()
+	s.raiseToNewestLevel()
+	s.scaleService("db", replicas)
+	s.runUntilSettled()
+	var violation error
+	if actual := listWorkers(); !maps.Equal(actual, expected) {
+		violation = fmt.Errorf("the slots of db are on %v, expected %v", actual, expected)
+	}
+	knownissue.ExpectFailure(t, "LOSS-59", violation)
 }
