@@ -36,6 +36,7 @@ const (
 
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
+	{id: "LOSS-59", test: "internal/state/orchestrator/volume_raise_test.go:TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas"},
 	{id: "LOSS-57", test: "internal/state/orchestrator/volume_per_worker_test.go:TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker"},
 	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
 	{id: "LOSS-25", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval"},
