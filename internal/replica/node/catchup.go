@@ -13,6 +13,8 @@ type syncSource struct {
 	// claimedHeight is unverified. It was first seen above the committed height at claimedAt.
 	claimedHeight uint64
 	claimedAt     time.Time
+	// absentSince is since when another peer has been ahead while this one has not, or zero.
+	absentSince time.Time
 	// request is nil unless a response is due. It was last sent, or its response continued, at requestedAt.
 	request     *peerpb.SyncRequest
 	requestedAt time.Time
@@ -35,6 +37,8 @@ func (s *syncSource) recordHeight(now time.Time, height, committedHeight uint64)
 	}
 }
 
+func (s *syncSource) isAheadOf(height uint64) bool { return s.isConnected && s.claimedHeight > height }
+
 // getTimeout returns after how long request is repeated. A stream loses nothing, so a late response is probably still in
 // transit on a slow link, and each repetition would delay the later ones further.
 func (s *syncSource) getTimeout() time.Duration {
@@ -44,7 +48,7 @@ func (s *syncSource) getTimeout() time.Duration {
 // countCatchUpSources returns the number of connected peers that claim a height above the committed one.
 func (n *Node) countCatchUpSources() (count int) {
 	for peer := range certificate.ManagerCount {
-		if source := &n.peers[peer].source; source.isConnected && source.claimedHeight > n.getCommittedHeight() {
+		if n.peers[peer].source.isAheadOf(n.getCommittedHeight()) {
 			count++
 		}
 	}
@@ -67,7 +71,7 @@ func (n *Node) requestSync() {
 		return
 	}
 	n.discardObsoleteDownloads()
-	n.updateSoleSourceTime()
+	n.updateAbsenceTimes()
 	if n.status.Reason == "" {
 		n.jumpCount = 0
 	}

@@ -63,6 +63,8 @@ const (
 	stalledPeerDelay = 2 * time.Second
 	// soleSourceDelay is how long a manager waits for a second peer before it accepts the signature of an absent one.
 	soleSourceDelay = 2 * time.Second
+	// absentPeerDelay is that time if a second peer claims to be ahead, which may be false.
+	absentPeerDelay = 5 * time.Second
 	// retainedSnapshots is the number of newest snapshots that are kept.
 	retainedSnapshots = 2
 	// maxOffers limits the snapshots that a peer may offer: the retained ones, and one pinned by each requester.

@@ -64,25 +64,37 @@ func (n *Node) listManifestSignatures(height uint64) []*peerpb.ManifestSignature
 	return lo.Filter(n.journal.peerSignatures[:], func(_ *peerpb.ManifestSignature, peer int) bool { return n.getSignedHeight(peer) == height })
 }
 
-func (n *Node) updateSoleSourceTime() {
-	if n.countCatchUpSources() != 1 {
-		n.soleSourceSince = time.Time{}
-	} else if n.soleSourceSince.IsZero() {
-		n.soleSourceSince = n.now
+func (n *Node) updateAbsenceTimes() {
+	hasSource := n.countCatchUpSources() > 0
+	for peer := range certificate.ManagerCount {
+		if source := &n.peers[peer].source; !hasSource || source.isAheadOf(n.getCommittedHeight()) {
+			source.absentSince = time.Time{}
+		} else if source.absentSince.IsZero() {
+			source.absentSince = n.now
+		}
 	}
 }
 
+// isAbsent reports whether peer has had the time to offer its snapshots itself, and is still no source. The claimed
+// height of another peer can extend that time only to absentPeerDelay.
+func (n *Node) isAbsent(peer int) bool {
+	delay := absentPeerDelay
+	if n.countCatchUpSources() == 1 {
+		delay = soleSourceDelay
+	}
+	absentSince := n.peers[peer].source.absentSince
+	return !absentSince.IsZero() && n.now.Sub(absentSince) >= delay
+}
+
 // hasAbsentVoucher reports whether a third manager has signed the offer of peer in this epoch. That counts only while
-// peer is the only source, because a faulty one could otherwise impose the download of an old snapshot.
+// the signer is absent, because a faulty peer could otherwise impose the download of an old snapshot.
 func (n *Node) hasAbsentVoucher(peer int, offer *peerpb.SnapshotOffer) bool {
-	if n.soleSourceSince.IsZero() || n.now.Sub(n.soleSourceSince) < soleSourceDelay || n.isReplacingState() ||
-		len(offer.Signatures) >= certificate.ManagerCount {
+	if n.isReplacingState() || len(offer.Signatures) >= certificate.ManagerCount {
 		return false
 	}
-	message := hashManifest(offer.Manifest)
 	return slices.ContainsFunc(offer.Signatures, func(signature *peerpb.ManifestSignature) bool {
 		signer := signature.GetSigner()
-		return int(signer) != peer && int(signer) != n.signer.Index &&
-			n.config.Scheme.Verify(n.trust.Current(), signer, certificate.DomainManifest, message, signature.GetSignature())
+		return signer < certificate.ManagerCount && int(signer) != peer && int(signer) != n.signer.Index && n.isAbsent(int(signer)) &&
+			n.config.Scheme.Verify(n.trust.Current(), signer, certificate.DomainManifest, hashManifest(offer.Manifest), signature.GetSignature())
 	})
 }

@@ -16,6 +16,7 @@ func TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager(t *testing.T) {
 		signer                                                  uint32
 		epoch                                                   uint64
 		isAltered, isEarly, hasSecondSource, isDownloadExpected bool
+		isLate                                                  bool
 	}{
 		"third manager":    {signer: thirdIndex, epoch: 1, isDownloadExpected: true},
 		"the source":       {signer: sourceIndex, epoch: 1},
@@ -24,6 +25,11 @@ func TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager(t *testing.T) {
 		"another manifest": {signer: thirdIndex, epoch: 1, isAltered: true},
 		"before the delay": {signer: thirdIndex, epoch: 1, isEarly: true},
 		"second source":    {signer: thirdIndex, epoch: 1, hasSecondSource: true},
+
+		"second source after the longer delay": {signer: thirdIndex, epoch: 1, hasSecondSource: true, isLate: true, isDownloadExpected: true},
+		"signature of the second source":       {signer: 3, epoch: 1, hasSecondSource: true, isLate: true},
+		"the source after the longer delay":    {signer: sourceIndex, epoch: 1, hasSecondSource: true, isLate: true},
+		"another epoch after the longer delay": {signer: thirdIndex, epoch: 2, hasSecondSource: true, isLate: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			manager := newRequestingManager(t)
@@ -31,6 +37,9 @@ func TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager(t *testing.T) {
 			manager.peers[3].source.isConnected, manager.peers[3].source.claimedHeight = test.hasSecondSource, 1
 			if manager.Step(manager.now); !test.isEarly {
 				manager.Step(manager.now.Add(soleSourceDelay))
+			}
+			if test.isLate {
+				manager.Step(manager.now.Add(absentPeerDelay - soleSourceDelay))
 			}
 			checkpoint := certificate.Checkpoint{ClusterID: manager.trust.ClusterID(), Epoch: 1, Height: 1}
 			manifest := &peerpb.SnapshotManifest{FormatVersion: snapshotFormatVersion, Checkpoint: checkpoint.Encode(), ChunkDigests: make([]byte, sha256.Size)}

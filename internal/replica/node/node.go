@@ -106,8 +106,6 @@ type Node struct {
 	servedBytes *fairshare.Rate[servedPeer]
 	// installingHeight is that of the downloaded snapshot that a background job is storing, or 0.
 	installingHeight uint64
-	// soleSourceSince is since when exactly one connected peer has claimed to be ahead, or zero.
-	soleSourceSince time.Time
 	// jumpCount is the number of peers' snapshots that have been installed since the manager was last ready.
 	jumpCount int
 	peers     [peerIndexCount]peerState

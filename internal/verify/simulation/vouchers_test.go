@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"io"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -176,13 +174,6 @@ func TestLaggingSurvivorCatchesUpBesideAPeerThatOnlyClaimsToBeAhead(t *testing.T
 		return from.id != managerZ || message.Ping != nil
 	}
 	s.machines[managerA].startProcess(false)
-	s.runFor(livenessBound)
-	var violation error
-	if s.counts["snapshot transferred"] == 0 {
-		violation = errors.New("manager A has not copied the snapshot that B has signed and C offers")
-	}
-	// The workaround.
-	s.cutPower(managerZ)
 	s.waitUntilApplied(livenessBound, managerA)
-	knownissue.ExpectFailure(t, "HALT-33", violation)
+	require.Equal(t, 1, s.counts["snapshot transferred"])
 }
