@@ -24,4 +24,4 @@ A review of all operations found this work on stored state, which now counts:
 
 **Cost.** A command with very many moves has to be split. A key's small secret writes, rollbacks and moves wait behind its own large uploads.
 
-**Limits.** One operation is never divided. The scans of operations that only an administrator may run, such as `operator.add`, have no limit. Nothing changes below level 4.
+**Limits.** One operation is never divided. [HALT-34](halt-34-scans-for-new-deployers.md) covers the operations that only an administrator may run. Nothing changes below level 4.

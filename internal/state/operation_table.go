@@ -276,14 +276,14 @@ func defineProposalOperations() []operationDefinition[*api.Operation] {
 			captureFields: (*State).captureApprovalThreshold,
 		}),
 		defineOperation((*api.Operation).GetCreateProposal, operationDefinition[*api.CreateProposal]{
-			action: "proposal.create", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			action: "proposal.create", featureLevel: 2, role: roleAdmin, class: eventClassAccess, flags: flagScansState,
 			apply: func(s *State, r *request, create *api.CreateProposal) error {
 				return s.createProposal(r, create.Changes)
 			},
 			summarize: summarizeProposal,
 		}),
 		defineOperation((*api.Operation).GetApproveProposal, operationDefinition[*api.ApproveProposal]{
-			action: "proposal.approve", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			action: "proposal.approve", featureLevel: 2, role: roleAdmin, class: eventClassAccess, flags: flagScansState,
 			getTarget: func(approve *api.ApproveProposal) string { return formatID(approve.Id) },
 			apply: func(s *State, r *request, approve *api.ApproveProposal) error {
 				return s.approveProposal(r, approve.Id)

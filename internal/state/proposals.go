@@ -116,7 +116,10 @@ func (s *State) createProposal(parent *request, changes []*api.AccessChange) err
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "operator %q has %d open proposals, which is the limit", parent.signer.name, len(own))
 	}
 	// Nobody is asked to approve changes that cannot apply.
-	if err := s.fork().applyProposal(s.newRequest(parent.command, parent.signer), proposal); err != nil {
+	trialRequest := s.newRequest(parent.command, parent.signer)
+	err := s.fork().applyProposal(trialRequest, proposal)
+	parent.scanCost += trialRequest.scanCost
+	if err != nil {
 		return err
 	}
 	for _, expired := range s.getAccess().listProposals(func(other *api.Proposal) bool { return !s.getAccess().isOpen(other) }) {

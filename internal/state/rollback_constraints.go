@@ -47,14 +47,17 @@ func (s *State) changeOperator(request *request, name string, apply func() error
 		return nil
 	}
 	var updating []*api.ServiceSpec
+	serviceCount := 0
 	for serviceName, index := range s.getStore().ServicesByName.Ascend(operator.ServicePrefix) {
 		if !strings.HasPrefix(serviceName, operator.ServicePrefix) {
 			break
 		}
+		serviceCount++
 		if config := s.getStore().Services.Get(index).Config; config.Fallback != nil {
 			updating = append(updating, config.Spec)
 		}
 	}
+	request.scanCost += serviceCount / store.RowsPerScanCost
 	for _, current := range updating {
 		specAdmission{state: s, request: request}.restrictAutomaticRollback(current)
 	}
