@@ -1,13 +1,16 @@
-# HALT-33: a faulty manager keeps a lagging survivor from catching up (open)
+# HALT-33: a faulty manager kept a lagging survivor from catching up
 
 Found by an independent tester of consensus (a model), by reading the fix of [TOOL-17](tool-17-salvage-with-lagging-survivor.md).
 
-**Trigger.** One manager is down, and a second is behind the log of the third. The fourth is faulty: its pings claim a higher height, but it offers no snapshot.
+**How it showed.** One manager was down, and a second was behind the log of the third. The fourth was faulty: its pings claimed a higher height, but it offered
+no snapshot. The lagging manager did not catch up, which a salvage requires.
 
-**Effect.** The lagging manager does not catch up, which a salvage requires. It does once the faulty manager is stopped.
+**Cause.** The signature of the absent manager counted only while `countCatchUpSources` was 1, and that function trusts the claimed heights.
 
-**Cause.** The signature of the absent manager counts only while `countCatchUpSources` is 1, and that function trusts the claimed heights.
+**Fix.** A signature counts once its own signer has been no source for 5 s, during which another peer was one. No third manager can reset that time, as it could
+a timeout without progress by serving single blocks. With one source, 2 s still suffice. A snapshot still needs two different managers of the current epoch.
 
-**Why it stays.** That condition keeps a faulty peer from imposing the download of an old snapshot. No other one has been tried. The trigger takes two failed managers.
+**Cost.** If a lagging manager cannot reach an honest peer for 5 s, a faulty one can make it install an older snapshot that this peer has signed. That snapshot is
+correct and above the manager's height, so it only takes time.
 
-**Expected failure.** `TestLaggingSurvivorCatchesUpBesideAPeerThatOnlyClaimsToBeAhead`, which also checks the workaround.
+**Tests.** `TestLaggingSurvivorCatchesUpBesideAPeerThatOnlyClaimsToBeAhead` and `TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager`.

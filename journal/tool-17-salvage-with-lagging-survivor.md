@@ -11,7 +11,7 @@ snapshot as in [HALT-30](halt-30-no-voucher-after-hung-disk.md), and attaches th
 epoch, so a replaced manager's cannot pair with a later faulty manager. It counts only after 2 s with a single source, so that a faulty peer cannot impose old snapshots.
 
 **Limit.** Managers of 0.3.0 sign no manifest. If both lost hosts ran it, the operator still has to copy the data directory, as the error says.
-A running faulty manager can disable the signature: see [HALT-33](halt-33-false-second-source.md).
+A running faulty manager could disable the signature until the fix of [HALT-33](halt-33-false-second-source.md).
 
 **Tests.** `TestLaggingSurvivorCatchesUpFromTheOnlyOtherOne`, `TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager`,
 `TestPingsCarryManifestSignaturesOfTheNewEpochAfterAReplacement`.
