@@ -359,17 +359,23 @@ func TestAttachedLocksAreBounded(t *testing.T) {
 }
 
 func TestRepeatedBlockRequestsAreNotAmplified(t *testing.T) {
-	c := newCluster(t)
-	c.deliverBlocks("a", "ab")
-	hash, servedCount := c.buildBlock("ab").checkpoint.BlockHash, 0
-	for range 10_000 {
-		c.Elapsed += tick
-		c.deliverNow(faulty, 0, &peerpb.PeerMessage{BlockRequest: hash[:], RequestedBlockCount: 100})
-	}
-	for _, sent := range c.members[0].sent {
-		servedCount += len(sent.FetchedBlocks)
-	}
-	if servedCount < 2 || servedCount > 16 {
-		t.Errorf("10,000 requests in 10 s got responses with %d blocks, expected 2 to 16", servedCount)
+	// Without probes, a copy also counts as in transit.
+	for _, returnsProbes := range []bool{false, true} {
+		c := newCluster(t)
+		c.deliverBlocks("a", "ab")
+		hash, servedCount := c.buildBlock("ab").checkpoint.BlockHash, 0
+		for range 10_000 {
+			c.Elapsed += tick
+			if returnsProbes {
+				c.members[0].policy.RecordRoundTrip(c.GetTime(), faulty, 2*latency)
+			}
+			c.deliverNow(faulty, 0, &peerpb.PeerMessage{BlockRequest: hash[:], RequestedBlockCount: 100})
+		}
+		for _, sent := range c.members[0].sent {
+			servedCount += len(sent.FetchedBlocks)
+		}
+		if servedCount < 2 || servedCount > 16 {
+			t.Errorf("10,000 requests in 10 s got responses with %d blocks, expected 2 to 16 (returnsProbes %t)", servedCount, returnsProbes)
+		}
 	}
 }

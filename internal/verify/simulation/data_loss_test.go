@@ -98,6 +98,8 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	// The replay must not rebuild the newer one.
 	s.tuning.SnapshotWeight = 1 << 30
 	s.startAllProcesses()
+	// A must catch up before the signature of Z would count.
+	s.waitUntilApplied(4500*time.Millisecond, managerA)
 	s.requireLiveness()
 }
 
