@@ -43,7 +43,6 @@ var knownIssues = []knownIssue{
 	{id: "LOSS-13", test: "internal/worker/driver/docker_volume_test.go:TestDockerPruneKeepsAVolumeOfAnEarlierRelease"},
 	{id: "LOSS-27", test: "client/images/volumes_test.go:TestVolumesOfAnUnresolvedImageAreProtected"},
 	{id: "LOSS-21", test: "internal/worker/copy_test.go:TestAgentThatACopyHasDisplacedLeavesNoTaskRunning"},
-	{id: "HALT-33", test: "internal/verify/simulation/vouchers_test.go:TestLaggingSurvivorCatchesUpBesideAPeerThatOnlyClaimsToBeAhead"},
 	{id: "HALT-9", test: "internal/verify/simulation/rejoin_tie_test.go:TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal"},
 	{id: "HALT-7", test: "internal/state/level3_snapshot_issue_test.go:TestSnapshotOpensAfterTheRaiseHasSkippedSomeOfManyWorkers"},
 	{id: "HALT-10", test: "internal/verify/simulation/rolled_back_image_test.go:TestRolledBackManagerSignsNothingWhileItsOnlyWitnessIsUnreachable"},
