@@ -20,3 +20,6 @@ registry, and a restored fallback, select it if it is still stored. A version be
 **A regression.** An independent tester of the state machine (a model) wrote new passwords for both registries with `secret update`, and the rollback restored
 the revoked one. `--with-registry-auth` always writes labels, so a write without labels now deletes the versions that were kept only for such a rollback
 (`TestRollbackToAnotherRegistryKeepsTheCredentialsOfASecretUpdate`). Its value must then hold the earlier registry too, as in 0.3.0.
+
+`secret update --label` still had that effect, as a developer (a model) confirmed in the state machine. A write with a label outside `quorate.*` now also deletes
+those versions (`TestRollbackToAnotherRegistryKeepsTheCredentialsOfASecretUpdateWithALabel`).

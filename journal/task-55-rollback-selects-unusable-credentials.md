@@ -13,4 +13,9 @@ writes the credentials after the spec whenever the repository changes (`TestCred
 
 **Tried.** Keeping the new version within one registry broke the rollback of an update with a wrong password, and was undone. A fix needs pulls that try both versions.
 
-**Test.** `TestRollbackKeepsARotationThatCameWithItsUpdate`, an expected failure.
+No rule of the state machine can select the version: `TestRollbackUndoesTheRegistryCredentialsThatCameWithItsUpdate` and the first test below differ
+only in which encrypted password works. A second reference in the spec was reviewed and not built. The driver and `ClearCredentialsVersion` read only the first one,
+`stack deploy` inherits each, and `setSecretVersion` and `resolveSecrets` select versions by name.
+
+**Tests.** `TestRollbackKeepsARotationThatCameWithItsUpdate` is an expected failure. So is `TestSharedCredentialsForOneRegistryReachNoRevisionInAnother`,
+in which a `--registry-secret` is rewritten for only the new registry during a failed update.

@@ -73,3 +73,13 @@ func TestRollbackToAnotherRegistryKeepsTheCredentialsOfASecretUpdate(t *testing.
 	c.applyOperations(c.buildPutSecret(webRegistrySecret, "first and second, rotated"))
 	require.EqualValues(t, 4, c.completeWebRollout(buildWebRollback(1)))
 }
+
+func TestRollbackToAnotherRegistryKeepsTheCredentialsOfASecretUpdateWithALabel(t *testing.T) {
+	for key, expectedVersion := range map[string]uint64{"rotated": 4, api.StackLabel: 2, api.FingerprintLabel: 2, "quorate.stack.fingerprint": 2} {
+		c := newClusterAfterRegistryChange(t, 4)
+		write := c.buildRegistryAuthWrite("rotated")
+		write.GetPutSecret().Labels = append(write.GetPutSecret().Labels, &api.Label{Key: key, Value: "web"})
+		c.applyOperations(write)
+		require.Equal(t, expectedVersion, c.completeWebRollout(buildWebRollback(1)), key)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -196,8 +197,10 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 		}
 	}
 	isUsed := c.getStore().IsSecretVersionUsed
-	if len(labels) == 0 {
-		// --with-registry-auth always writes labels. Another value may hold several registries, so it supersedes the versions of all.
+	isOperatorLabel := func(label *api.Label) bool { return !strings.HasPrefix(label.Key, "quorate.") }
+	if len(labels) == 0 || slices.ContainsFunc(labels, isOperatorLabel) {
+		// --with-registry-auth always writes labels, and only Quorate's own. Another value may hold several registries,
+		// so it supersedes the versions of all.
 		isUsed = c.getStore().IsSecretVersionReferenced
 	}
 	used, unused := partitionVersions(name, existing.GetVersions(), isUsed)
