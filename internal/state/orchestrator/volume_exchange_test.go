@@ -186,3 +186,28 @@ func TestExchangeOfGlobalServicesCompletesWithBatchesOnDifferentWorkers(t *testi
 	s.setAvailability("worker-0", active)
 	s.requireExchangeCompletes(2)
 }
+
+func TestRestartDoesNotReturnToAVolumeThatAHigherSlotHasTakenOver(t *testing.T) {
+	s := newContainerSimulation(t, 3)
+	s.deployVolumeCycle("global", 0, "a1", "b1")
+	s.runFor(20)
+	s.deployVolumeCycle("global", 1, "a1", "b1")
+	// Slot 2 of service-1 takes the volume over during the restart delay of slot 3 of service-0.
+	for index, number := range []uint32{3, 2} {
+		s.runFor(1)
+		s.failTask(s.fleet.store.LookUpService(fmt.Sprint("service-", index)).GetSlot(number).TaskID)
+	}
+	for range 30 {
+		s.runFor(1)
+		writers := map[string]string{}
+		for _, w := range s.fleet.store.Workers.Ascend(0) {
+			for _, task := range w.Tasks {
+				if volume, name := task.Template.Data.Mounts[0].GetName(task.Slot), task.Template.ServiceName; !task.Held {
+					s.require(writers[volume] == "" || writers[volume] == name, "%s and %s both write volume %s", writers[volume], name, volume)
+					writers[volume] = name
+				}
+			}
+		}
+	}
+	s.requireExchangeCompletes(2)
+}

@@ -16,9 +16,12 @@ import (
 // isTakenOver reports whether another service has taken over the slot's copy of the volume from the slot's service. A receiver
 // with fewer replicas marks only the lowest slots, so the first claim counts for all slots that use its copy.
 func (u *volumeUse) isTakenOver() bool {
-	isMarked := func(c *store.Claim) bool { return c != nil && c.ServiceId == u.service.ID && c.TakeoverSequence != 0 }
 	first := u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner())
-	return isMarked(u.own) || (isMarked(first) && u.mayUseCopyOf(first))
+	return u.isMarkedAsTakenOver(u.own) || (u.isMarkedAsTakenOver(first) && u.mayUseCopyOf(first))
+}
+
+func (u *volumeUse) isMarkedAsTakenOver(c *store.Claim) bool {
+	return c != nil && c.ServiceId == u.service.ID && c.TakeoverSequence != 0
 }
 
 // isTakenOverByService is isTakenOver, except that a job's takeover of the first claim does not count for other slots.
@@ -42,7 +45,17 @@ func (u *volumeUse) isPassedOn() bool {
 		return false
 	}
 	hasWritten := func(c *store.Claim) bool { return c != nil && c.ServiceId == u.service.ID && c.IsWriter }
-	return u.isTakenOver() || (!hasWritten(u.own) && !hasWritten(u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner())))
+	return u.isTakenOver() || (!hasWritten(u.own) && !hasWritten(u.store.FindFirstClaim(u.volume, u.revision.Template.GetOwner()))) ||
+		u.isTakenOverInOtherSlot()
+}
+
+// isTakenOverInOtherSlot reports whether an active writer has taken the slot's copy over from another existing slot of its service. A
+// receiver need not begin with its lowest slot, because a rollout takes the unready ones first.
+func (u *volumeUse) isTakenOverInOtherSlot() bool {
+	return slices.ContainsFunc(u.store.ListActiveWriterClaims(u.volume, u.number, false), func(writer *store.Claim) bool {
+		counterpart := u.store.FindClaim(u.volume, u.revision.Template.GetOwner(), writer.Slot)
+		return u.isMarkedAsTakenOver(counterpart) && u.mayUseCopyOf(counterpart) && u.service.GetSlot(writer.Slot) != nil
+	})
 }
 
 // transferCheck compares a volumeUse with the claims of other services. It caches the results that are the same for each claim,

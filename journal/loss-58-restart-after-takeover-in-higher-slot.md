@@ -1,0 +1,16 @@
+# LOSS-58: a restart returned to a volume that a higher slot had taken over
+
+Found by a developer (a model), with random faults during simulated exchanges of volumes: 13 of 3,000 histories. It was not run on real processes.
+
+**Trigger.** One deploy passes a volume between services with several replicas. A task of the previous writer is in its restart delay, or its worker is evicted,
+and the receiver starts in a slot other than its lowest, as it does if that slot's task has exited.
+
+**Effect.** The earlier revision restarts on the volume, beside the receiver.
+
+**Cause.** The receiver marks only the claim with its own slot number, and `isTakenOver` reads only the slot's own claim and the first one.
+
+**Fix.** `isPassedOn` also reads the claims with the slot numbers of the active writers, if the previous writer still has those slots. No history of 9,000 had two writers afterwards.
+
+**Test.** `TestRestartDoesNotReturnToAVolumeThatAHigherSlotHasTakenOver`.
+
+**Cost.** A slot of an earlier revision reads the writers of a dropped volume once more.
