@@ -26,3 +26,4 @@ The parallelism also canceled, without end, the held successor of a task that cl
 
 **Still open.** The held task needs capacity on a worker that may run it, because its preparation creates volumes. Services that also exchange full workers
 therefore stall: `TestExchangeOfFullWorkersWithNewImages` is expected to fail. The tester also saw `stack deploy` exit with 6 before a successful exchange had finished.
+Two of 9,000 random exchanges stalled after the exit of a blocking task and the eviction of its held successor: the waiting slot had left its batch.
