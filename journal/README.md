@@ -224,6 +224,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-56-outdated-claim-hides-newer-slot](loss-56-outdated-claim-hides-newer-slot.md): an outdated claim hid the data of a later service with its name.
 - [loss-57-shared-volume-named-after-worker](loss-57-shared-volume-named-after-worker.md): a drain gives a replica an empty network volume that is named after the worker (partly fixed).
 - [loss-59-many-stopped-replicas-at-level-2](loss-59-many-stopped-replicas-at-level-2.md): over 32 replicas that were stopped at level 2 do not all find their volumes (open).
+- [loss-58-restart-after-takeover-in-higher-slot](loss-58-restart-after-takeover-in-higher-slot.md): a restart returned to a volume that a higher slot had taken over.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
