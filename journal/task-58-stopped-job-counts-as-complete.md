@@ -1,4 +1,4 @@
-# TASK-58: a job that `docker stop` interrupts counts as complete
+# TASK-58: a job that `docker stop` interrupts counts as complete (partly fixed)
 
 Found by an independent tester of workers (a model), in 2 of 2 runs.
 
@@ -17,6 +17,19 @@ so a plain shell script runs to its end during `docker stop`. The driver and the
 `TestJobThatIgnoresAnExternalStopCompletes` checks the other direction. The tester's script passes. On a real cluster, with the agent up and down, jobs with a handler ran again,
 also with `--init`. Those that ignored the stop, or got SIGHUP, completed once.
 
-**Cost and limits.** One more request at each exit with 0, and a few reads in `/proc` each second for a container that lacks one of those handlers. A job that catches the signal and
-still finishes its work within the grace period runs again, since nothing distinguishes it from an interrupted one. An interrupted job still counts as complete if it exits
-later than that, has installed its handler within the last second, or neither agent nor watcher ran until the engine dropped the event.
+**Second fix.** An independent tester of the driver (a model) found two errors in the first one.
+
+- A job that ignored the stop ran twice, in 3 of 3 runs, if its entrypoint had a handler before an `exec`, or if it ignored SIGTERM below `--init`. The driver kept every handler
+  that it had seen, and read the masks of `docker-init`. It now keeps a handler for one further check, or, after a stop signal, until the exit, and reads the masks of init's child.
+  Detecting the `exec` instead would miss `trap - TERM`, and would forget a handler that itself executes the shutdown program.
+- An interrupted job still counted as complete, in 2 of 2 runs, if health checks displaced the `kill` event during its shutdown. The driver and the watcher now each
+  follow those events, and keep the time of each task's last stop signals.
+
+`TestDispositionAtTheStopSignalDecides` and `TestStopSignalCountsAfterTheEngineHasDroppedItsEvent` fail without these changes.
+
+**Cost.** One request to the engine each second and at each exit with 0, and a few reads in `/proc` each second for each container.
+
+**What remains.** A job that catches the signal and still finishes its work within the grace period runs again, since nothing distinguishes it from an interrupted one. That includes
+a job below an init program of its image, and one that had a handler within 2 s before the signal or installs one after it.
+An interrupted job still counts as complete if it exits later than that, has installed its handler within the last second, or if the engine dropped the event before
+the agent or watcher that sees the exit had started. `TestJobStoppedWithoutAnAgentOrWatcherHasNotCompleted` is expected to fail.

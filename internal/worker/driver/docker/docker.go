@@ -152,6 +152,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	}
 	d.problem.Store(d.findProblem(""))
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
+	d.background.Go(func() { d.watchStopSignals(d.findStartedTask) })
 	d.background.Go(func() { d.removeLevel2Bridge(d.ctx) })
 	return d, nil
 }

@@ -98,18 +98,22 @@ func (d *Driver) findInterruption(ctx context.Context, t *task, engineInstance s
 
 // listExitEvents returns the signals and exits of t among the engine's recent events, oldest first. An error ends the list.
 func (d *Driver) listExitEvents(ctx context.Context, t *task) (history []events.Message) {
-	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
+	filters := client.Filters{}.Add("container", t.containerID).Add("event", string(events.ActionKill), string(events.ActionDie))
+	d.readEvents(ctx, time.Now(), filters, func(event events.Message) { history = append(history, event) })
+	return history
+}
+
+// readEvents calls handleEvent for the engine's recent events that match filters, and for new ones until endTime or an error.
+func (d *Driver) readEvents(ctx context.Context, endTime time.Time, filters client.Filters, handleEvent func(events.Message)) {
+	ctx, cancel := context.WithDeadline(ctx, endTime.Add(slowRequestTimeout))
 	defer cancel()
-	stream := d.getEngine().Events(ctx, client.EventsListOptions{
-		Since: "1", Until: time.Now().Format(time.RFC3339Nano),
-		Filters: client.Filters{}.Add("container", t.containerID).Add("event", string(events.ActionKill), string(events.ActionDie)),
-	})
+	stream := d.getEngine().Events(ctx, client.EventsListOptions{Since: "1", Until: endTime.Format(time.RFC3339Nano), Filters: filters})
 	for {
 		select {
 		case event := <-stream.Messages:
-			history = append(history, event)
+			handleEvent(event)
 		case <-stream.Err: //nolint:errcheck // The engine may have dropped the events anyway.
-			return history
+			return
 		}
 	}
 }

@@ -3,6 +3,7 @@ package docker
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/samber/lo"
 
@@ -33,4 +34,15 @@ func TestInterruptedStartOnTheHostNetworkIsNoFailure(t *testing.T) {
 		status = e.waitForExit(1)
 	}
 	knownissue.ExpectFailure(t, "TASK-23", lo.Validate(!status.Exited, "the task never ran, and has the status %+v", status))
+}
+
+func TestJobStoppedWithoutAnAgentOrWatcherHasNotCompleted(t *testing.T) {
+	e := newFakeEngine(t)
+	c := e.launchTask(createTask(1))
+	e.closeDriver()
+	e.exitAfterSignal(c, "15", time.Second)
+	e.configure(func() { clear(e.exitEvents) })
+	e.restartAgent()
+	status := e.waitForExit(1)
+	knownissue.ExpectFailure(t, "TASK-58", lo.Validate(status.ExitCode != 0, "the interrupted job has the status %+v", status))
 }

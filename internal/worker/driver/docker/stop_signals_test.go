@@ -2,7 +2,10 @@ package docker
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/moby/moby/api/types/events"
@@ -95,4 +98,83 @@ func TestProcessInSigwaitAwaitsTheStopSignal(t *testing.T) {
 	_, awaitedMask, err := e.readSignalMasks(7)
 	require.NoError(t, err)
 	require.NotZero(t, awaitedMask&parseSignalMask("15"))
+}
+
+func createStopEvent(containerID string) events.Message {
+	return events.Message{Action: events.ActionKill, Actor: events.Actor{ID: containerID, Attributes: map[string]string{"signal": "15"}}}
+}
+
+func TestDispositionAtTheStopSignalDecides(t *testing.T) {
+	const caught, ignored, unhandled = "SigIgn:\t0\nSigCgt:\t4002\n", "SigIgn:\t4000\nSigCgt:\t0\n", "SigIgn:\t0\nSigCgt:\t0\n"
+	for name, test := range map[string]struct {
+		hasInit                   bool
+		atStart, atSignal, atExit string
+		isInterrupted             bool
+	}{
+		"handler only during the setup":         {false, caught, unhandled, unhandled, false},
+		"handler removed during the shutdown":   {false, caught, caught, unhandled, true},
+		"handler installed after the setup":     {false, unhandled, caught, caught, true},
+		"child of init ignores the signal":      {true, unhandled, ignored, ignored, false},
+		"child of init has a handler":           {true, caught, caught, caught, true},
+		"child of init ignores a second signal": {true, caught, caught, ignored, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				e, job := &fakeEngine{t: t, config: Config{procDirectory: t.TempDir()}}, &task{containerID: "job"}
+				e.writeProcFile("7/cgroup", "0::/docker/job\n")
+				e.writeProcFile("7/stat", "7 (job) S"+strings.Repeat(" 0", 49))
+				statusPath := "7/status"
+				if test.hasInit {
+					e.writeProcFile(statusPath, "Name:\tdocker-init\nSigBlk:\t4002\n"+unhandled)
+					e.writeProcFile("7/task/7/children", "8 9 ")
+					statusPath = "8/status"
+				}
+				setMasks := func(masks string) { e.writeProcFile(statusPath, "Name:\tjob\nSigBlk:\t0\n"+masks) }
+				setMasks(test.atStart)
+				go (&Driver{config: e.config}).trackIgnoredSignals(t.Context(), job, 7)
+				time.Sleep(5 * time.Second)
+				setMasks(test.atSignal)
+				time.Sleep(3 * time.Second)
+				setMasks(test.atExit)
+				// One check lies between the signal and its event.
+				time.Sleep(pingInterval)
+				job.recordStopSignal(createStopEvent("job"))
+				time.Sleep(5 * time.Second)
+				require.Equal(t, test.isInterrupted, job.hasExitedAtStopSignal([]events.Message{createStopEvent("job"), {Action: events.ActionDie}}))
+			})
+		})
+	}
+}
+
+func TestStopSignalCountsAfterTheEngineHasDroppedItsEvent(t *testing.T) {
+	stopContainer := func(e *fakeEngine, c *fakeContainer) {
+		requestCount := 0
+		e.configure(func() {
+			e.routes["GET /events"] = func(*http.Request) (int, any) {
+				if requestCount++; requestCount == 1 {
+					return http.StatusOK, []events.Message{createStopEvent("unknown"), createStopEvent(c.id)}
+				}
+				e.exitContainer(c, 0)
+				return http.StatusOK, e.exitEvents[c.id]
+			}
+		})
+		e.waitUntil("the request after the exit", func() (isRequested bool) {
+			e.configure(func() { isRequested = requestCount > 2 })
+			return isRequested
+		})
+	}
+	t.Run("driver", func(t *testing.T) {
+		t.Parallel()
+		e := newFakeEngine(t)
+		stopContainer(e, e.launchTask(createTask(1)))
+		require.Equal(t, externalStopMessage, e.waitForExit(1).Message)
+	})
+	t.Run("watcher", func(t *testing.T) {
+		t.Parallel()
+		e, c, watcher := launchWatchedTask(t)
+		stopContainer(e, c)
+		<-watcher.exited
+		e.restartAgent()
+		require.Equal(t, externalStopMessage, e.waitForExit(1).Message)
+	})
 }

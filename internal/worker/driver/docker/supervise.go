@@ -36,6 +36,7 @@ type task struct {
 	isDisconnected bool
 	// ignoredSignalMask has the signals that are known to have no effect on the main process.
 	ignoredSignalMask atomic.Uint64
+	stopSignalTimes   signalTimes
 
 	// hasBeenStarted is set before the engine is asked to start the container.
 	hasBeenStarted, isStopping bool

@@ -118,9 +118,13 @@ func runWatcher() error {
 	// Unlike loadRecords, this does not create the directory again if it is being deleted.
 	records, err := d.readRecords()
 	var watches sync.WaitGroup
+	tasks := map[string]*task{}
 	for containerID, stored := range records {
-		watches.Go(func() { d.watchContainer(&task{record: stored, containerID: containerID}) })
+		t := &task{record: stored, containerID: containerID}
+		tasks[containerID] = t
+		watches.Go(func() { d.watchContainer(t) })
 	}
+	go d.watchStopSignals(func(containerID string) *task { return tasks[containerID] })
 	watches.Wait()
 	return err
 }
