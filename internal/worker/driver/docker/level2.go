@@ -5,8 +5,6 @@ import (
 
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
-
-	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 // level2RecordVersion is that of the containers that the release of feature level 2 has put on a bridge of the engine.
@@ -18,15 +16,7 @@ func completeLevel2Record(r *record, summary container.Summary) {
 		return
 	}
 	r.Attachment.IsOfEngine = true
-	for _, port := range summary.Ports {
-		if port.PublicPort != 0 {
-			hostPort := overlay.HostPort{
-				Port:   overlay.NewPort(port.Type, uint32(port.PublicPort)),
-				Target: port.PrivatePort,
-			}
-			r.Attachment.HostPorts = append(r.Attachment.HostPorts, hostPort)
-		}
-	}
+	r.Attachment.HostPorts = append(r.Attachment.HostPorts, listEnginePorts(summary)...)
 }
 
 // removeLevel2Bridge does nothing while a container uses the bridge. After any other failure, the next Open retries.

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/network"
 	"github.com/moby/moby/client"
 
@@ -116,8 +117,18 @@ func (d *Driver) attachTask(ctx context.Context, t *task, options *client.Contai
 // registerHostTask lets the router tell the listeners of t from the machine's, if t has no attachment.
 func (d *Driver) registerHostTask(t *task) {
 	if t.Attachment == nil && d.router != nil {
-		d.router.AddHostTask(t.ID, overlay.HostTask{Service: t.Service, ContainerID: t.containerID})
+		d.router.AddHostTask(t.ID, overlay.HostTask{Service: t.Service, ContainerID: t.containerID, EnginePorts: t.enginePorts})
 	}
+}
+
+// listEnginePorts returns the ports that the engine publishes for a container.
+func listEnginePorts(summary container.Summary) (ports []overlay.HostPort) {
+	for _, port := range summary.Ports {
+		if port.PublicPort != 0 {
+			ports = append(ports, overlay.HostPort{Port: overlay.NewPort(port.Type, uint32(port.PublicPort)), Target: port.PrivatePort})
+		}
+	}
+	return ports
 }
 
 // adoptNetwork adds a running container to the router.

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/secret/memlock"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
 // task is one container.
@@ -20,6 +21,8 @@ type task struct {
 	containerID string
 	// writableSources is that of driver.Record.
 	writableSources []string
+	// enginePorts is the result of listEnginePorts for an adopted container.
+	enginePorts []overlay.HostPort
 	// ctx ends when the container has exited, or at Close.
 	ctx    context.Context
 	cancel context.CancelFunc

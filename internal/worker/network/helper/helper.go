@@ -91,6 +91,7 @@ func (p Process) Start(files ...*os.File) error {
 	}
 	err = tryLock(log)
 	if err == nil {
+		p.killOrphans()
 		err = command.Start()
 	}
 	if err != nil {

@@ -15,6 +15,8 @@ type HostTask struct {
 	Service string
 	// ContainerID is a part of the path of the task's control groups.
 	ContainerID string
+	// EnginePorts are those on which the engine listens for a task on its default bridge.
+	EnginePorts []HostPort
 }
 
 // AddHostTask must precede the start of a task on the host's network. RemoveTask reverses it.
@@ -39,6 +41,18 @@ func (h *hostTasks) removeTask(taskID uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.byID, taskID)
+}
+
+// isEnginePort reports whether port is among the EnginePorts of a task.
+func (h *hostTasks) isEnginePort(port Port) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, task := range h.byID {
+		if slices.ContainsFunc(task.EnginePorts, func(published HostPort) bool { return published.Port == port }) {
+			return true
+		}
+	}
+	return false
 }
 
 // findSocketServices returns the service of each socket that a task has open, by inode. It omits the processes that it

@@ -28,6 +28,8 @@ type listenerState struct {
 	// service is empty unless a HostTask owns the socket. isOwnerKnown is set once that has been determined.
 	service      string
 	isOwnerKnown bool
+	// isOfEngine is set for one of HostTask.EnginePorts, which is free as soon as its socket is closed.
+	isOfEngine bool
 }
 
 // listeners holds those that are open, or were within listenerHoldTime.
@@ -37,11 +39,12 @@ type listeners map[listener]listenerState
 const listenersFileName = "listeners.json"
 
 type storedListener struct {
-	Address netip.Addr `json:"address"`
-	Port    Port       `json:"port"`
-	SeenAt  time.Time  `json:"seen_at"`
-	Inode   uint32     `json:"inode"`
-	Service string     `json:"service,omitempty"`
+	Address    netip.Addr `json:"address"`
+	Port       Port       `json:"port"`
+	SeenAt     time.Time  `json:"seen_at"`
+	Inode      uint32     `json:"inode"`
+	Service    string     `json:"service,omitempty"`
+	IsOfEngine bool       `json:"is_of_engine,omitempty"`
 }
 
 // loadListeners returns no listeners if the file at path is unreadable.
@@ -51,7 +54,7 @@ func loadListeners(path string) listeners {
 	if encoded, err := os.ReadFile(path); err == nil && json.Unmarshal(encoded, &stored) == nil {
 		for _, entry := range stored {
 			seenAt := restoreTime(entry.SeenAt, now)
-			loaded[listener{entry.Address, entry.Port, entry.Inode}] = listenerState{seenAt, entry.Service, entry.Service != ""}
+			loaded[listener{entry.Address, entry.Port, entry.Inode}] = listenerState{seenAt, entry.Service, entry.Service != "", entry.IsOfEngine}
 		}
 	}
 	return loaded
@@ -63,7 +66,7 @@ func restoreTime(stored, now time.Time) time.Time { return now.Add(min(stored.Su
 func (l listeners) saveFile(path string) {
 	var stored []storedListener
 	for entry, state := range l {
-		stored = append(stored, storedListener{entry.address, entry.port, state.seenAt, entry.inode, state.service})
+		stored = append(stored, storedListener{entry.address, entry.port, state.seenAt, entry.inode, state.service, state.isOfEngine})
 	}
 	if encoded, err := json.Marshal(stored); err == nil {
 		// Without the file, the next agent knows only the sockets that are open.
@@ -141,7 +144,19 @@ func (l listeners) identifyOwners(previous listeners, now time.Time, findService
 		_, isLasting := previous[key]
 		mayBeClient := key.port.IsUDP && key.port.Number >= firstEphemeralPort && !isLasting
 		if !state.isOwnerKnown && !mayBeClient && state.seenAt.Equal(now) {
-			l[key] = listenerState{now, findServices()[key.inode], true}
+			l[key] = listenerState{now, findServices()[key.inode], true, state.isOfEngine}
+		}
+	}
+}
+
+// trackEngineListeners marks the engine's listeners among those of the refresh at now, and forgets the closed ones.
+func (l listeners) trackEngineListeners(now time.Time, isEnginePort func(Port) bool) {
+	for key, state := range l {
+		if isOpen := state.seenAt.Equal(now); !isOpen && state.isOfEngine {
+			delete(l, key)
+		} else if isOpen && key.address.IsUnspecified() && isEnginePort(key.port) {
+			state.isOfEngine = true
+			l[key] = state
 		}
 	}
 }

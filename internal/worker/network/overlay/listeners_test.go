@@ -66,3 +66,27 @@ func TestClosedListenerOfATaskHoldsItsPortOnlyAgainstOtherServices(t *testing.T)
 		}
 	}
 }
+
+func TestClosedListenerOfTheEngineHoldsNoPort(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	port, address := Port{Number: 8080}, getTaskAddress(0, 9)
+	for enginePort, isReleased := range map[Port]bool{port: true, {IsUDP: true, Number: 8080}: false} {
+		t.Run(enginePort.String(), func(t *testing.T) {
+			router := openRouters(t, discovery.View{})[0]
+			socket := lo.Must(net.Listen("tcp4", fmt.Sprint(":", port.Number)))
+			defer socket.Close()
+			router.AddHostTask(1, HostTask{Service: "web", ContainerID: "aaaa", EnginePorts: []HostPort{{enginePort, 80}}})
+			successor := &Attachment{Address: ConvertAddress(address), Service: "web", HostPorts: []HostPort{{port, 80}}}
+			require.ErrorIs(t, router.AdoptTask(uint64(address), successor, 0), errProcessExited)
+			router.path.uplink.procDirectory = t.TempDir()
+			require.NoError(t, router.update(t.Context(), true))
+			require.False(t, router.path.uplink.served[port], "while the socket is open")
+
+			require.NoError(t, socket.Close())
+			router.RemoveTask(1)
+			router.path.uplink.checkedAt = time.Time{}
+			require.NoError(t, router.update(t.Context(), true))
+			require.Equal(t, isReleased, router.path.uplink.served[port])
+		})
+	}
+}

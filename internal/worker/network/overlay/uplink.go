@@ -188,6 +188,7 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 		conflict = err
 	}
 	u.listeners.identifyOwners(previous, now, func() map[uint32]string { return u.site.hostTasks.findSocketServices(u.procDirectory) })
+	u.listeners.trackEngineListeners(now, u.site.hostTasks.isEnginePort)
 	u.listeners.saveFile(u.site.getPath(listenersFileName))
 	elements, served := elementMap{}, maps.Clone(u.requested)
 	var occupied []string
