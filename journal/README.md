@@ -315,7 +315,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-55-rollback-selects-unusable-credentials](task-55-rollback-selects-unusable-credentials.md): a rollback selects registry credentials that cannot pull (open).
 - [task-56-rename-beside-removed-sibling](task-56-rename-beside-removed-sibling.md): a rename waits because of a removed sibling (open).
 - [task-57-stopping-task-blocks-after-restart](task-57-stopping-task-blocks-after-restart.md): a stopping task blocked other writers after a restart.
-- [task-58-stopped-job-counts-as-complete](task-58-stopped-job-counts-as-complete.md): a job that `docker stop` interrupted counted as complete.
+- [task-58-stopped-job-counts-as-complete](task-58-stopped-job-counts-as-complete.md): a job that `docker stop` interrupts counts as complete (partly fixed).
 - [task-59-driver-change-of-generated-volume](task-59-driver-change-of-generated-volume.md): a new driver for a generated volume stopped the service.
 - [task-60-gate-in-own-mount-namespace](task-60-gate-in-own-mount-namespace.md): host-network tasks failed in an agent's own mount namespace.
 - [task-61-siblings-wait-after-raise](task-61-siblings-wait-after-raise.md): after the raise, a service waited for another one of its deploy.
@@ -350,6 +350,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [net-30-continued-update](net-30-continued-update.md): a continued update took the names and ports of running tasks away.
 - [net-31-new-range-and-stopped-agent](net-31-new-range-and-stopped-agent.md): tasks in a new address range cannot reach those of a stopped agent.
 - [net-32-undone-tunnel-change](net-32-undone-tunnel-change.md): undoing a change of the tunnel interrupts traffic (partly fixed).
+- [net-33-helpers-in-earlier-mount-namespace](net-33-helpers-in-earlier-mount-namespace.md): helpers in an earlier mount namespace kept the tunnel down.
+- [net-34-engine-listener-holds-host-port](net-34-engine-listener-holds-host-port.md): the engine's closed listener held a host port.
 - [client-1-reads-without-quorum](client-1-reads-without-quorum.md): monitoring succeeded without a quorum.
 - [client-2-stale-changed-since](client-2-stale-changed-since.md): a read with `changed_since` missed an acknowledged command.
 - [client-3-mixed-stack-files](client-3-mixed-stack-files.md): concurrent stack deploys mixed their files.
