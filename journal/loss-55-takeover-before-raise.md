@@ -7,10 +7,13 @@ of the first gave two containers on that volume. Level 4 promises a wait or a re
 
 **Cause.** Level 3 records no takeover, and the raise derived one only for removed services.
 
-**Fix.** `MigrateLevel3Takeovers` marks each copy that its service has left and another one writes. A service without replicas has no claim on a shared volume,
-so it becomes the predecessor of each later service with its program and that volume.
+**Fix.** `MigrateLevel3Takeovers` marks each copy that its service has left and another one with its program writes, or any other if a named volume has left the spec. A service without replicas has no claim on a shared volume,
+so it becomes the predecessor of each other service with its program and that volume.
 
 **Tests.** `TestRaiseKeepsATakeoverFromAServiceWithoutReplicas` and `TestRaiseKeepsATransferFromBeingRolledBack` fail without the fix.
 
 **Cost.** The raise cannot tell a takeover from sharing. If one of two services with the same image and command that shared a volume has 0 replicas at the raise,
 its scale-up waits, and says why.
+
+**Two mistakes** in the first fix were found by an independent tester of the volumes (a model). It took any other writer of a directory of logs for a takeover
+(`TestRaiseTakesNoSharingByOtherProgramsForATakeover`), and it missed a shared volume that had returned to the older service (`TestRaiseKeepsATakeoverByTheOlderService`).

@@ -135,3 +135,33 @@ func TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "LOSS-59", violation)
 }
+
+func TestRaiseKeepsATakeoverByTheOlderService(t *testing.T) {
+	s := newContainerSimulation(level3Reporter{t}, 1)
+	for _, name := range []string{"green", "blue"} {
+		s.deployAndSettle(makeRenamedSpec(name, sharedMount))
+		s.scaleService(name, 0)
+		s.runUntilSettled()
+	}
+	s.scaleService("green", 1)
+	s.runUntilSettled()
+	s.raiseToNewestLevel()
+	s.requireWaitForGreen(1)
+}
+
+func TestRaiseTakesNoSharingByOtherProgramsForATakeover(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, bindMount} {
+		s := newContainerSimulation(level3Reporter{t}, 2)
+		for _, service := range [][2]string{{"proxy", "worker-0"}, {"db", "worker-0"}, {"batch", "worker-1"}} {
+			s.deployAndSettle(constrainSpec(makeNamedSpec(service[0], mount), service[1]))
+		}
+		s.deployAndSettle(makeNamedSpec("db", mount))
+		s.scaleService("db", 0)
+		s.scaleService("batch", 0)
+		s.runUntilSettled()
+		s.raiseToNewestLevel()
+		s.scaleService("db", 1)
+		s.runUntilSettled()
+		s.requireWorker("db", "worker-0")
+	}
+}

@@ -215,6 +215,9 @@ func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 		return fmt.Sprintf("volume %s has different copies on the workers %s and %s; 'service move %s.%d --without-data --to WORKER' "+
 			"selects the one on that worker", a.volume, a.workerName, a.otherName, s.GetName(), number)
 	case a.otherName != "":
+		if !sc.store.IsBelowLevel4() {
+			hint += "; with '--to WORKER' the move keeps the volumes of that worker"
+		}
 		return fmt.Sprintf("its local volumes are on two workers, %s and %s; %s", a.workerName, a.otherName, hint)
 	case a.volume != "":
 		return fmt.Sprintf("volume %s is on worker %s, which %s; %s", a.volume, a.workerName,

@@ -155,12 +155,21 @@ func (sc *Scheduler) isHostPathTransferred(template *store.Template, mount *stor
 	if s == nil || s.Config == nil || claim.IsJob || !claim.HasProgramOf(template) || sc.store.KeepsVolume(claim) {
 		return false
 	}
-	return slices.ContainsFunc(s.Config.Revisions, func(revision *api.Revision) bool {
-		return revision.GetCreatedAtMs() <= sc.store.GetReleaseTimeMs(claim) &&
-			slices.ContainsFunc(revision.GetSpec().GetTask().GetContainer().GetMounts(), func(other *api.Mount) bool {
-				return other.GetSource() == template.Spec.GetContainer().GetMounts()[mount.Index].GetSource()
-			})
-	})
+	hasSource := func(other *api.Mount) bool {
+		return other.GetSource() == template.Spec.GetContainer().GetMounts()[mount.Index].GetSource()
+	}
+	previous := &api.Revision{CreatedAtMs: s.CreatedAtMs}
+	for _, revision := range s.Config.Revisions {
+		if slices.ContainsFunc(revision.GetSpec().GetTask().GetContainer().GetMounts(), hasSource) {
+			// The mount may have come with a revision that is no longer kept.
+			if revision.GetRevision() > previous.GetRevision()+1 {
+				revision = previous
+			}
+			return revision.GetCreatedAtMs() <= sc.store.GetReleaseTimeMs(claim)
+		}
+		previous = revision
+	}
+	return false
 }
 
 // preferClaims returns those of claims for which isPreferred holds, or all if there is none.

@@ -192,6 +192,10 @@ func (u *volumeUse) isSibling(t *store.Task) bool {
 		// The worker orders only the tasks that have left its assignment, and a removal can take several blocks.
 		return false
 	}
+	if u.service.IsGlobal() && t.Template.ServiceID != u.service.ID && u.mount.IsShared && !u.service.Config.Placement.Admits(u.store.GetWorkerOf(t.ID).Terms) {
+		// The slot replaces a task of an earlier service, and no worker orders the two.
+		return false
+	}
 	hasSlot := t.Template.ServiceID == u.service.ID && u.service.GetSlot(t.Slot) != nil
 	return t.Slot == u.number || hasSlot || u.service.IsGlobal() || u.service.Replicas > 1
 }

@@ -1,11 +1,14 @@
 package store
 
-import "encoding/binary"
+import (
+	"cmp"
+	"encoding/binary"
+)
 
-// volumeCopy identifies one copy of a volume. workerKey is empty for a shared volume.
+// volumeCopy identifies one copy of a volume, and optionally a program that writes it. workerKey is empty for a shared volume.
 type volumeCopy struct {
-	volume    VolumeID
-	workerKey string
+	volume                 VolumeID
+	workerKey, programHash string
 }
 
 // MigrateLevel3Takeovers derives the relations between existing services that feature level 3 has not recorded. It runs once all
@@ -18,14 +21,23 @@ func (st *Store) MigrateLevel3Takeovers() {
 		switch {
 		case !c.IsWriter || c.IsJob || !st.HasService(c.ServiceId):
 		case !st.IsIdle(c):
-			writers[c.getCopy()] = st.FindService(c.ServiceId)
+			s := st.FindService(c.ServiceId)
+			writers[c.getCopy(c.ProgramHash)] = s
+			if !s.Config.Template.Data.FindMount(c.Volume, c.Slot).IsBind {
+				writers[c.getCopy(nil)] = s
+			}
 		case !st.KeepsVolume(c) && !st.HasAssignedWriter(c.Volume, c.ServiceId, nil):
 			abandoned = append(abandoned, c)
 		}
 	}
 	// A service that has left a copy to another one may also have shared it with that one. In doubt, its return waits.
 	for _, c := range abandoned {
-		if writer := writers[c.getCopy()]; writer != nil && writer.ID != c.ServiceId {
+		writer := writers[c.getCopy(c.ProgramHash)]
+		// Another program counts only if it writes a named volume that has left the spec of the claim's service.
+		if writer == nil && st.FindService(c.ServiceId).Config.Template.Data.FindMount(c.Volume, c.Slot) == nil {
+			writer = writers[c.getCopy(nil)]
+		}
+		if writer != nil && writer.ID != c.ServiceId {
 			next := c.Clone()
 			if next.TakeoverSequence = TakeoverByOtherDeploy; writer.IsCreatedWith(st.FindService(c.ServiceId)) {
 				next.TakeoverSequence = TakeoverOfExistingService
@@ -35,11 +47,11 @@ func (st *Store) MigrateLevel3Takeovers() {
 	}
 }
 
-func (c *Claim) getCopy() volumeCopy {
+func (c *Claim) getCopy(programHash []byte) volumeCopy {
 	if c.IsShared() {
-		return volumeCopy{volume: c.Volume}
+		return volumeCopy{volume: c.Volume, programHash: string(programHash)}
 	}
-	return volumeCopy{c.Volume, string(c.WorkerKey)}
+	return volumeCopy{c.Volume, string(c.WorkerKey), string(programHash)}
 }
 
 // migrateLevel3Creations sets what level 4 records at the creation of a service. The services of one block count as those of one
@@ -51,13 +63,17 @@ func (st *Store) migrateLevel3Creations() {
 			services = append(services, s)
 		}
 	}
-	// The keys are a volume's pattern and a program hash.
-	stoppedServiceIDs := map[string]uint64{}
+	type sharedUse struct {
+		patternID   VolumeID
+		programHash string
+		hasReplicas bool
+	}
+	newestServiceIDs := map[sharedUse]uint64{}
 	for _, s := range services {
 		data := &s.Config.Template.Data
 		for _, mount := range data.Mounts {
-			if key := string(mount.patternID) + data.programHash; mount.IsShared && mount.IsWritable && !s.IsGlobal() && s.Replicas == 0 {
-				stoppedServiceIDs[key] = max(stoppedServiceIDs[key], s.ID)
+			if key := (sharedUse{mount.patternID, data.programHash, s.Replicas > 0}); mount.IsShared && !s.IsGlobal() {
+				newestServiceIDs[key] = max(newestServiceIDs[key], s.ID)
 			}
 		}
 	}
@@ -65,8 +81,13 @@ func (st *Store) migrateLevel3Creations() {
 		s = st.EditService(s.GetIndex())
 		s.CreationCommandID = binary.BigEndian.AppendUint64(nil, uint64(s.CreatedAtMs))
 		data := &s.Config.Template.Data
+		// The relation holds in both directions, and joins two services of which at least one has no replicas.
 		for _, mount := range data.Mounts {
-			if id := stoppedServiceIDs[string(mount.patternID)+data.programHash]; mount.IsShared && id < s.ID {
+			id := newestServiceIDs[sharedUse{mount.patternID, data.programHash, false}]
+			if s.Replicas == 0 && !s.IsGlobal() {
+				id = cmp.Or(newestServiceIDs[sharedUse{mount.patternID, data.programHash, true}], id)
+			}
+			if mount.IsShared && id != s.ID {
 				s.PredecessorServiceID = max(s.PredecessorServiceID, id)
 			}
 		}

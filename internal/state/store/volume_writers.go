@@ -50,14 +50,14 @@ func (st *Store) findAssignedWriterSlot(volume VolumeID, serviceID uint64, w *Wo
 	return 0
 }
 
-// FindOnlyWriter returns the task of the service with serviceID that may write volume, or nil unless there is exactly one.
+// FindOnlyWriter returns a task of the service with serviceID that may write volume, or nil unless all such tasks are on one worker.
 func (st *Store) FindOnlyWriter(volume VolumeID, serviceID uint64) (writer *Task) {
 	end := makeWriterPrefix(volume, serviceID+1, false, nil)
 	for key, t := range st.Volumes.writers.Ascend(makeWriterPrefix(volume, serviceID, false, nil)) {
 		if key >= end {
 			break
 		}
-		if writer != nil {
+		if writer != nil && GetWorkerIndex(writer.ID) != GetWorkerIndex(t.ID) {
 			return nil
 		}
 		writer = t

@@ -1,0 +1,54 @@
+package orchestrator
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+)
+
+// newHostPathSimulation has blue with bindMount and green with localMount, on two workers and with one program.
+func newHostPathSimulation(t *testing.T) *simulation {
+	s := newContainerSimulation(t, 2)
+	s.deployServices(makeRenamedSpec("blue", bindMount), makeRenamedSpec("green", localMount))
+	s.runUntilSettled()
+	s.requireWorker("blue", "worker-0")
+	s.requireWorker("green", "worker-1")
+	return s
+}
+
+func makeHostPathReceiverSpec() *api.ServiceSpec {
+	mount := bindMount.CloneVT()
+	mount.Target = "/received"
+	return makeRenamedSpec("green", localMount, mount)
+}
+
+func TestWaitForAReceivedHostPathOutlastsTheRevisionHistory(t *testing.T) {
+	s := newHostPathSimulation(t)
+	s.replaceService("blue", makeHostPathReceiverSpec())
+	for index := range 12 {
+		green := makeHostPathReceiverSpec()
+		green.Task.Env = []string{fmt.Sprint("INDEX=", index)}
+		s.runFor(1)
+		s.deployService(green)
+	}
+	s.runFor(60)
+	s.require(s.getService("green").GetUpdatedTasks() == 0, "green has the tasks %v, expected no updated one", s.listTasks("green"))
+}
+
+func TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown(t *testing.T) {
+	s := newHostPathSimulation(t)
+	s.scaleService("blue", 0)
+	s.runFor(30)
+	s.replaceService("blue", makeHostPathReceiverSpec())
+	s.runFor(60)
+	knownissue.ExpectFailure(t, "LOSS-62", s.checkTasks(s.getService("green").GetUpdatedTasks() == 0, "no updated task of green"))
+}
+
+func TestUpdateAdoptsTheLogDirectoryOfARemovedCanary(t *testing.T) {
+	s := newHostPathSimulation(t)
+	s.replaceService("blue", makeHostPathReceiverSpec())
+	s.runFor(60)
+	knownissue.ExpectFailure(t, "TASK-62", s.checkTasks(s.getService("green").GetUpdatedTasks() == 1, "an updated task of green"))
+}
