@@ -225,6 +225,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-57-shared-volume-named-after-worker](loss-57-shared-volume-named-after-worker.md): a drain gives a replica an empty network volume that is named after the worker (partly fixed).
 - [loss-59-many-stopped-replicas-at-level-2](loss-59-many-stopped-replicas-at-level-2.md): over 32 replicas that were stopped at level 2 do not all find their volumes (open).
 - [loss-58-restart-after-takeover-in-higher-slot](loss-58-restart-after-takeover-in-higher-slot.md): a restart returned to a volume that a higher slot had taken over.
+- [loss-61-global-writer-on-excluded-worker](loss-61-global-writer-on-excluded-worker.md): a global task wrote a shared volume beside a task on an excluded worker.
+- [loss-62-update-receives-idle-host-path](loss-62-update-receives-idle-host-path.md): an update that receives an idle host path starts on an empty one (partly fixed).
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.
@@ -319,6 +321,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-59-driver-change-of-generated-volume](task-59-driver-change-of-generated-volume.md): a new driver for a generated volume stopped the service.
 - [task-60-gate-in-own-mount-namespace](task-60-gate-in-own-mount-namespace.md): host-network tasks failed in an agent's own mount namespace.
 - [task-61-siblings-wait-after-raise](task-61-siblings-wait-after-raise.md): after the raise, a service waited for another one of its deploy.
+- [task-62-update-adopts-host-path-of-canary](task-62-update-adopts-host-path-of-canary.md): an update that adopts the host path of a removed canary waits (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
