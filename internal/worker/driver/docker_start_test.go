@@ -113,3 +113,31 @@ func TestDockerAgentWithOwnNamespacesRunsTasksWithoutServiceNetworks(t *testing.
 	require.Equal(t, api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS, problem.GetScope())
 	require.Contains(t, problem.String(), "namespace")
 }
+
+func TestDockerStartIsRepeatedAfterARestartOfContainerd(t *testing.T) {
+	for message, isRepeated := range map[string]bool{
+		"transport is closing: unavailable":                                    true,
+		"connection error: desc = transport: Error while dialing: unavailable": true,
+		"error while mounting volume: unavailable":                             false,
+	} {
+		t.Run(message, func(t *testing.T) {
+			f := newParallelDockerFixture(t)
+			var hasFailed atomic.Bool
+			f.interceptEngine(func(engine http.Handler, response http.ResponseWriter, request *http.Request) {
+				if strings.HasSuffix(request.URL.Path, "/start") && !hasFailed.Swap(true) {
+					http.Error(response, message, http.StatusInternalServerError)
+					return
+				}
+				engine.ServeHTTP(response, request)
+			})
+			spec := f.createSpec("print=done")
+			spec.Container = &api.ContainerSpec{HostNetwork: true}
+			require.NoError(t, f.Prepare(t.Context(), createTask(1, spec)))
+			require.Equal(t, !isRepeated, f.Start(createTask(1, spec)).Exited)
+			if isRepeated {
+				f.launchTask(1, spec)
+				f.expectExit(1, 0, "")
+			}
+		})
+	}
+}

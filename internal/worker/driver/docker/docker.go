@@ -90,6 +90,8 @@ type Driver struct {
 	problem       atomic.Pointer[api.WorkerProblem]
 	// ungatedStartCount counts the pending and recent requests of startWithoutGate.
 	ungatedStartCount atomic.Int32
+	// runtimeFailedAt is when a start first failed for lack of containerd since the last successful one, or nil.
+	runtimeFailedAt atomic.Pointer[time.Time]
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex

@@ -29,6 +29,8 @@ const defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sb
 // gatedCommand is what the start of a prepared task with a gate needs.
 type gatedCommand struct {
 	name, searchPath string
+	// hasInit is set below docker-init, which runs a script without an interpreter line through /bin/sh.
+	hasInit bool
 	// routerVersion is 0 for a task without an attachment.
 	routerVersion uint64
 }
@@ -52,6 +54,7 @@ func (d *Driver) addGate(t *task, image *localImage, options *client.ContainerCr
 	})
 	config.Entrypoint, config.Cmd = []string{gate.ProgramPath}, command
 	t.command = &gatedCommand{name: command[0], searchPath: findSearchPath(slices.Concat(image.config.Env, config.Env))}
+	t.command.hasInit = host.Init != nil && *host.Init
 	return markUnreleased(directory)
 }
 
@@ -105,6 +108,7 @@ func startBehindGate(
 	if err != nil {
 		return startResult{err: err}
 	}
+	listener.HasShellFallback = command.hasInit
 	releaseCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	stopCancellation := context.AfterFunc(ctx, cancel)
@@ -137,7 +141,12 @@ func startBehindGate(
 	defer time.AfterFunc(gateTimeout, cancel).Stop()
 	err = <-released
 	// Without a timeout, an error of the released gate means that it could not execute the command, or has exited.
-	return startResult{err: err, pid: result.pid, mayHaveRun: result.mayHaveRun && (err == nil || releaseCtx.Err() != nil)}
+	result.err, result.mayHaveRun = err, result.mayHaveRun && (err == nil || releaseCtx.Err() != nil)
+	if !result.mayHaveRun {
+		// If this driver exits before saveFailure, the next one repeats the start. Without the file, it reports the gate's exit code.
+		_ = markUnreleased(directory)
+	}
+	return result
 }
 
 // isBehindGate reports whether t has a gate that no driver has released.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"regexp"
 	"time"
 
 	"github.com/moby/moby/client"
@@ -80,6 +81,7 @@ func (d *Driver) attemptStart(t *task, cancelled <-chan struct{}) (_ startResult
 		return startResult{err: err}, true
 	}
 	result := d.startContainer(ctx, t)
+	isRuntimeRestart := d.trackRuntimeOutage(result.err)
 	if result.err == nil || result.pendingStart != nil || result.pid != 0 && result.mayHaveRun {
 		return result, false
 	}
@@ -95,7 +97,25 @@ func (d *Driver) attemptStart(t *task, cancelled <-chan struct{}) (_ startResult
 	if result.mayHaveRun && !isInterrupted && ctx.Err() == nil && inspectErr == nil && !isRunning(state) {
 		result.mayHaveRun = d.mayHaveProcesses(t)
 	}
-	return result, !result.mayHaveRun && (isInterrupted || errors.Is(result.err, errStartHeld) || inspectErr == nil && state == nil)
+	return result, !result.mayHaveRun && (isInterrupted || isRuntimeRestart && t.command != nil ||
+		errors.Is(result.err, errStartHeld) || inspectErr == nil && state == nil)
+}
+
+// runtimeOutagePattern matches the engine's error after a loss of its connection to containerd.
+var runtimeOutagePattern = regexp.MustCompile(`(transport|connection error|error reading from server).*: unavailable`)
+
+// trackRuntimeOutage reports whether startErr shows an outage of containerd that began less than Config.EngineTimeout ago.
+// After that, tasks fail, so that they can move.
+func (d *Driver) trackRuntimeOutage(startErr error) (isRecent bool) {
+	if startErr == nil {
+		d.runtimeFailedAt.Store(nil)
+	}
+	if startErr == nil || !runtimeOutagePattern.MatchString(startErr.Error()) {
+		return false
+	}
+	d.runtimeFailedAt.CompareAndSwap(nil, new(time.Now()))
+	failedAt := d.runtimeFailedAt.Load()
+	return failedAt == nil || time.Since(*failedAt) < d.config.EngineTimeout
 }
 
 func (d *Driver) requestStart(ctx context.Context, t *task) error {

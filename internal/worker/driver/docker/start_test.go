@@ -2,6 +2,7 @@ package docker
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -9,7 +10,9 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/moby/moby/api/types/container"
@@ -195,4 +198,27 @@ func TestLostResponseToAnUngatedStartIsNoFailure(t *testing.T) {
 	})
 	e.recordStatus(e.Start(createTask(1)))
 	require.Equal(t, "exit status 0", e.waitForExit(1).Message)
+}
+
+func TestGateThatCannotExecuteItsCommandCountsAsUnreleased(t *testing.T) {
+	directory := t.TempDir()
+	requestStart := func() error {
+		connection := lo.Must(net.Dial("unixpacket", filepath.Join(directory, "socket")))
+		t.Cleanup(func() { _ = connection.Close() })
+		return binary.Write(connection, binary.NativeEndian, -int64(syscall.ENOENT))
+	}
+	result := startBehindGate(t.Context(), directory, gatedCommand{name: "/app"}, requestStart, func(context.Context, int) error { return nil })
+	require.ErrorIs(t, result.err, syscall.ENOENT)
+	require.FileExists(t, filepath.Join(directory, unreleasedFileName))
+}
+
+func TestStartsAreRepeatedOnlyUntilAnOutageOfContainerdTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, startErr := &Driver{config: Config{EngineTimeout: time.Minute}}, errors.New("transport is closing: unavailable")
+		require.True(t, d.trackRuntimeOutage(startErr))
+		time.Sleep(time.Minute)
+		require.False(t, d.trackRuntimeOutage(startErr))
+		require.False(t, d.trackRuntimeOutage(nil))
+		require.True(t, d.trackRuntimeOutage(startErr))
+	})
 }

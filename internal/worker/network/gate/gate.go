@@ -43,7 +43,12 @@ func Install(directory string) error {
 }
 
 // Listener waits for the gate of one container.
-type Listener struct{ listener *net.UnixListener }
+type Listener struct {
+	// HasShellFallback makes Release pass an executable of an unknown format to /bin/sh, as execvp does.
+	HasShellFallback bool
+
+	listener *net.UnixListener
+}
 
 // Listen must precede the start of the container with the gate in directory.
 func Listen(directory string) (*Listener, error) {
@@ -55,7 +60,7 @@ func Listen(directory string) (*Listener, error) {
 	if err := os.Chmod(socketPath, 0o666); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	return &Listener{listener}, nil
+	return &Listener{listener: listener}, nil
 }
 
 // Release waits for the gate, calls prepare with its process ID, and makes it execute name, which it finds as a shell
@@ -76,7 +81,7 @@ func (l *Listener) Release(ctx context.Context, name, searchPath string, prepare
 	if err != nil {
 		return err
 	}
-	return executeCommand(connection, name, searchPath)
+	return l.executeCommand(connection, name, searchPath)
 }
 
 // GetPeerProcessID returns the process at the other end of connection.
@@ -98,16 +103,16 @@ func GetPeerProcessID(connection *net.UnixConn) (int, error) {
 	return int(credentials.Pid), nil
 }
 
-func executeCommand(connection net.Conn, name, searchPath string) error {
+func (l *Listener) executeCommand(connection net.Conn, name, searchPath string) error {
 	if strings.Contains(name, "/") {
-		if err := tryExecutable(connection, name); err != nil {
+		if err := l.tryExecutable(connection, name); err != nil {
 			return fmt.Errorf("exec: %q: %w", name, err)
 		}
 		return nil
 	}
 	cause := errors.New("executable file not found in $PATH")
 	for _, directory := range filepath.SplitList(searchPath) {
-		err := tryExecutable(connection, path.Join(directory, name))
+		err := l.tryExecutable(connection, path.Join(directory, name))
 		switch {
 		case err == nil:
 			return nil
@@ -120,11 +125,24 @@ func executeCommand(connection net.Conn, name, searchPath string) error {
 	return fmt.Errorf("exec: %q: %w", name, cause)
 }
 
-func tryExecutable(connection net.Conn, executablePath string) error {
-	if len(executablePath) >= maxPathBytes {
+func (l *Listener) tryExecutable(connection net.Conn, executablePath string) error {
+	if executablePath == "" || executablePath[0] == shellMessagePrefix[0] {
+		return syscall.ENOENT
+	}
+	err := requestExecution(connection, executablePath)
+	if l.HasShellFallback && errors.Is(err, syscall.ENOEXEC) {
+		if shellErr := requestExecution(connection, shellMessagePrefix+executablePath); !errors.Is(shellErr, syscall.ENOENT) {
+			return shellErr
+		}
+	}
+	return err
+}
+
+func requestExecution(connection net.Conn, message string) error {
+	if len(message) >= maxPathBytes {
 		return syscall.ENAMETOOLONG
 	}
-	if _, err := connection.Write(append([]byte(executablePath), 0)); err != nil {
+	if _, err := connection.Write(append([]byte(message), 0)); err != nil {
 		return err
 	}
 	var result int64

@@ -17,6 +17,10 @@ import (
 
 // runGate runs the gate in an empty root with a static busybox as /bin/sh. It returns the result of Release.
 func runGate(t *testing.T, prepareErr error, arguments ...string) (output string, status int, _ error) {
+	return runGateWithFallback(t, false, prepareErr, arguments...)
+}
+
+func runGateWithFallback(t *testing.T, hasShellFallback bool, prepareErr error, arguments ...string) (output string, status int, _ error) {
 	prerequisite.RequireProgram(t, "busybox")
 	if os.Geteuid() != 0 {
 		prerequisite.SkipMissing(t, "chroot needs root")
@@ -33,8 +37,10 @@ func runGate(t *testing.T, prepareErr error, arguments ...string) (output string
 			0o755,
 		),
 		os.WriteFile(filepath.Join(root, "bin/data"), nil, 0o644),
+		os.WriteFile(filepath.Join(root, "bin/job"), []byte(`echo "$0|$1|$#|$GOMEMLIMIT"; exit 7`), 0o755),
 	))
 	listener := lo.Must(Listen(filepath.Join(root, MountPath)))
+	listener.HasShellFallback = hasShellFallback
 	var written strings.Builder
 	command := &exec.Cmd{
 		Path: ProgramPath, Args: append([]string{ProgramPath}, arguments...), Env: []string{"GOMEMLIMIT=1G"}, Dir: "/",
@@ -66,6 +72,7 @@ func TestCommandNeverRunsAfterAFailure(t *testing.T) {
 		{"sh", errors.New("no interface"), "no interface"},
 		{"absent", nil, `exec: "absent": executable file not found in $PATH`},
 		{"data", nil, `exec: "data": permission denied`},
+		{"job", nil, `exec: "job": exec format error`},
 		{"/absent", nil, `exec: "/absent": no such file or directory`},
 		{"/" + strings.Repeat("a", maxPathBytes), nil, "file name too long"},
 	} {
@@ -73,5 +80,14 @@ func TestCommandNeverRunsAfterAFailure(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 		require.Empty(t, output)
 		require.Equal(t, exitCode, status)
+	}
+}
+
+func TestShellFallbackRunsAScriptWithoutAnInterpreterLine(t *testing.T) {
+	for _, name := range []string{"job", "/bin/job"} {
+		output, status, err := runGateWithFallback(t, true, nil, name, "a b", "")
+		require.NoError(t, err)
+		require.Equal(t, "/bin/job|a b|2|1G\n", output)
+		require.Equal(t, 7, status)
 	}
 }

@@ -25,9 +25,15 @@ const (
 	socketFamily  = unix.AF_UNIX
 	socketType    = unix.SOCK_SEQPACKET | unix.SOCK_CLOEXEC
 	maxPathBytes  = unix.PathMax
+	// scriptPathOffset is the index of the script's path in a message that begins with shellMessagePrefix.
+	scriptPathOffset = len(shellMessagePrefix)
 	// exitCode is that of a gate that has not executed the command.
 	exitCode = 125
 )
+
+// shellMessagePrefix makes the gate execute /bin/sh, with the path that follows in place of the command's name. The gate
+// recognizes it by its first byte.
+const shellMessagePrefix = "\x00/bin/sh\x00"
 
 // maxCodeBytes is at least the length of the code on every architecture.
 const maxCodeBytes = 256

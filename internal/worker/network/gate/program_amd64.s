@@ -41,6 +41,15 @@ readPath:
 
 	MOVQ BX, DI
 	MOVQ R12, SI
+	CMPB 0(BX), $0
+	JNE  execute
+	INCQ DI                                // the shell's path
+	SUBQ $8, SI                            // the whole argv
+	MOVQ DI, 0(SI)
+	LEAQ const_scriptPathOffset(BX), AX
+	MOVQ AX, 8(SI)
+
+execute:
 	MOVQ R13, DX
 	MOVQ $SYS_execve, AX
 	SYSCALL

@@ -40,6 +40,15 @@ readPath:
 
 	MOVD R19, R0
 	MOVD R20, R1
+	MOVBU (R19), R2
+	CBNZ R2, execute
+	ADD  $1, R0                            // the shell's path
+	SUB  $8, R1                            // the whole argv
+	MOVD R0, 0(R1)
+	ADD  $const_scriptPathOffset, R19, R2
+	MOVD R2, 8(R1)
+
+execute:
 	MOVD R21, R2
 	MOVD $SYS_execve, R8
 	SVC
