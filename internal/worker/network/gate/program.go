@@ -26,7 +26,7 @@ const (
 	socketType    = unix.SOCK_SEQPACKET | unix.SOCK_CLOEXEC
 	maxPathBytes  = unix.PathMax
 	// scriptPathOffset is the index of the script's path in a message that begins with shellMessagePrefix.
-	scriptPathOffset = len(shellMessagePrefix)
+	scriptPathOffset = len(shellMessagePrefix) //nolint:unused // Only the assembly reads it.
 	// exitCode is that of a gate that has not executed the command.
 	exitCode = 125
 )
