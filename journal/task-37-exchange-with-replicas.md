@@ -14,16 +14,15 @@ Found by an independent tester of the volumes (a model).
 
 **Test.** `TestServicesWithSeveralReplicasExchangeTheirVolumes`.
 
-**New images.** An independent tester of the volumes (a model) showed that a mistyped image then stopped all replicas. No task of a cycle now stops beyond its
-batch until a worker has pulled each new image: `startTrialPull` holds a successor of the blocking task, and `Rollout.HasPreparedTask`, a new field of
-`RolloutRecord`, records its preparation. Tests: `TestExchangeOfVolumesPullsItsNewImages`, `TestExchangeWithOneMissingImageKeepsItsParallelismUntilItIsCorrected`.
-An image that can be pulled but crashes stops all replicas of its service, and a missing one still costs the replica of one batch.
-
 **Missed cycles.** Random faults during an exchange, by a developer (a model), showed cycles that closed without a reconciliation of either service, as at a worker's
 return. A service whose batch may wait for a volume is now reconciled every 5 s (`TestExchangeContinuesAfterTheReturnOfItsWorker`).
 The parallelism also canceled, without end, the held successor of a task that closes a cycle. `endsDeadlock` exempts it
 (`TestExchangeOfGlobalServicesCompletesWithBatchesOnDifferentWorkers`).
 
-**Still open.** The held task needs capacity on a worker that may run it, because its preparation creates volumes. Services that also exchange full workers
-therefore stall: `TestExchangeOfFullWorkersWithNewImages` is expected to fail. The tester also saw `stack deploy` exit with 6 before a successful exchange had finished.
-Two of 9,000 random exchanges stalled after the exit of a blocking task and the eviction of its held successor: the waiting slot had left its batch.
+**Still open.** An independent tester of the volumes (a model) showed that a mistyped image stopped all replicas, so the fix applies only while the
+images stay the same. `TestExchangeOfVolumesWithANewImage` is expected to fail. The same tester saw `stack deploy` exit with 6 before a successful exchange had finished.
+
+**Tried and undone.** Commit b361e662 held a successor beside a blocking task, and stopped the cycle's tasks once one worker had pulled each new image. Exchanges
+then completed, except between full workers. Another independent tester (a model) showed that an image which a second worker cannot pull left one service
+without replicas: the other one's update paused, and its old tasks blocked all successors. A pull on each worker would not prevent that for an image that
+fails at its start. The stall costs only one batch (`TestExchangeKeepsItsParallelismIfAPulledImageFails`).

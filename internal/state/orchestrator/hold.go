@@ -107,15 +107,11 @@ func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID u
 		return nil
 	}
 	w := c.store.GetWorkerOf(predecessorID)
-	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) || !hasAssignmentCapacity(w, r) {
+	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) ||
+		len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
 		return nil
 	}
 	return w
-}
-
-// hasAssignmentCapacity reports whether the assignment of w can list one more task of r.
-func hasAssignmentCapacity(w *store.Worker, r *store.ParsedRevision) bool {
-	return len(w.Tasks) < store.MaxWorkerTasks && w.Free.SpecKiB >= r.Template.Demand.SpecKiB
 }
 
 // holdBesidePredecessor starts the held task of a vacant slot on its predecessor's worker, and reports whether it could.
@@ -167,7 +163,6 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 	}
 	vacant := current.Vacate(cause)
 	c.revisions.recordProgress(s, current, false)
-	c.recordPreparedTask(s, t)
 	c.store.Queues.Enqueue(s)
 	switch {
 	case current.PredecessorID == t.ID:

@@ -1,8 +1,6 @@
 package orchestrator
 
 import (
-	"slices"
-
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -17,12 +15,6 @@ func (c *rolloutController) breakRolloutDeadlock(s *store.Service) {
 		return
 	}
 	t := cycle[len(cycle)-1]
-	if unpulled := slices.DeleteFunc(cycle, c.hasSuccessorImage); len(unpulled) > 0 {
-		for _, blocker := range unpulled {
-			c.startTrialPull(blocker)
-		}
-		return
-	}
 	previous := s.GetSlot(t.Slot)
 	c.updateSlot(s, t.Slot)
 	c.stopUnreplacedPredecessor(c.store.FindTask(t.ID))
@@ -50,7 +42,7 @@ func (c *rolloutController) endsDeadlock(s *store.Service, id uint64) bool {
 		return false
 	}
 	cycle := c.findBatchCycle(s)
-	return len(cycle) > 0 && cycle[len(cycle)-1].ID == id && len(slices.DeleteFunc(cycle, c.hasSuccessorImage)) == 0
+	return len(cycle) > 0 && cycle[len(cycle)-1].ID == id
 }
 
 // deadlockCheckIntervalMs is the interval at which a service is reconciled while mayAwaitVolume holds. A cycle can close without
@@ -76,7 +68,7 @@ func (c *rolloutController) findBatchBlocker(s *store.Service) *store.Task {
 		if number := store.GetSlotNumber(key); s.Rollout.WaitsFor(s.GetSlot(number)) {
 			checkedCount++
 			affinity := c.scheduler.FindAffinity(s.Config.ParsedRevision, number)
-			if t := affinity.Blocker; t != nil && affinity.AwaitsOthers() && !t.IsStopping() {
+			if t := affinity.Blocker; t != nil && affinity.AwaitsOthers() && !t.IsStopping() && c.keepsImage(t) {
 				return t
 			}
 		}
@@ -84,51 +76,7 @@ func (c *rolloutController) findBatchBlocker(s *store.Service) *store.Task {
 	return nil
 }
 
-// hasSuccessorImage reports whether a worker has pulled the image of the successor of t. No task of a cycle stops before that
-// holds for all of them, because a failed pull would leave no replica running.
-func (c *rolloutController) hasSuccessorImage(t *store.Task) bool {
-	s := c.store.FindService(t.Template.ServiceID)
-	return s.Rollout.HasPreparedTask || t.Template.Spec.GetImage() == s.Config.Template.Spec.GetImage()
-}
-
-// recordPreparedTask records for hasSuccessorImage that the held task t of s is prepared.
-func (c *rolloutController) recordPreparedTask(s *store.Service, t *store.Task) {
-	if !c.store.IsBelowLevel4() && s.Rollout.IsActive() && len(t.Template.Data.Mounts) > 0 && t.Template.RunsLike(s.Config.Template) {
-		s.Rollout.HasPreparedTask = true
-	}
-}
-
-// startTrialPull holds a successor of t, although its volumes are still in use. endHold cancels it once it is prepared, and
-// a failed pull counts against the rollout.
-func (c *rolloutController) startTrialPull(t *store.Task) {
-	s := c.store.EditServiceOf(t)
-	r, next := s.Config.ParsedRevision, *s.GetSlot(t.Slot)
-	if next.TaskID == t.ID && next.PredecessorID == 0 {
-		next = *next.Demote(store.DeferCause(s.Rollout.Cause))
-		next.Rollout, next.Restart = s.Rollout.Number, nil
-	}
-	if next.PredecessorID != t.ID || !next.Phase.IsUnassigned() || !c.tasks.holdsSuccessor(s, t.ID, r) {
-		return
-	}
-	if w := c.findTrialWorker(s, t); w != nil {
-		next.Revision = r.Number
-		c.startSuccessor(s, t.Slot, next, w.Index)
-		c.store.Queues.Enqueue(s)
-	}
-}
-
-// findTrialWorker returns a worker that takes the successor of t once the writers of its volumes have exited, or nil. On any
-// other worker, the preparation of that task would create empty copies of its local volumes.
-func (c *rolloutController) findTrialWorker(s *store.Service, t *store.Task) *store.Worker {
-	w, r := c.store.GetWorkerOf(t.ID), s.Config.ParsedRevision
-	switch {
-	case c.findWorkerToHoldOn(s, t.ID, r) != nil:
-		return w
-	case !s.IsGlobal():
-		return c.findWorkerForUpdate(s, t.Slot)
-	case !w.CanAct() || c.scheduler.ReleasesGlobalSlots(w) || !r.Placement.Admits(w.Terms):
-	case hasAssignmentCapacity(w, r) && c.scheduler.HasRoom(w.CopyWithoutTask(t.ID), r, t.Slot):
-		return w
-	}
-	return nil
+// keepsImage reports whether the successor of t has its image. With another one, a failed pull or start would leave no replica running.
+func (c *rolloutController) keepsImage(t *store.Task) bool {
+	return t.Template.Spec.GetImage() == c.store.FindService(t.Template.ServiceID).Config.Template.Spec.GetImage()
 }

@@ -155,7 +155,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		Number: r.Number, State: r.State, Stage: uint32(r.Stage), Cursor: r.Cursor, BatchRemaining: r.BatchRemaining,
 		Failures: r.Failures, ProgressClockMs: r.ProgressClockMs, ReplacedTasks: r.ReplacedTasks, Cause: r.Cause,
 		Message: r.Message, PlacementChanged: r.PlacementChanged, Replicas: r.Replicas, HasReadyTask: r.HasReadyTask,
-		HasPreparedTask: r.HasPreparedTask, FirstBatchMonitorMs: r.FirstBatchMonitorMs,
+		FirstBatchMonitorMs: r.FirstBatchMonitorMs,
 	}
 	records.scan = statepb.ScanRecord{
 		Cause: s.Scan.Cause, Cursor: s.Scan.Cursor, RemainingPasses: s.Scan.RemainingPasses, Moved: s.Scan.Moved,
@@ -190,7 +190,6 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 		BatchRemaining: r.GetBatchRemaining(), Failures: r.GetFailures(), ProgressClockMs: r.GetProgressClockMs(),
 		ReplacedTasks: r.GetReplacedTasks(), Cause: r.GetCause(), Message: r.GetMessage(), PlacementChanged: r.GetPlacementChanged(),
 		Replicas: r.GetReplicas(), HasReadyTask: r.GetHasReadyTask(), FirstBatchMonitorMs: r.GetFirstBatchMonitorMs(),
-		HasPreparedTask: r.GetHasPreparedTask(),
 	}
 	s.Scan = Scan{
 		Cause: position.GetCause(), Cursor: position.GetCursor(), RemainingPasses: position.GetRemainingPasses(),

@@ -37,8 +37,6 @@ type Rollout struct {
 	PlacementChanged bool
 	// HasReadyTask is set once a task of a batch has become ready, or has run to completion.
 	HasReadyTask bool
-	// HasPreparedTask is set, from feature level 4, once a worker has pulled the rollout's image for a held task with volumes.
-	HasPreparedTask bool
 	// FirstBatchMonitorMs is how long the first batch must have been ready before the second begins. It is 0 afterwards.
 	FirstBatchMonitorMs int64
 

@@ -1685,10 +1685,8 @@ type RolloutRecord struct {
 	HasReadyTask bool `protobuf:"varint,13,opt,name=has_ready_task,json=hasReadyTask,proto3" json:"has_ready_task,omitempty"`
 	// How long the first batch must have been ready before the second begins.
 	FirstBatchMonitorMs int64 `protobuf:"varint,14,opt,name=first_batch_monitor_ms,json=firstBatchMonitorMs,proto3" json:"first_batch_monitor_ms,omitempty"`
-	// A worker has pulled the rollout's image for a held task.
-	HasPreparedTask bool `protobuf:"varint,15,opt,name=has_prepared_task,json=hasPreparedTask,proto3" json:"has_prepared_task,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RolloutRecord) Reset() {
@@ -1817,13 +1815,6 @@ func (x *RolloutRecord) GetFirstBatchMonitorMs() int64 {
 		return x.FirstBatchMonitorMs
 	}
 	return 0
-}
-
-func (x *RolloutRecord) GetHasPreparedTask() bool {
-	if x != nil {
-		return x.HasPreparedTask
-	}
-	return false
 }
 
 // ScanRecord is the position of a scan that spans blocks.
@@ -2179,7 +2170,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x12_fallback_replicas\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +
-	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\xb0\x04\n" +
+	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x84\x04\n" +
 	"\rRolloutRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quorate.v1.RolloutStateR\x05state\x12\x14\n" +
@@ -2195,8 +2186,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11placement_changed\x18\v \x01(\bR\x10placementChanged\x12\x1a\n" +
 	"\breplicas\x18\f \x01(\rR\breplicas\x12$\n" +
 	"\x0ehas_ready_task\x18\r \x01(\bR\fhasReadyTask\x123\n" +
-	"\x16first_batch_monitor_ms\x18\x0e \x01(\x03R\x13firstBatchMonitorMs\x12*\n" +
-	"\x11has_prepared_task\x18\x0f \x01(\bR\x0fhasPreparedTask\"\xb6\x01\n" +
+	"\x16first_batch_monitor_ms\x18\x0e \x01(\x03R\x13firstBatchMonitorMs\"\xb6\x01\n" +
 	"\n" +
 	"ScanRecord\x12'\n" +
 	"\x05cause\x18\x01 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x16\n" +

@@ -448,7 +448,6 @@ func (m *RolloutRecord) CloneVT() *RolloutRecord {
 	r.Replicas = m.Replicas
 	r.HasReadyTask = m.HasReadyTask
 	r.FirstBatchMonitorMs = m.FirstBatchMonitorMs
-	r.HasPreparedTask = m.HasPreparedTask
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1234,9 +1233,6 @@ func (this *RolloutRecord) EqualVT(that *RolloutRecord) bool {
 		return false
 	}
 	if this.FirstBatchMonitorMs != that.FirstBatchMonitorMs {
-		return false
-	}
-	if this.HasPreparedTask != that.HasPreparedTask {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2869,16 +2865,6 @@ func (m *RolloutRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasPreparedTask {
-		i--
-		if m.HasPreparedTask {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
-	}
 	if m.FirstBatchMonitorMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstBatchMonitorMs))
 		i--
@@ -3799,9 +3785,6 @@ func (m *RolloutRecord) SizeVT() (n int) {
 	}
 	if m.FirstBatchMonitorMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstBatchMonitorMs))
-	}
-	if m.HasPreparedTask {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8079,26 +8062,6 @@ func (m *RolloutRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasPreparedTask", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasPreparedTask = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
