@@ -62,7 +62,7 @@ var knownIssues = []knownIssue{
 	{id: "TASK-55", test: "internal/state/orchestrator/credentials_test.go:TestRollbackKeepsARotationThatCameWithItsUpdate"},
 	{id: "TASK-7", scripts: []script{{path: "operations/eviction-after-outage.py", dependsOnTiming: true, isExtended: true}}},
 	{id: "TASK-42", test: "internal/state/orchestrator/volume_known_issues_test.go:TestHostPathOnARemovedWorkerBlocksNoSecondDatabase"},
-	{id: "TASK-37", test: "internal/state/orchestrator/volume_exchange_test.go:TestExchangeOfFullWorkersWithNewImages"},
+	{id: "TASK-37", test: "internal/state/orchestrator/volume_exchange_test.go:TestExchangeOfVolumesWithANewImage"},
 	{id: "TASK-15", test: "internal/worker/driver/docker/known_issues_test.go:TestCompletionWithoutAnAgentOrWatcherOutlastsARestartOfTheEngine"},
 	{id: "SEC-7", test: "internal/state/revocation_test.go:TestJoinTokenEndsWithACreatorThatLevel3HasRemoved"},
 	{id: "SEC-2", test: "internal/worker/driver/docker_masks_test.go:TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers"},
