@@ -19,3 +19,7 @@ the new service would then start beside the pinned old task. `/etc/localtime` an
 **Still open.** If the new service may run on a worker of the old one, or the old one has a replica without a worker, the deploy is still refused. The same holds for two services of one
 image with generated volumes. The client's input is then that of a rename in a stack with one service, so accepting it would reopen LOSS-25.
 `TestSecondStackFileMayUseAHostPathOnAnyWorker` is expected to fail.
+
+**A regression.** An independent tester of the clients (a model) moved a label to another worker, and then renamed the service without changing its constraint. The pinned task had
+stayed behind, so the exception above applied, and the new service started empty. The exception no longer applies if the old service has a task on a worker that its constraints exclude,
+and both services admit a common worker. The test is `TestRenameIsRefusedAfterTheLabelOfItsConstraintHasMoved`.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
@@ -25,13 +26,16 @@ func checkRetainedService(retained, created *api.ServiceSpec, current []*api.Ser
 	}
 	hasSameImage := getImageName(retained) == getImageName(created)
 	hasSameProgram := hasSameImage && slices.Equal(retained.GetTask().GetCommand(), created.GetTask().GetCommand())
+	// The managers take two services for unrelated if each has a named volume of its own.
+	isDelayed := hasSameProgram && (!hasOwnNamedVolume(sources, createdSources) || !hasOwnNamedVolume(createdSources, sources))
 	isStopped := retained.Replicas != nil && retained.GetReplicas() == 0 && !retained.Global
 	for _, target := range slices.Sorted(maps.Keys(sources)) {
 		var advice string
+		_, hasTarget := createdSources[target]
 		switch source := sources[target]; {
-		case source == "" && hasSameImage && !hasExplicitMount(created, target):
+		case source == "" && (hasSameImage || hasTarget && mayHaveMovedImage(retained, created)) && !hasExplicitMount(created, target):
 			advice = "to keep the data, add --prune and mount the volume with the name " + api.FormatImageVolumeName(retained.Name, target)
-		case hasSource(createdSources, source) && !hasSameProgram && !isStopped && (path.IsAbs(source) || isWrittenByJob(source, current)):
+		case hasSource(createdSources, source) && !isDelayed && !isStopped && (path.IsAbs(source) || isWrittenByJob(source, current)):
 			advice = "to rename it, add --prune"
 		default:
 			continue
@@ -73,6 +77,23 @@ func hasUnmatchedMount(sources, otherSources map[string]string) bool {
 	return false
 }
 
+// hasOwnNamedVolume reports whether sources has a named volume that otherSources lacks.
+func hasOwnNamedVolume(sources, otherSources map[string]string) bool {
+	for _, source := range sources {
+		if source != "" && !path.IsAbs(source) && !hasSource(otherSources, source) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveMovedImage reports whether the images of retained and created have the same digest, or the same last component of their names.
+func mayHaveMovedImage(retained, created *api.ServiceSpec) bool {
+	_, digest, hasDigest := strings.Cut(retained.GetTask().GetImage(), "@")
+	return hasDigest && strings.HasSuffix(created.GetTask().GetImage(), "@"+digest) ||
+		path.Base(getImageName(retained)) == path.Base(getImageName(created))
+}
+
 // hasExplicitMount reports whether service names the data at target, or declares it disposable. A deploy without the registry
 // generates no volume, so an absent or anonymous mount counts as a generated one.
 func hasExplicitMount(service *api.ServiceSpec, target string) bool {
@@ -96,6 +117,7 @@ func readStackPlacement(ctx context.Context, conn *app.Connection, stackName str
 // selectsOtherWorkers reports whether the constraints of created admit a worker, and none that has a task of retained.
 // cluster is the result of readStackPlacement. The constraints of retained do not locate its data, because a pinned task
 // stays on a worker that has lost a label. The location is unknown if retained is stopped or has a replica without a worker.
+// If retained has such a pinned task, the workers that its constraints admit count as its own too.
 func selectsOtherWorkers(created *api.ServiceSpec, retained *api.ServiceInfo, cluster *api.QueryResult) bool {
 	hasTask, taskCount := map[string]bool{}, uint32(0)
 	for _, task := range cluster.Tasks {
@@ -108,16 +130,23 @@ func selectsOtherWorkers(created *api.ServiceSpec, retained *api.ServiceInfo, cl
 	if err != nil || retained.PendingTasks > 0 || taskCount < max(retained.DesiredTasks, 1) {
 		return false
 	}
-	admitsWorker := false
+	retainedPlacement, err := spec.ParsePlacement(retained.Spec.Placement)
+	if err != nil {
+		return false
+	}
+	var admitsWorker, hasCommonWorker, hasExcludedTask bool
 	for _, worker := range cluster.Workers {
-		if placement.Admits(spec.ListWorkerTerms(worker.GetSpec())) {
-			if hasTask[worker.GetSpec().GetName()] {
-				return false
-			}
-			admitsWorker = true
+		terms := spec.ListWorkerTerms(worker.GetSpec())
+		switch isAdmitted, isUsed := placement.Admits(terms), hasTask[worker.GetSpec().GetName()]; {
+		case isAdmitted && isUsed:
+			return false
+		case isAdmitted:
+			admitsWorker, hasCommonWorker = true, hasCommonWorker || retainedPlacement.Admits(terms)
+		case isUsed:
+			hasExcludedTask = hasExcludedTask || !retainedPlacement.Admits(terms)
 		}
 	}
-	return admitsWorker
+	return admitsWorker && (!hasExcludedTask || !hasCommonWorker)
 }
 
 func isWrittenByJob(source string, services []*api.ServiceInfo) bool {

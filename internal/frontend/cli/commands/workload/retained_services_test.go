@@ -169,3 +169,45 @@ func TestRenameWithoutPruneIsRefusedIfItAlsoChangesMounts(t *testing.T) {
 		})
 	}
 }
+
+func TestRenameIsRefusedAfterTheLabelOfItsConstraintHasMoved(t *testing.T) {
+	for constraint, isAccepted := range map[string]bool{"node.labels.role==queue": false, "node.labels.role!=cache": true} {
+		retained, created := makeMountingSpec("app_db", "db:1", "generated"), makeMountingSpec("app_new", "db:1", "generated")
+		retained.Placement = &api.Placement{Constraints: []string{constraint}}
+		created.Placement = &api.Placement{Constraints: []string{"node.labels.role==queue"}}
+		stack := &compose.Stack{Name: "app", Services: []*api.ServiceSpec{created}}
+		err := checkRenames(stack, []*api.ServiceInfo{{Spec: retained}}, false, makePlacementReader("app_db", "w1"))
+		require.Equal(t, isAccepted, err == nil, "%s: %v", constraint, err)
+	}
+}
+
+func TestRenameWithoutPruneIsRefusedIfItAlsoRenamesAVolumeOrTheRepository(t *testing.T) {
+	digest := "@sha256:" + strings.Repeat("0", 64)
+	for name, test := range map[string]struct {
+		retainedMounts, image, createdMounts string
+		isRefused                            bool
+	}{
+		"renamed volume":             {"/srv:/data db-logs:/logs", "db:1", "/srv:/data new-logs:/logs", true},
+		"added volume":               {"/srv:/data", "db:1", "/srv:/data logs:/logs", false},
+		"second host path":           {"/srv:/data /a:/logs", "db:1", "/srv:/data /b:/logs", false},
+		"no common host path":        {"first:/data", "db:1", "second:/data", false},
+		"mirror":                     {"generated:/data", "localhost:5000/mirror/db:2", "generated:/data", true},
+		"same digest":                {"generated:/data", "database:1" + digest, "generated:/data", true},
+		"mirror with a named volume": {"generated:/data", "mirror/db:1", "rows:/data", false},
+		"same base name, no VOLUME":  {"generated:/data", "exporters/db:1", "", false},
+		"unrelated image":            {"generated:/data", "queue:1@sha256:" + strings.Repeat("1", 64), "generated:/data", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			retained := parseMountingSpec("app_db", "db:1"+digest, test.retainedMounts)
+			stack := &compose.Stack{Name: "app", Services: []*api.ServiceSpec{parseMountingSpec("app_new", test.image, test.createdMounts)}}
+			current, readPlacement := []*api.ServiceInfo{{Spec: retained}}, makePlacementReader("app_db", "w1")
+			if err := checkRenames(stack, current, false, readPlacement); test.isRefused {
+				require.ErrorContains(t, err, `has data at "/data"`)
+			} else {
+				require.NoError(t, err)
+			}
+			stack.Services = append(stack.Services, retained)
+			require.NoError(t, checkRenames(stack, current, false, readPlacement), "both services in one file")
+		})
+	}
+}
