@@ -15,3 +15,11 @@ registry for that. A name that depends on the driver was rejected, because the t
 **Test.** `TestChangeOfAGeneratedVolumesDriverIsRefused`.
 
 **Cost.** The client cannot know whether the volume exists. To correct a misspelled driver, the mount needs a name, which may be the generated one.
+
+**A second case.** An independent tester of the clients (a model) added the option `device`, or the scope `shared`. `addVolume` names no such mount, so the check did not run, and the
+task started without its data or a message. A read-only mount got no name either. `keepGeneratedVolume` now refuses every volume mount that stays anonymous at that path, unless its scope is
+`disposable`. The test is `TestAnonymousMountDoesNotReplaceAGeneratedVolume`.
+
+**A regression.** The same tester mounted a named volume, and then the generated one with a wrong driver. That update failed, and the check refused its correction, because it took the failed spec for
+the volume's state. While an update is paused without a running task, `service update` now also accepts the driver and options of the last revision that succeeded with that volume
+(`TestFailedUpdateMayReturnToTheVolumeDriverThatWorked`). `stack deploy` and the gateway still need the volume's name for that correction, and the error now says so.

@@ -36,8 +36,8 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 		return nil, nil
 	}
 	for _, target := range listGeneratedTargets(current) {
-		if (!p.EditsCurrentSpec || findMount(service, target) != nil) && addVolume(service, target) {
-			if err := checkVolumeDriver(findMount(service, target), findMount(current, target)); err != nil {
+		if !p.EditsCurrentSpec || findMount(service, target) != nil {
+			if err := keepGeneratedVolume(service, current, target); err != nil {
 				return nil, err
 			}
 		}
@@ -65,6 +65,42 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 	return notices, nil
 }
 
+// ReuseWorkingVolumes precedes ProtectVolumes. If the update to the spec of current has failed, that spec may state a wrong driver
+// for a generated volume. The mount in service then gets the volume if it has the driver and options that last worked for it.
+// current is nil, or has its revisions.
+func ReuseWorkingVolumes(service *api.ServiceSpec, current *api.ServiceInfo) {
+	if service.Job || current.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_PAUSED || current.UpdatedTasks > 0 {
+		return
+	}
+	for _, target := range listGeneratedTargets(current.Spec) {
+		var workingMount *api.Mount
+		for _, revision := range current.Revisions {
+			if revision.Outcome == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED && slices.Contains(listGeneratedTargets(revision.Spec), target) {
+				workingMount = findMount(revision.Spec, target)
+			}
+		}
+		if mount := findMount(service, target); mount != nil && workingMount != nil && checkVolumeDriver(mount, workingMount) == nil {
+			addVolume(service, target)
+		}
+	}
+}
+
+// keepGeneratedVolume gives service the generated volume that current has at target, unless service names other data there
+// or declares it disposable. It fails if the mount of service has settings that this volume cannot get.
+func keepGeneratedVolume(service, current *api.ServiceSpec, target string) error {
+	isAdded := addVolume(service, target)
+	mount, currentMount := findMount(service, target), findMount(current, target)
+	if isAdded {
+		return checkVolumeDriver(mount, currentMount)
+	}
+	if mount.Type != api.MountType_MOUNT_TYPE_VOLUME || mount.Source != "" || mount.Scope == api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+		return nil
+	}
+	return fmt.Errorf("%w: the data at %q is in %s, which an anonymous mount does not get if it is read-only, shared or has the option device; "+
+		"to keep the data, omit that setting, or name this volume in a read-only mount; to run without it, give the new volume a name "+
+		"or the scope disposable", ErrAmbiguousVolume, target, currentMount.Source)
+}
+
 // checkVolumeDriver fails if mount, to which addVolume has given the source of currentMount, has another driver or other
 // options. A worker would refuse the existing volume, possibly after the old task has stopped.
 func checkVolumeDriver(mount, currentMount *api.Mount) error {
@@ -75,7 +111,8 @@ func checkVolumeDriver(mount, currentMount *api.Mount) error {
 		return nil
 	}
 	return fmt.Errorf("%w: the data at %q is in %s, whose driver and options cannot change; to keep the data, mount the path with "+
-		"the current driver and options; to start empty, give the new volume a name", ErrAmbiguousVolume, mount.Target, mount.Source)
+		"the current driver and options, or, if the current ones are wrong, with this volume's name as the source; "+
+		"to start empty, give the new volume another name", ErrAmbiguousVolume, mount.Target, mount.Source)
 }
 
 // normalizeVolumeDriver returns the driver and the options of mount in the form that a worker compares.

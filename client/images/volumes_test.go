@@ -152,6 +152,56 @@ func TestChangeOfAGeneratedVolumesDriverIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnonymousMountDoesNotReplaceAGeneratedVolume(t *testing.T) {
+	const device = `volume_options {key: "device" value: "/mnt"} `
+	for requested, expected := range map[string]error{
+		device:                                   ErrAmbiguousVolume,
+		"scope: MOUNT_SCOPE_SHARED":              ErrAmbiguousVolume,
+		"read_only: true":                        ErrAmbiguousVolume,
+		device + "scope: MOUNT_SCOPE_DISPOSABLE": nil,
+		device + `source: "rows"`:                nil,
+		`source: "GENERATED" read_only: true`:    nil,
+		"type: MOUNT_TYPE_TMPFS":                 nil,
+		`type: MOUNT_TYPE_BIND source: "/srv"`:   nil,
+	} {
+		for _, isEdit := range []bool{false, true} {
+			current := parseService("db:1", `task {container {mounts {source: "GENERATED" target: "/data"}}}`)
+			service := parseService("db:1", `task {container {mounts {target: "/data" `+requested+`}}}`)
+			_, err := (&Pinner{EditsCurrentSpec: isEdit}).ProtectVolumes(t.Context(), service, current)
+			require.ErrorIs(t, err, expected, requested)
+		}
+	}
+}
+
+func TestFailedUpdateMayReturnToTheVolumeDriverThatWorked(t *testing.T) {
+	const paused, completed = api.RolloutState_ROLLOUT_STATE_PAUSED, api.RolloutState_ROLLOUT_STATE_COMPLETED
+	parseMount := func(text string) *api.ServiceSpec {
+		return parseService("db:1", `task {container {mounts {target: "/data" `+text+`}}}`)
+	}
+	for name, test := range map[string]struct {
+		requested    string
+		state        api.RolloutState
+		updatedTasks uint32
+		expected     error
+	}{
+		"working driver":   {"", paused, 0, nil},
+		"current driver":   {`volume_driver: "nfs"`, paused, 0, nil},
+		"third driver":     {`volume_driver: "lvm"`, paused, 0, ErrAmbiguousVolume},
+		"completed update": {"", completed, 0, ErrAmbiguousVolume},
+		"running task":     {"", paused, 1, ErrAmbiguousVolume},
+	} {
+		current := &api.ServiceInfo{Spec: parseMount(`source: "GENERATED" volume_driver: "nfs"`), RolloutState: test.state, UpdatedTasks: test.updatedTasks}
+		for _, text := range []string{`source: "GENERATED"`, `source: "other" volume_driver: "lvm"`} {
+			current.Revisions = append(current.Revisions, &api.Revision{Spec: parseMount(text), Outcome: api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED})
+		}
+		service := parseMount(test.requested)
+		ReuseWorkingVolumes(service, current)
+		_, err := (&Pinner{EditsCurrentSpec: true}).ProtectVolumes(t.Context(), service, current.Spec)
+		require.ErrorIs(t, err, test.expected, name)
+		require.Equal(t, []string{"/data"}, listGeneratedTargets(service), name)
+	}
+}
+
 func TestRenameDoesNotAbandonAGeneratedVolume(t *testing.T) {
 	removed := parseService("db:1@sha256:0", `task {container {mounts {source: "GENERATED" target: "/data"}}}`)
 	for _, test := range []struct {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/client/images"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/progress"
 	"github.com/quorate/quorate/internal/frontend/cli/specflags"
@@ -193,6 +194,7 @@ func updateService(
 		if err := editor.Apply(spec); err != nil {
 			return err
 		}
+		images.ReuseWorkingVolumes(spec, before)
 		credentials, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec)
 		if err != nil {
 			return err
