@@ -28,9 +28,15 @@ type extendsChecker struct {
 }
 
 // checkExtendedResets fails if a service in layer, the result of file, has a list entry that an extended service resets.
-func (r *layerReader) checkExtendedResets(ctx context.Context, layer mapping, file File, directory string, environment types.Mapping) error {
+// references holds the values of extends in file that name another file.
+func (r *layerReader) checkExtendedResets(
+	ctx context.Context, layer mapping, references []mapping, file File, directory string, environment types.Mapping,
+) error {
 	checker := extendsChecker{reader: r, environment: environment, servicesByPath: map[string]map[string]*declaredService{}}
-	services, err := checker.parseServices(ctx, file, directory)
+	if hasReset, err := checker.hasExtendedReset(ctx, references, directory); err != nil || !hasReset {
+		return err
+	}
+	services, err := checker.parseServices(ctx, file, directory, buildEmptyBases(layer))
 	if err != nil {
 		return err
 	}
@@ -54,6 +60,34 @@ func (r *layerReader) checkExtendedResets(ctx context.Context, layer mapping, fi
 	return nil
 }
 
+// hasExtendedReset reports whether one of references leads to a service with the tag !reset. It joins directory to their relative paths.
+func (c *extendsChecker) hasExtendedReset(ctx context.Context, references []mapping, directory string) (bool, error) {
+	for _, reference := range references {
+		if path := fmt.Sprint(reference["file"]); !filepath.IsAbs(path) {
+			reference["file"] = filepath.Join(directory, path)
+		}
+		chain, err := c.listChain(ctx, map[string]*declaredService{"": {values: mapping{"extends": reference}}}, "")
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(chain, func(base *declaredService) bool { return len(base.resetPaths) > 0 }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// buildEmptyBases returns the services of layer with an empty value for each key that may be null only if a base has it.
+func buildEmptyBases(layer mapping) mapping {
+	services, bases := getMapping(layer, "services"), mapping{}
+	for name := range services {
+		base := mapping{"ports": []any{}, "env_file": []any{}, "depends_on": mapping{}, "build": mapping{}}
+		maps.DeleteFunc(base, func(key string, _ any) bool { return getMapping(services, name)[key] == nil })
+		bases[name] = base
+	}
+	return bases
+}
+
 // listChain returns services[name], followed by the services that it extends, nearest first.
 func (c *extendsChecker) listChain(ctx context.Context, services map[string]*declaredService, name string) (chain []*declaredService, _ error) {
 	for service := services[name]; service != nil && !slices.Contains(chain, service); service = services[name] {
@@ -66,7 +100,7 @@ func (c *extendsChecker) listChain(ctx context.Context, services map[string]*dec
 				if err != nil {
 					return nil, err
 				}
-				if c.servicesByPath[path], err = c.parseServices(ctx, File{Path: path, Content: content}, filepath.Dir(path)); err != nil {
+				if c.servicesByPath[path], err = c.parseServices(ctx, File{Path: path, Content: content}, filepath.Dir(path), mapping{}); err != nil {
 					return nil, fmt.Errorf("%s: %w", path, err)
 				}
 			}
@@ -76,9 +110,9 @@ func (c *extendsChecker) listChain(ctx context.Context, services map[string]*dec
 	return chain, nil
 }
 
-// parseServices returns the services of file by name. Their relative paths are resolved against directory.
-func (c *extendsChecker) parseServices(ctx context.Context, file File, directory string) (map[string]*declaredService, error) {
-	model, err := c.reader.loadModel(ctx, file, directory, c.environment, func(options *loader.Options) {
+// parseServices returns the services of file by name, merged into baseServices. Their relative paths are resolved against directory.
+func (c *extendsChecker) parseServices(ctx context.Context, file File, directory string, baseServices mapping) (map[string]*declaredService, error) {
+	model, err := c.reader.loadModel(ctx, file, directory, c.environment, baseServices, func(options *loader.Options) {
 		options.SkipExtends, options.SkipValidation = true, true
 	})
 	if err != nil {

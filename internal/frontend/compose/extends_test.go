@@ -1,6 +1,7 @@
 package compose
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,4 +59,33 @@ func TestResetInAnExtendedFileIsAppliedOrRefused(t *testing.T) {
 			require.Equal(t, test.expectedEnvironment, strings.Join(stack.Services[0].Task.Env, " "))
 		})
 	}
+}
+
+func TestEmptyKeyKeepsTheValueOfAnExtendedFile(t *testing.T) {
+	const base = "image: a, ports: ['80:80'], depends_on: [b], env_file: a.env, build: ."
+	for _, reset := range []string{"", ", environment: {B: !reset null}"} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "a.env"), []byte("A=1"), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "base.yml"), []byte("services: {base: {"+base+reset+"}}"), 0o600))
+		for _, emptyKey := range []string{"ports: ", "depends_on: ", "env_file: ", "build: "} {
+			content := "services: {b: {image: b}, a: {extends: {file: base.yml, service: base}, " + emptyKey + "}}"
+			stack, err := Load(t.Context(), "shop", []File{{Path: filepath.Join(directory, "stack.yml"), Content: []byte(content)}}, nil)
+			require.NoError(t, err, emptyKey+reset)
+			require.Equal(t, []string{"A=1"}, stack.Services[0].Task.Env, emptyKey+reset)
+		}
+	}
+}
+
+func TestResetOfANetworkOrDependencyIsAppliedOrRefused(t *testing.T) {
+	const template = "networks: {b: {}, c: {}}\nservices: {b: {image: b}, c: {image: c}, base: {image: a, %[1]s: %[2]s}, a: {extends: base, %[1]s: %[3]s}}"
+	for key, entry := range map[string]string{"networks": "{}", "depends_on": "{condition: service_started}"} {
+		_, err := loadBesideFiles(t, fmt.Sprintf(template, key, "[b, c]", "{b: !reset null}"))
+		require.ErrorContains(t, err, "services.a."+key+".b: !reset")
+		_, err = loadBesideFiles(t, fmt.Sprintf(template, key, "[b, c]", "!override [c]"))
+		require.NoError(t, err, key)
+		_, err = loadBesideFiles(t, fmt.Sprintf(template, key, "{b: "+entry+", c: "+entry+"}", "{b: !reset null}"))
+		require.NoError(t, err, key)
+	}
+	_, err := loadBesideFiles(t, "networks: {b: {}}\nservices: {a: {image: a, networks: {b: !reset null}}}\n---\nservices: {a: {networks: [b]}}")
+	require.NoError(t, err, "a later document sets the network again")
 }

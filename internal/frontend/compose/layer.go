@@ -68,12 +68,15 @@ func (r *layerReader) readFiles(ctx context.Context, files []File, directory str
 	return nil
 }
 
-// loadModel lets the library parse and interpolate file. Its relative paths start at directory.
-func (r *layerReader) loadModel(ctx context.Context, file File, directory string, environment types.Mapping, setOptions func(*loader.Options)) (mapping, error) {
+// loadModel lets the library parse and interpolate file. Its relative paths start at directory. Its services are merged
+// into baseServices.
+func (r *layerReader) loadModel(
+	ctx context.Context, file File, directory string, environment types.Mapping, baseServices mapping, setOptions func(*loader.Options),
+) (mapping, error) {
 	return loader.LoadModelWithContext(ctx, types.ConfigDetails{
 		WorkingDir: directory, Environment: environment.Clone(),
 		// The first entry makes the library accept a file that has only a version.
-		ConfigFiles: []types.ConfigFile{{Filename: file.Path, Config: mapping{"services": mapping{}}}, {Filename: file.Path, Content: file.Content}},
+		ConfigFiles: []types.ConfigFile{{Filename: file.Path, Config: mapping{"services": baseServices}}, {Filename: file.Path, Content: file.Content}},
 	}, setCommonOptions, func(options *loader.Options) {
 		// The library's include would read .env.
 		options.SkipInclude, options.SkipInterpolation = true, r.skipInterpolation
@@ -87,10 +90,15 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 		return err
 	}
 	mountOptions := mountOptionChecker{loadedTexts: map[string]bool{}}
-	extendsFile := false
-	layer, err := r.loadModel(ctx, file, directory, environment, func(options *loader.Options) {
+	var fileReferences []mapping
+	extendsLocally := false
+	layer, err := r.loadModel(ctx, file, directory, environment, mapping{}, func(options *loader.Options) {
 		options.Listeners = append(options.Listeners, func(event string, metadata map[string]any) {
-			extendsFile = extendsFile || event == "extends" && metadata["file"] != nil
+			if event == "extends" && metadata["file"] != nil {
+				fileReferences = append(fileReferences, maps.Clone(metadata))
+			} else if event == "extends" {
+				extendsLocally = true
+			}
 		})
 		options.Interpolate.Substitute = func(text string, lookUp template.Mapping) (string, error) {
 			r.notices.addUnsetVariables(text, lookUp)
@@ -102,13 +110,11 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 	if err != nil {
 		return err
 	}
-	if err := checkResetsApplied(layer, file.Content); err != nil {
+	if err := checkResetsApplied(layer, file.Content, extendsLocally); err != nil {
 		return err
 	}
-	if extendsFile {
-		if err := r.checkExtendedResets(ctx, layer, file, directory, environment); err != nil {
-			return fmt.Errorf("extends: %w", err)
-		}
+	if err := r.checkExtendedResets(ctx, layer, fileReferences, file, directory, environment); err != nil {
+		return fmt.Errorf("extends: %w", err)
 	}
 	var includes []types.IncludeConfig
 	if err := loader.Transform(layer["include"], &includes); err != nil {

@@ -58,11 +58,14 @@ func getEntryKey(listName string, entry any) string {
 }
 
 // checkResetsApplied fails if a list in layer still has a key that content tags !reset. The library merges extended
-// services and the documents of one file, and applies that tag only to mappings.
-func checkResetsApplied(layer mapping, content []byte) error {
+// services and the documents of one file, and applies that tag only to mappings. extendsLocally is set if a service of
+// content extends another one of content.
+func checkResetsApplied(layer mapping, content []byte, extendsLocally bool) error {
 	paths, err := findResetPaths(content, "!reset")
 	for _, path := range paths {
-		if hasListEntry(layer, path) {
+		// The library converts these two lists to mappings, which is too late only for a service of the same document.
+		isConverted := extendsLocally && len(path) == 4 && path[0] == "services" && (path[2] == "networks" || path[2] == "depends_on")
+		if hasListEntry(layer, path) || isConverted && hasMappingEntry(layer, path) {
 			return newIgnoredResetError(path)
 		}
 	}
