@@ -33,8 +33,8 @@ One common source now suffices, at any target, and a generated volume also count
 Two services still count as unrelated if each has a mount whose source and target the other lacks, as a database and a queue with a common log directory do.
 So a rename that both removes one mount and adds another is not refused.
 
-An independent tester of the clients (a model) found two more renames that started empty. The first kept its program and host path, and renamed a second, named volume. The client left it
-to the managers, which take services with their own named volumes for unrelated, so the client now refuses it. The second had a generated volume, and moved its image to another repository.
+An independent tester of the clients (a model) found two more renames that started empty. The first kept its program and host path, and renamed a second volume; a second host path behaves alike. The client left it
+to the managers, which take services with their own volumes or host paths for unrelated, so the client now refuses it. The second had a generated volume, and moved its image to another repository.
 It is now refused if the images have the same digest or the same last component of their names. Refusing every pair with a generated volume at one path was rejected: many unrelated images
 declare `/data`, and a file that replaces one such service by another must deploy. So a rename is still accepted if it changes both that component and the digest. The test is
 `TestRenameWithoutPruneIsRefusedIfItAlsoRenamesAVolumeOrTheRepository`. As a cost, both rules widen CLIENT-34.

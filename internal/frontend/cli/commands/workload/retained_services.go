@@ -26,8 +26,8 @@ func checkRetainedService(retained, created *api.ServiceSpec, current []*api.Ser
 	}
 	hasSameImage := getImageName(retained) == getImageName(created)
 	hasSameProgram := hasSameImage && slices.Equal(retained.GetTask().GetCommand(), created.GetTask().GetCommand())
-	// The managers take two services for unrelated if each has a named volume of its own.
-	isDelayed := hasSameProgram && (!hasOwnNamedVolume(sources, createdSources) || !hasOwnNamedVolume(createdSources, sources))
+	// The managers take two writers of a host path for unrelated if each writes a volume or host path of its own.
+	isDelayed := hasSameProgram && (!writesOwnSource(retained, created) || !writesOwnSource(created, retained))
 	isStopped := retained.Replicas != nil && retained.GetReplicas() == 0 && !retained.Global
 	for _, target := range slices.Sorted(maps.Keys(sources)) {
 		var advice string
@@ -35,7 +35,7 @@ func checkRetainedService(retained, created *api.ServiceSpec, current []*api.Ser
 		switch source := sources[target]; {
 		case source == "" && (hasSameImage || hasTarget && mayHaveMovedImage(retained, created)) && !hasExplicitMount(created, target):
 			advice = "to keep the data, add --prune and mount the volume with the name " + api.FormatImageVolumeName(retained.Name, target)
-		case hasSource(createdSources, source) && !isDelayed && !isStopped && (path.IsAbs(source) || isWrittenByJob(source, current)):
+		case hasSource(createdSources, source) && !isDelayed && !isStopped && (path.IsAbs(source) || !hasSameProgram && isWrittenByJob(source, current)):
 			advice = "to rename it, add --prune"
 		default:
 			continue
@@ -77,14 +77,14 @@ func hasUnmatchedMount(sources, otherSources map[string]string) bool {
 	return false
 }
 
-// hasOwnNamedVolume reports whether sources has a named volume that otherSources lacks.
-func hasOwnNamedVolume(sources, otherSources map[string]string) bool {
-	for _, source := range sources {
-		if source != "" && !path.IsAbs(source) && !hasSource(otherSources, source) {
-			return true
-		}
-	}
-	return false
+// writesOwnSource reports whether service writes a host path or a named volume, local or shared, that other does not mount.
+func writesOwnSource(service, other *api.ServiceSpec) bool {
+	return slices.ContainsFunc(service.GetTask().GetContainer().GetMounts(), func(mount *api.Mount) bool {
+		isNamed := mount.Source != "" && mount.Source != api.FormatImageVolumeName(service.Name, mount.Target)
+		hasSameSource := func(otherMount *api.Mount) bool { return path.Clean(otherMount.Source) == path.Clean(mount.Source) }
+		return isNamed && !mount.ReadOnly && mount.ResolveScope() != api.MountScope_MOUNT_SCOPE_DISPOSABLE &&
+			!slices.ContainsFunc(other.GetTask().GetContainer().GetMounts(), hasSameSource)
+	})
 }
 
 // mayHaveMovedImage reports whether the images of retained and created have the same digest, or the same last component of their names.

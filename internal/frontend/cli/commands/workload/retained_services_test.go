@@ -189,7 +189,7 @@ func TestRenameWithoutPruneIsRefusedIfItAlsoRenamesAVolumeOrTheRepository(t *tes
 	}{
 		"renamed volume":             {"/srv:/data db-logs:/logs", "db:1", "/srv:/data new-logs:/logs", true},
 		"added volume":               {"/srv:/data", "db:1", "/srv:/data logs:/logs", false},
-		"second host path":           {"/srv:/data /a:/logs", "db:1", "/srv:/data /b:/logs", false},
+		"second host path":           {"/srv:/data /a:/logs", "db:1", "/srv:/data /b:/logs", true},
 		"no common host path":        {"first:/data", "db:1", "second:/data", false},
 		"mirror":                     {"generated:/data", "localhost:5000/mirror/db:2", "generated:/data", true},
 		"same digest":                {"generated:/data", "database:1" + digest, "generated:/data", true},
