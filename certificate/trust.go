@@ -10,8 +10,11 @@ import (
 
 // Format versions of api.Genesis and api.TrustChain.
 const (
-	GenesisVersion    = 1
-	trustChainVersion = 1
+	GenesisVersion = 1
+	// RaisingGenesisVersion marks a restore that raises the feature level of its backup. Releases up to 0.3.0 refuse it.
+	// They would keep that level, and so compute another first state.
+	RaisingGenesisVersion = 2
+	trustChainVersion     = 1
 )
 
 // Trust is a genesis and the verified reconfigurations that follow it. It is immutable.
@@ -29,8 +32,8 @@ func NewTrust(encodedGenesis []byte) (*Trust, error) {
 	if err := genesis.UnmarshalVT(encodedGenesis); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	if genesis.FormatVersion != GenesisVersion {
-		return nil, fmt.Errorf("genesis has format version %d, expected %d", genesis.FormatVersion, GenesisVersion)
+	if genesis.FormatVersion != GenesisVersion && (genesis.FormatVersion != RaisingGenesisVersion || len(genesis.RestoredSnapshotDigest) == 0) {
+		return nil, fmt.Errorf("genesis has format version %d, expected %d, or %d for a restore", genesis.FormatVersion, GenesisVersion, RaisingGenesisVersion)
 	}
 	managers, err := NewManagers(HashGenesis(encodedGenesis), genesis.Managers)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/state"
 )
 
 // extractedSnapshotFile holds a backup's snapshot in the key directory while a manager is initialized.
@@ -32,6 +33,29 @@ func VerifyBackup(path string, snapshot io.Writer) (*client.BackupInfo, error) {
 	return info, nil
 }
 
+// ReadRestoreSource completes info, the result of VerifyBackup for path. It loads the backup's state, unless the cluster
+// was created at the newest feature level.
+func ReadRestoreSource(path string, info *client.BackupInfo) (*RestoreSource, error) {
+	if genesis := info.Trust.Genesis(); genesis.FeatureLevel >= state.FeatureLevel && len(genesis.RestoredSnapshotDigest) == 0 {
+		return &RestoreSource{BackupInfo: info}, nil
+	}
+	snapshot := bytes.NewBuffer(make([]byte, 0, info.Size))
+	if current, err := VerifyBackup(path, snapshot); err != nil {
+		return nil, err
+	} else if current.Digest != info.Digest {
+		return nil, fmt.Errorf("%s has changed since it was verified", path)
+	}
+	return parseRestoreSource(info, snapshot)
+}
+
+func parseRestoreSource(info *client.BackupInfo, snapshot io.Reader) (*RestoreSource, error) {
+	backupState, err := state.ReadSnapshot(snapshot)
+	if err != nil {
+		return nil, fmt.Errorf("read the state of the backup: %w", err)
+	}
+	return &RestoreSource{BackupInfo: info, RaisesLevel: backupState.IsRaisedByRestore()}, nil
+}
+
 // CreateRestoredCluster defines a new cluster of managers that starts from backup, with admin as an administrator. It
 // writes the administrator's files to directory and returns the new configuration. If directory already holds that
 // cluster, it writes the missing files and returns that cluster's configuration.
@@ -39,7 +63,7 @@ func VerifyBackup(path string, snapshot io.Writer) (*client.BackupInfo, error) {
 // With replacesRecoveryKey it generates a recovery key, which opens none of the backup's secrets. Otherwise the old
 // cluster's key stays.
 func CreateRestoredCluster(
-	directory string, admin client.Config, backup *client.BackupInfo, managers []*api.Manager, replacesRecoveryKey bool,
+	directory string, admin client.Config, backup *RestoreSource, managers []*api.Manager, replacesRecoveryKey bool,
 ) (client.Config, error) {
 	config, err := defineRestoredCluster(directory, admin, backup, managers, replacesRecoveryKey)
 	if err != nil {
@@ -49,7 +73,7 @@ func CreateRestoredCluster(
 }
 
 func defineRestoredCluster(
-	directory string, admin client.Config, backup *client.BackupInfo, managers []*api.Manager, replacesRecoveryKey bool,
+	directory string, admin client.Config, backup *RestoreSource, managers []*api.Manager, replacesRecoveryKey bool,
 ) (client.Config, error) {
 	configPath, trustPath := filepath.Join(directory, AdminConfigFile), filepath.Join(directory, TrustFile)
 	recoveryKey := backup.Trust.Genesis().RecoveryKey
@@ -78,7 +102,7 @@ func defineRestoredCluster(
 		if replacesRecoveryKey {
 			recoveryKey = nil
 		}
-		_, err = createAdminDirectory(directory, admin.Name, admin.Key, managers, recoveryKey, backup.Digest[:])
+		_, err = createAdminDirectory(directory, admin.Name, admin.Key, managers, recoveryKey, backup)
 	}
 	if err != nil {
 		return client.Config{}, err

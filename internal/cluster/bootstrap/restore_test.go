@@ -1,21 +1,24 @@
 package bootstrap
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/manager/managertest"
 )
 
 func TestInterruptedRestoreResumes(t *testing.T) {
 	cluster, _ := createTestCluster(t)
 	admin, err := client.LoadConfig(cluster.AdminConfigPath)
 	require.NoError(t, err)
-	backup, managers := &client.BackupInfo{Trust: cluster.Trust}, cluster.Trust.Genesis().Managers.Managers
+	backup, managers := &RestoreSource{BackupInfo: &client.BackupInfo{Trust: cluster.Trust}}, cluster.Trust.Genesis().Managers.Managers
 	backup.Digest[0] = 1
 	for name, test := range map[string]struct{ replacesKey, isKeyStaged bool }{
 		"old recovery key": {}, "new recovery key": {true, false}, "staged recovery key": {true, true},
@@ -31,7 +34,7 @@ func TestInterruptedRestoreResumes(t *testing.T) {
 				require.NoError(t, os.Rename(keyPath, keyPath+".staged"))
 			}
 
-			_, err = CreateRestoredCluster(directory, admin, &client.BackupInfo{Trust: cluster.Trust}, managers, test.replacesKey)
+			_, err = CreateRestoredCluster(directory, admin, &RestoreSource{BackupInfo: &client.BackupInfo{Trust: cluster.Trust}}, managers, test.replacesKey)
 			requireError(t, err, "another cluster")
 			_, err = CreateRestoredCluster(directory, admin, backup, managers, !test.replacesKey)
 			requireError(t, err, "another choice of recovery key")
@@ -46,6 +49,37 @@ func TestInterruptedRestoreResumes(t *testing.T) {
 				_, err = LoadRecoveryKey(keyPath, second.Trust)
 				require.NoError(t, err)
 			}
+		})
+	}
+}
+
+// Release 0.3.0 accepts only a genesis with the format version 1.
+func TestOnlyARestoreThatRaisesTheLevelHasANewGenesisVersion(t *testing.T) {
+	cluster, _ := createTestCluster(t)
+	admin, err := client.LoadConfig(cluster.AdminConfigPath)
+	require.NoError(t, err)
+	volumes := []*api.Mount{{Source: "data", Target: "/data"}}
+	for name, test := range map[string]struct {
+		level           uint32
+		mounts          []*api.Mount
+		expectedVersion uint32
+	}{
+		"level 2 with a volume": {2, volumes, 2}, "level 3 with a volume": {3, volumes, 2},
+		"level 3 without volumes": {3, nil, 1}, "level 4 with a volume": {4, volumes, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := managertest.NewChainAtLevel(t, test.level)
+			service := &api.ServiceSpec{Name: "db", Task: &api.TaskSpec{
+				Runtime: api.Runtime_RUNTIME_CONTAINER.Enum(), Image: "db", UnresolvedImage: true, Container: &api.ContainerSpec{Mounts: test.mounts},
+			}}
+			chain.Apply(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: service}}})
+			var snapshot bytes.Buffer
+			require.NoError(t, chain.State.WriteSnapshot(&snapshot))
+			source, err := parseRestoreSource(&client.BackupInfo{Trust: cluster.Trust}, &snapshot)
+			require.NoError(t, err)
+			config, err := CreateRestoredCluster(t.TempDir(), admin, source, cluster.Trust.Genesis().Managers.Managers, false)
+			require.NoError(t, err)
+			require.Equal(t, test.expectedVersion, config.Trust.Genesis().FormatVersion)
 		})
 	}
 }

@@ -118,7 +118,7 @@ func (f *recoveryFixture) restoreBackup() {
 		require.NoError(f.t, err)
 		identities = append(identities, member.Identity)
 	}
-	config, err := bootstrap.CreateRestoredCluster(directory, f.AdminConfig, backup, identities, false)
+	config, err := bootstrap.CreateRestoredCluster(directory, f.AdminConfig, &bootstrap.RestoreSource{BackupInfo: backup}, identities, false)
 	require.NoError(f.t, err)
 	for index, member := range members {
 		require.NoError(f.t, bootstrap.InitializeManager(member.KeyDirectory, member.DataDirectory, config.Trust, backupPath))
