@@ -415,6 +415,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-23-salvage-with-client-in-next-epoch](tool-23-salvage-with-client-in-next-epoch.md): a salvage was refused if only the client had stored a reconfiguration.
 - [tool-24-join-during-raise](tool-24-join-during-raise.md): a worker that joined during the raise to level 4 was told to upgrade.
 - [tool-25-return-to-the-third-release](tool-25-return-to-the-third-release.md): at level 2, one rejected command kept a manager from returning to 0.3.0 (partly fixed).
+- [tool-26-restore-onto-older-managers](tool-26-restore-onto-older-managers.md): two releases computed different first states in a restore.
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers (partly fixed).
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.
