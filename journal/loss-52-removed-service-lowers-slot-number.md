@@ -20,3 +20,6 @@ count. If their data begins in different slots, the new service waits and says s
 now also runs the move that the new message names.
 
 **Cost.** Two fields in a claim, and that wait. A move selects only the lower slot. The higher one needs the previous name and command or, if the commands are equal, a constraint to its worker.
+
+**A later find,** by an independent tester of the volumes (a model). The wait ended when the service with the lower slot was created again, and the task then started beside it.
+It now continues. A running service with another environment also no longer lowers the number (`TestAmbiguousSlotNumberStillWaitsAfterTheSiblingIsCreatedAgain`).

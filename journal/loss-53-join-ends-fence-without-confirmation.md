@@ -16,3 +16,6 @@ has its engine, and has no process of a task that the state has deleted. `node r
 **Cost.** The replacement starts later by the time that the stop takes.
 
 **Limits.** The name is all that identifies the machine. Another machine that joins under it has no old process, and so confirms the stop at once.
+
+**A later find,** by an independent tester of the volumes (a model). After a forced removal of the new worker too, its confirmation left the first fence. A manager now remembers
+which key followed which, until it restarts (`TestFenceEndsWhenTheRejoinedWorkerConfirmsTheStopAfterItsOwnRemoval`).

@@ -46,10 +46,18 @@ func (l LiveTasks) applyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
 func (w *Witness) recordStopsOfRejoinedWorkers(workers *query.Reader) {
 	isDeleted := func(taskID uint64) bool { return !workers.HasTask(taskID) }
 	for removedKey, rejoined := range workers.GetRejoinedWorkers() {
-		o := w.observations[certificate.PublicKey(rejoined.GetKey())]
+		key, rejoinedKey := certificate.PublicKey([]byte(removedKey)), certificate.PublicKey(rejoined.GetKey())
+		w.rejoinedKeys[key] = rejoinedKey
+		o := w.observations[rejoinedKey]
 		if o != nil && o.liveTasks != nil && !o.lastSeenAt.IsZero() && !o.condition.LacksEngine &&
 			!slices.ContainsFunc(slices.Collect(maps.Keys(o.liveTasks)), isDeleted) {
-			w.stoppedWorkers[certificate.PublicKey([]byte(removedKey))] = struct{}{}
+			w.stoppedWorkers[key] = struct{}{}
+		}
+	}
+	// The new worker may have been removed too.
+	for key, rejoinedKey := range w.rejoinedKeys {
+		if _, hasStopped := w.stoppedWorkers[rejoinedKey]; hasStopped {
+			w.stoppedWorkers[key] = struct{}{}
 		}
 	}
 }
@@ -57,10 +65,11 @@ func (w *Witness) recordStopsOfRejoinedWorkers(workers *query.Reader) {
 // listStopConditions forgets the stopped workers for which no fence waits, and returns the conditions of the others. They are sorted, so
 // that managers select the same ones, and leave half of a report's conditions to the other workers.
 func (w *Witness) listStopConditions(workers *query.Reader) (conditions []*statepb.WorkerCondition) {
-	if w.recordStopsOfRejoinedWorkers(workers); len(w.stoppedWorkers) == 0 {
+	if w.recordStopsOfRejoinedWorkers(workers); len(w.stoppedWorkers)+len(w.rejoinedKeys) == 0 {
 		return nil
 	}
 	isFenced := workers.GetFencedWorkerKeys()
+	maps.DeleteFunc(w.rejoinedKeys, func(key, _ certificate.PublicKey) bool { return !isFenced[string(key[:])] })
 	maps.DeleteFunc(w.stoppedWorkers, func(key certificate.PublicKey, _ struct{}) bool {
 		// The scanned state may precede the removal.
 		_, isEnrolled := workers.FindWorkerByKey(key)

@@ -46,7 +46,8 @@ func TestFenceOfARemovedWorkerEndsWhenTwoManagersReportItsStop(t *testing.T) {
 	require.Empty(t, f.stoppedWorkers)
 }
 
-func TestFenceOfARejoinedWorkerEndsWhenItsNewAgentHasStoppedTheOldTasks(t *testing.T) {
+// newRejoinedFleet is newFencedFleet after a join under the name of the removed worker.
+func newRejoinedFleet(t *testing.T) *scannedFleet {
 	f := newFencedFleet(t)
 	key := certificate.GenerateKey().Public()
 	f.keys[0] = key
@@ -55,6 +56,12 @@ func TestFenceOfARejoinedWorkerEndsWhenItsNewAgentHasStoppedTheOldTasks(t *testi
 	}}})
 	require.Len(t, f.chain.State.Fleet().GetFencedWorkerKeys(), 1, "a join confirms no stop")
 	require.NoError(t, f.BindAgent(key, &workerpb.AgentDescription{InstanceId: 5}, f.now))
+	return f
+}
+
+func TestFenceOfARejoinedWorkerEndsWhenItsNewAgentHasStoppedTheOldTasks(t *testing.T) {
+	f := newRejoinedFleet(t)
+	key := f.keys[0]
 	scanStops := func(lacksEngine bool) []*statepb.WorkerCondition {
 		conditions := f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{LacksEngine: lacksEngine} }).Conditions
 		return slices.DeleteFunc(conditions, func(condition *statepb.WorkerCondition) bool { return !condition.HasStopped })
@@ -74,4 +81,18 @@ func TestFenceOfARejoinedWorkerEndsWhenItsNewAgentHasStoppedTheOldTasks(t *testi
 	f.executeReports(2, scanStops(false))
 	require.Empty(t, f.chain.State.Fleet().GetFencedWorkerKeys())
 	require.Empty(t, scanStops(false))
+}
+
+func TestFenceEndsWhenTheRejoinedWorkerConfirmsTheStopAfterItsOwnRemoval(t *testing.T) {
+	f := newRejoinedFleet(t)
+	scanStops := func() []*statepb.WorkerCondition {
+		return f.runSecond(func(int) *workerpb.Heartbeat { return nil }).Conditions
+	}
+	require.Empty(t, scanStops())
+	f.chain.Apply(&api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: "north-0", Force: true}}})
+	require.Empty(t, scanStops())
+	require.NoError(t, f.RecordStatusOfRemovedWorker(f.keys[0], LiveTasks{}, &workerpb.WorkerStatus{ChangeCounter: math.MaxUint64}))
+	f.executeReports(2, scanStops())
+	require.Empty(t, f.chain.State.Fleet().GetFencedWorkerKeys())
+	require.Empty(t, scanStops())
 }

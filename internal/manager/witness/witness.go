@@ -58,6 +58,8 @@ type Witness struct {
 	reports []sentReport
 	// stoppedWorkers holds the keys of the removed workers that have stopped their tasks.
 	stoppedWorkers map[certificate.PublicKey]struct{}
+	// rejoinedKeys maps the key of a removed worker that has a fence to that of the last worker with its name.
+	rejoinedKeys map[certificate.PublicKey]certificate.PublicKey
 
 	scannedAt, graceStartedAt time.Time
 	overload                  overload
@@ -68,7 +70,8 @@ type Witness struct {
 
 // New returns a witness without observations.
 func New() *Witness {
-	return &Witness{observations: map[certificate.PublicKey]*observation{}, stoppedWorkers: map[certificate.PublicKey]struct{}{}}
+	return &Witness{observations: map[certificate.PublicKey]*observation{}, stoppedWorkers: map[certificate.PublicKey]struct{}{},
+		rejoinedKeys: map[certificate.PublicKey]certificate.PublicKey{}}
 }
 
 // yieldMutex releases and reacquires the mutex, so that a pass over the fleet does not block RecordHeartbeat.

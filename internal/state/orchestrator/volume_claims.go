@@ -199,6 +199,7 @@ func (o *Orchestrator) moveClaims(s *store.Service, number uint32, target *store
 func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, mount *store.VolumeMount, target *store.Worker) {
 	copies, _ := o.scheduler.ListCopies(r, number, mount)
 	own := o.store.FindClaim(mount.GetID(number), r.Template.GetOwner(), number)
+	keepsGlobalCopies := !mount.IsPerSlot && !r.Spec.GetJob() && o.hasOtherSlotWithoutCopy(r.Template, number, mount)
 	for _, claim := range o.store.ListCounterparts(r.Template, number, mount) {
 		next, isIdle := claim.Clone(), o.store.IsIdle(claim)
 		wasShared := own != nil && string(claim.WorkerKey) == string(own.WorkerKey)
@@ -211,13 +212,49 @@ func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, m
 		case wasShared && claim.TakeoverSequence != 0 && !o.store.HasService(claim.ServiceId):
 			// An earlier name of the service must not lead back to the outdated copy.
 			next.SetWorker(target)
+		case claim.Owner.IsGlobal && keepsGlobalCopies && !wasShared && o.store.IsUnassignedCopy(r, mount, claim):
+			next.IsContested = true
 		case !wasShared && !o.store.HasService(claim.ServiceId) && (mount.IsBind || claim.Owner.IsGlobal):
-			// The operator has chosen among copies that later services need not choose among again.
-			next.TakeoverSequence, next.IsContested, next.ProgramHash = 1, true, nil
+			dismissCopy(next)
 		case isIdle || (wasShared && (claim.IsJob || !claim.IsWriter)):
 			next.IsContested = true
 		}
 		o.store.WriteClaim(next)
 	}
 	o.tasks.supersedeClaims(r, number, mount, target)
+	if !r.Spec.GetJob() {
+		o.assignGlobalCopies(r, mount, target, keepsGlobalCopies)
+	}
+}
+
+// dismissCopy records in the draft claim that the operator has chosen among copies, so that later services need not choose again.
+func dismissCopy(claim *store.Claim) {
+	claim.TakeoverSequence, claim.IsContested, claim.ProgramHash = 1, true, nil
+}
+
+// hasOtherSlotWithoutCopy reports whether a replica of template other than that with number has yet to get a copy of the volume of mount.
+func (o *Orchestrator) hasOtherSlotWithoutCopy(template *store.Template, number uint32, mount *store.VolumeMount) bool {
+	s := o.store.FindService(template.ServiceID)
+	for index := range s.Slots.Ascend(0) {
+		if index+1 != number && o.store.LacksCopy(template, index+1, mount) {
+			return true
+		}
+	}
+	return s.GetMissingCount() > 0
+}
+
+// assignGlobalCopies records that a moved replica gets the copy that a global service has left on target. Unless keepsOthers is set,
+// no later replica waits for the contested copies of a removed one.
+func (o *Orchestrator) assignGlobalCopies(r *store.ParsedRevision, mount *store.VolumeMount, target *store.Worker, keepsOthers bool) {
+	for _, claim := range slices.Collect(o.store.ListGlobalCopies(r.Template, mount)) {
+		next, isRemoved := claim.Clone(), !o.store.HasService(claim.ServiceId)
+		switch {
+		case !o.store.IsUnassignedCopy(r, mount, claim):
+		case isRemoved && (claim.IsOn(target) || (claim.IsContested && !keepsOthers)):
+			dismissCopy(next)
+		case claim.IsOn(target):
+			next.TakeoverSequence = store.TakeoverByOtherDeploy
+		}
+		o.store.WriteClaim(next)
+	}
 }

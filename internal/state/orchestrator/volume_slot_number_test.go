@@ -239,3 +239,21 @@ func TestAmbiguousSlotNumberOfEqualProgramsCanBeSelected(t *testing.T) {
 		s.requireWorker("db", "worker-1")
 	}
 }
+
+func TestAmbiguousSlotNumberStillWaitsAfterTheSiblingIsCreatedAgain(t *testing.T) {
+	for _, driver := range []string{"nfs", ""} {
+		mount := makePerSlotMount(driver, false)
+		queue := makeRenamedSpec("queue", mount)
+		queue.Task.Env = []string{"ROLE=queue"}
+		s := newSiblingSimulation(t, queue)
+		s.removeServiceAndSettle("db")
+		s.removeServiceAndSettle("queue")
+		s.deployAndSettle(makeRenamedSpec("db", mount))
+		s.deployAndSettle(queue)
+		s.requireOnlySlot("queue", 1)
+		s.requirePending("db", "begins at volume data-1, and that of another at data-2")
+		s.removeServiceAndSettle("db")
+		s.deployAndSettle(makeRenamedSpec("db", mount))
+		s.requireOnlySlot("db", 2)
+	}
+}

@@ -71,7 +71,7 @@ func (u *volumeUse) explainDelay() string {
 			return fmt.Sprintf("a task on the removed worker %s may still write volume %s; %s", claim.WorkerName, name, u.explainFenceEnd(claim))
 		}
 	}
-	return cmp.Or(u.explainTransfer(), u.explainAmbiguousNumber())
+	return cmp.Or(u.explainAmbiguousNumber(), u.explainTransfer(), u.explainUnassignedCopy())
 }
 
 // explainAmbiguousNumber returns why a new service may have the wrong slot numbers for its data, or "".
@@ -91,7 +91,10 @@ func (u *volumeUse) explainAmbiguousNumber() string {
 		return ""
 	}
 	var moveHint string
-	if !u.mount.IsShared {
+	if reason := u.explainTransfer(); reason != "" {
+		// A move would start the task beside that writer.
+		moveHint = "; besides, " + reason
+	} else if !u.mount.IsShared {
 		moveHint = fmt.Sprintf(", or accept the former with 'service move %s.%d --without-data --to WORKER'", u.service.GetName(), first)
 	}
 	return fmt.Sprintf("the data of one earlier service with this image begins at volume %s, and that of another at %s; remove this service "+

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/quorate/quorate/api"
 )
 
@@ -15,7 +17,7 @@ func (st *Store) MeasureMove(s *Service, number uint32) (cost int) {
 		cost += st.MeasureVolumeCheck(r.Template, number)
 		for index := range r.Template.Data.Mounts {
 			mount := &r.Template.Data.Mounts[index]
-			cost += len(st.ListCounterparts(r.Template, number, mount))
+			cost += len(st.ListCounterparts(r.Template, number, mount)) + len(slices.Collect(st.ListGlobalCopies(r.Template, mount)))
 			rowCount += len(listClaims(&st.Volumes.claims.byVolume, string(mount.GetID(number))))
 		}
 	}

@@ -475,7 +475,7 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 		}
 		if mount.IsPerSlot {
 			origins := slices.DeleteFunc(st.listOriginClaims(r, inherited), func(c *Claim) bool { return first > 1 && !c.mayHaveHadSlot(first-1) })
-			inherited, resumed = st.filterByOriginSlots(inherited, origins), append(resumed, st.listResumedClaims(r, eligible, origins)...)
+			inherited, resumed = st.filterByOriginSlots(template, inherited, origins), append(resumed, st.listResumedClaims(r, eligible, origins)...)
 		}
 		candidates = append(candidates, inherited...)
 	}

@@ -90,13 +90,16 @@ func (st *Store) listOriginClaims(r *ParsedRevision, claims []*Claim) []*Claim {
 	return append(origins, others...)
 }
 
-// filterByOriginSlots omits the claims that departed services have left in slots that the service of none of origins has had.
-func (st *Store) filterByOriginSlots(claims, origins []*Claim) []*Claim {
+// filterByOriginSlots omits the claims in slots that the service of none of origins has had. It keeps those of a running service
+// that template may rename, which its environment rules out if an origin has the program of template.
+func (st *Store) filterByOriginSlots(template *Template, claims, origins []*Claim) []*Claim {
 	if !slices.ContainsFunc(origins, (*Claim).IsCurrent) {
 		return claims
 	}
+	hasProgram := slices.ContainsFunc(origins, func(c *Claim) bool { return c.HasProgramOf(template) })
 	return slices.DeleteFunc(claims, func(c *Claim) bool {
-		return !st.KeepsVolume(c) && !slices.ContainsFunc(origins, func(origin *Claim) bool { return origin.mayHaveHadSlot(c.Slot) })
+		mayBeRenamed := st.KeepsVolume(c) && (!hasProgram || template.HasEnvironmentOf(st.FindService(c.ServiceId).Config.Template))
+		return !mayBeRenamed && !slices.ContainsFunc(origins, func(origin *Claim) bool { return origin.mayHaveHadSlot(c.Slot) })
 	})
 }
 
@@ -115,10 +118,17 @@ func (st *Store) FindAlternativeFirstSlot(r *ParsedRevision, mount *VolumeMount,
 			return 0
 		}
 	}
-	origins := st.listOriginClaims(r, slices.DeleteFunc(claims, func(c *Claim) bool { return !c.mayNumberSlots(r.Template, mount) }))
+	claims = slices.DeleteFunc(claims, func(c *Claim) bool { return !c.mayNumberSlots(r.Template, mount) })
+	origins := st.listOriginClaims(r, claims)
 	index := slices.IndexFunc(origins, func(c *Claim) bool { return c.getFirstSlot() > first && c.IsCurrent() && !st.KeepsVolume(c) })
-	if index < 0 || !slices.ContainsFunc(origins, func(c *Claim) bool { return c.mayHaveHadSlot(first) }) {
+	// The service from which first was taken is no origin any more if it has been created again.
+	if index < 0 || !slices.ContainsFunc(claims, func(c *Claim) bool { return c.mayHaveHadSlot(first) }) {
 		return 0
 	}
 	return origins[index].getFirstSlot()
+}
+
+// HasEnvironmentOf reports whether t and other have the same variables, in any order.
+func (t *Template) HasEnvironmentOf(other *Template) bool {
+	return slices.Equal(slices.Sorted(slices.Values(t.Spec.GetEnv())), slices.Sorted(slices.Values(other.Spec.GetEnv())))
 }

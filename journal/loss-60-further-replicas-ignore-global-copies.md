@@ -1,0 +1,18 @@
+# LOSS-60: after a change from global to replicated, the replicas after the first started empty
+
+Found by an independent tester of the clients' records (a model), in 2 of 2 runs.
+
+**Trigger.** A global service has data on two workers, and is deployed again with 2 replicas.
+
+**Effect.** Slot 1 waited for a selection, and slot 2 started on a third worker with an empty volume.
+
+**Cause.** Only the first slot read the claims of a global service, and its move gave up all other copies.
+
+**Fix,** from feature level 4. A further new replica waits for `service move` while a copy remains for it. A move gives up the other copies only when every slot has one.
+The last copy does not attract such a replica, because the first may be waiting for that copy too.
+
+**Tests.** `TestFurtherReplicasWaitForTheCopiesOfAGlobalService`, and the others in `volume_global_copies_test.go`.
+
+**Cost.** One move for each replica, until no copy remains.
+
+**Limits.** A replica that already runs, and gets the mount in an update, does not wait. Nor does one that a scale-up adds after all slots have been moved.
