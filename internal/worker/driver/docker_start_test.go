@@ -2,6 +2,7 @@ package driver_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -137,6 +138,36 @@ func TestDockerStartIsRepeatedAfterARestartOfContainerd(t *testing.T) {
 			if isRepeated {
 				f.launchTask(1, spec)
 				f.expectExit(1, 0, "")
+			}
+		})
+	}
+}
+
+func TestDockerContainerOfAnEarlierAgentsPendingRequestIsReplaced(t *testing.T) {
+	for name, isOwn := range map[string]bool{"own container": true, "container without the owner's label": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newParallelDockerFixture(t)
+			var hasDuplicate, hasInspected atomic.Bool
+			f.interceptEngine(func(engine http.Handler, response http.ResponseWriter, request *http.Request) {
+				switch path := request.URL.Path; {
+				case strings.HasSuffix(path, "/containers/create") && !hasDuplicate.Swap(true):
+					body, earlier := string(lo.Must(io.ReadAll(request.Body))), request.Clone(request.Context())
+					earlier.Body = io.NopCloser(strings.NewReader(lo.Ternary(isOwn, body, strings.ReplaceAll(body, "quorate.owner", "unknown.owner"))))
+					request.Body = io.NopCloser(strings.NewReader(body))
+					engine.ServeHTTP(httptest.NewRecorder(), earlier)
+				case hasDuplicate.Load() && strings.HasSuffix(path, "/json") && !hasInspected.Swap(true):
+					http.Error(response, "the name is only reserved", http.StatusNotFound)
+					return
+				}
+				engine.ServeHTTP(response, request)
+			})
+			spec := f.createSpec("print=done")
+			spec.Container = &api.ContainerSpec{HostNetwork: true}
+			if isOwn {
+				f.launchTask(1, spec)
+				f.expectExit(1, 0, "")
+			} else {
+				require.ErrorContains(t, f.Prepare(t.Context(), createTask(1, spec)), "already in use")
 			}
 		})
 	}

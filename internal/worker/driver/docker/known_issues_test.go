@@ -46,3 +46,11 @@ func TestJobStoppedWithoutAnAgentOrWatcherHasNotCompleted(t *testing.T) {
 	status := e.waitForExit(1)
 	knownissue.ExpectFailure(t, "TASK-58", lo.Validate(status.ExitCode != 0, "the interrupted job has the status %+v", status))
 }
+
+func TestUnstartedContainerWhoseRemovalEndsDuringAdoptionIsNoFailure(t *testing.T) {
+	e := newFakeEngine(t)
+	c := e.prepareTask(createTask(1))
+	e.interceptRequests(c.id+"/json", func(*http.Request) { e.configure(func() { clear(e.containers) }) })
+	records := e.restartAgent()
+	knownissue.ExpectFailure(t, "TASK-64", lo.Validate(len(records) == 0, "the task never ran, and has the records %+v", records))
+}

@@ -136,7 +136,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		return err
 	}
 	options.Config.Labels[recordLabel] = string(encodedRecord)
-	created, err := d.getEngine().ContainerCreate(ctx, options)
+	created, err := d.requestCreation(ctx, options)
 	if err != nil {
 		// After a conflict, the name is that of a container that this driver has not created.
 		if !errdefs.IsConflict(err) {
