@@ -324,6 +324,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-61-siblings-wait-after-raise](task-61-siblings-wait-after-raise.md): after the raise, a service waited for another one of its deploy.
 - [task-62-update-adopts-host-path-of-canary](task-62-update-adopts-host-path-of-canary.md): an update that adopts the host path of a removed canary waits (open).
 - [task-63-gate-refuses-script-below-init](task-63-gate-refuses-script-below-init.md): the gate refused a script without `#!` below `--init`.
+- [task-64-pending-creation-of-an-earlier-agent](task-64-pending-creation-of-an-earlier-agent.md): a pending request of an earlier agent fails a task (partly fixed).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
