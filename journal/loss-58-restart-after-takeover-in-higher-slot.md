@@ -14,3 +14,8 @@ and the receiver starts in a slot other than its lowest, as it does if that slot
 **Test.** `TestRestartDoesNotReturnToAVolumeThatAHigherSlotHasTakenOver`.
 
 **Cost.** A slot of an earlier revision reads the writers of a dropped volume once more.
+
+**A reverted exchange.** An independent tester of the volumes (a model) showed the same cause on real processes: after a return to the previous stack file, the earlier
+writer started beside the receiver's higher slot. `supersedeFirstClaim` now marks the first claim too (`TestRevertedExchangeWaitsForAHigherSlotThatHasTakenOver`).
+Of 3,000 random histories with such returns, 7 had two writers of a shared volume before, and none afterwards. Three with local volumes did not complete, with or without
+the fix, and have not been analyzed.

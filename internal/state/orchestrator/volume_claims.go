@@ -104,6 +104,9 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 			next.IsContested = claim.IsContested || maySucceed
 		case staysCurrent || c.store.HasService(claim.ServiceId):
 			next.TakeoverSequence, hasData = max(claim.TakeoverSequence, sequence), true
+			if !r.Spec.GetJob() {
+				c.supersedeFirstClaim(claim, mount, w, sequence)
+			}
 		case claim.TakeoverSequence == 0 || claim.TakeoverSequence >= store.TakeoverByJob:
 			next.TakeoverSequence, hasTakeover, hasData = c.store.ServiceSequence, true, true
 		case claim.IsReleased && claim.FenceClockMs == 0 && (claim.IsJob || len(next.ProgramHash) == 0) && !c.store.HasHigherClaimedSlot(claim):
@@ -119,6 +122,21 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 		c.store.DeleteClaim(obsolete[index])
 	}
 	return hasData
+}
+
+// supersedeFirstClaim extends the takeover of claim, whose service has dropped the volume in an update, to the first claim of that service.
+// That one counts for all slots, and a receiver need not begin with its lowest slot.
+func (c *taskController) supersedeFirstClaim(claim *store.Claim, mount *store.VolumeMount, w *store.Worker, sequence uint64) {
+	if claim.IsJob || !c.store.HasService(claim.ServiceId) || c.store.FindService(claim.ServiceId).GetSlot(claim.Slot) == nil {
+		return
+	}
+	first := c.store.FindFirstClaim(claim.Volume, claim.Owner)
+	if first.Slot != claim.Slot && first.ServiceId == claim.ServiceId && first.IsWriter == claim.IsWriter && (mount.IsShared || first.IsOn(w)) &&
+		c.store.HasLeftVolume(claim.ServiceId, claim.Slot, claim.Volume, claim.IsWriter) && c.store.IsIdle(first) {
+		next := first.Clone()
+		next.TakeoverSequence = max(first.TakeoverSequence, sequence)
+		c.store.WriteClaim(next)
+	}
 }
 
 // listTaskClaims returns the claims that describe the volumes of t.

@@ -175,7 +175,7 @@ func TestExchangeOfGlobalServicesCompletesWithBatchesOnDifferentWorkers(t *testi
 	s.requireExchangeCompletes(2)
 }
 
-func TestRestartDoesNotReturnToAVolumeThatAHigherSlotHasTakenOver(t *testing.T) {
+func beginExchangeInAHigherSlot(t *testing.T) *simulation {
 	s := newContainerSimulation(t, 3)
 	s.deployVolumeCycle("global", 0, "a1", "b1")
 	s.runFor(20)
@@ -185,8 +185,13 @@ func TestRestartDoesNotReturnToAVolumeThatAHigherSlotHasTakenOver(t *testing.T) 
 		s.runFor(1)
 		s.failTask(s.fleet.store.LookUpService(fmt.Sprint("service-", index)).GetSlot(number).TaskID)
 	}
-	for range 30 {
-		s.runFor(1)
+	return s
+}
+
+// runWithExclusiveVolumes is runFor, and requires that no two services have tasks that may write one volume.
+func (s *simulation) runWithExclusiveVolumes(seconds int) {
+	for second := range seconds + 1 {
+		s.runFor(min(second, 1))
 		writers := map[string]string{}
 		for _, w := range s.fleet.store.Workers.Ascend(0) {
 			for _, task := range w.Tasks {
@@ -197,6 +202,21 @@ func TestRestartDoesNotReturnToAVolumeThatAHigherSlotHasTakenOver(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestRevertedExchangeWaitsForAHigherSlotThatHasTakenOver(t *testing.T) {
+	for seconds := range 8 {
+		s := beginExchangeInAHigherSlot(t)
+		s.runWithExclusiveVolumes(seconds)
+		s.deployVolumeCycle("global", 0, "a1", "b1")
+		s.runWithExclusiveVolumes(30)
+		s.requireExchangeCompletes(2)
+	}
+}
+
+func TestRestartDoesNotReturnToAVolumeThatAHigherSlotHasTakenOver(t *testing.T) {
+	s := beginExchangeInAHigherSlot(t)
+	s.runWithExclusiveVolumes(30)
 	s.requireExchangeCompletes(2)
 }
 
