@@ -5,14 +5,17 @@ package images
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/distribution/reference"
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
 
 	"github.com/quorate/quorate/internal/spec/registry"
 )
@@ -70,6 +73,25 @@ func LoadCredentials(ctx context.Context, image string) ([]byte, error) {
 		return nil, err
 	}
 	return registry.EncodeCredentials(parsed, *credentials)
+}
+
+// AreCredentialsRefused reports whether the registry withholds otherImage from the credentials that LoadCredentials returns for image.
+// It is true, without a request, for an image of another registry, and false if the registry does not respond.
+func AreCredentialsRefused(ctx context.Context, image, otherImage string) bool {
+	_, location, err := parseImage(image)
+	_, otherLocation, otherErr := parseImage(otherImage)
+	if err != nil || otherErr != nil || location.Context().RegistryStr() != otherLocation.Context().RegistryStr() {
+		return true
+	}
+	authenticator, err := authn.Resolve(ctx, authn.DefaultKeychain, location.Context())
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
+	defer cancel()
+	_, err = remote.Head(otherLocation, remote.WithContext(ctx), remote.WithAuth(authenticator), remote.WithTransport(registry.RequireTLS(remote.DefaultTransport)))
+	response, hasResponse := errors.AsType[*transport.Error](err)
+	return hasResponse && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, response.StatusCode)
 }
 
 func parseImage(image string) (reference.Named, name.Reference, error) {

@@ -91,7 +91,7 @@ func TestLoadConvertsEverySupportedKey(t *testing.T) {
 		update { parallelism: 2 delay_ms: 1500 start_first: true monitor_ms: 30000 max_failure_ppm: 100000 failure_action: FAILURE_ACTION_ROLLBACK }
 		restart { condition: RESTART_CONDITION_ON_FAILURE delay_ms: 500 max_attempts: 3 window_ms: 120000 }`,
 	)
-	if actual := fmt.Sprintf("%v %s", stack.Secrets[1], stack.Secrets[0].Value); actual != "{tls true [] []} example-value" {
+	if actual := fmt.Sprintf("%v %s", stack.Secrets[1], stack.Secrets[0].Value); actual != "{tls true [] [] false} example-value" {
 		t.Errorf("secrets are %s", actual)
 	}
 	expectedNotices := []string{

@@ -95,11 +95,18 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 		}
 		plan.Preconditions.ExpectService(desired.Name, existing)
 		plan.addService(desired.CloneVT(), existing.GetSpec(), newestVersions)
-		if existing != nil && existing.Spec.Task.GetRepository() != desired.Task.GetRepository() {
+		if existing != nil && existing.Spec.Task.GetRepository() != desired.Task.GetRepository() && !s.pullsCurrentImage(desired.Name) {
 			plan.deferCredentialsWrite(existing.Spec.Task, desired.Task)
 		}
 	}
 	return plan, nil
+}
+
+// pullsCurrentImage returns Secret.PullsCurrentImage for the own registry secret of the service with serviceName.
+func (s *Stack) pullsCurrentImage(serviceName string) bool {
+	return slices.ContainsFunc(s.Secrets, func(secret Secret) bool {
+		return secret.PullsCurrentImage && secret.Name == serviceName+api.RegistrySecretSuffix
+	})
 }
 
 // deferCredentialsWrite moves the write of the registry credentials that both tasks use to the end of p.Operations. Before the

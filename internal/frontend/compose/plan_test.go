@@ -136,3 +136,18 @@ func TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy(t *testing.T) {
 		require.NotNil(t, plan.Operations[expectedIndex].GetPutSecret(), image)
 	}
 }
+
+func TestCredentialsThatPullTheCurrentImageAreWrittenBeforeTheDeploy(t *testing.T) {
+	const name = "shop_web" + api.RegistrySecretSuffix
+	current := &api.ServiceSpec{Name: "shop_web", Stack: "shop", Task: &api.TaskSpec{
+		Image: "registry.example/web:1", Secrets: []*api.SecretReference{{Name: name, RegistryCredentials: true}},
+	}}
+	for pullsCurrentImage, expectedIndex := range map[bool]int{true: 0, false: 1} {
+		stack := &Stack{Name: "shop", Services: []*api.ServiceSpec{current.CloneVT()}}
+		stack.Services[0].Task.Image = "registry.example/other:1"
+		stack.Secrets = []Secret{{Name: name, Value: []byte("token"), PullsCurrentImage: pullsCurrentImage}}
+		plan, err := stack.PlanDeploy([]*api.ServiceInfo{{Spec: current}}, nil, newSealer(t), false)
+		require.NoError(t, err)
+		require.NotNil(t, plan.Operations[expectedIndex].GetPutSecret())
+	}
+}

@@ -19,6 +19,8 @@ type Secret struct {
 	External bool
 	Value    []byte
 	Labels   []*api.Label
+	// PullsCurrentImage is set for registry credentials that are also to serve the image that their service has until the deploy.
+	PullsCurrentImage bool
 }
 
 // AddUsedSecret adds a secret that a service uses, such as its registry credentials, unless the files declare it. It must

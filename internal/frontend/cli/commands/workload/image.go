@@ -179,7 +179,11 @@ func applyImageOptionsToStack(
 				}
 			}
 			group.Go(func() (err error) {
-				written[index], err = applyImageOptions(groupCtx, conn, options, spec, currentSpecs[spec.Name].GetTask())
+				currentTask := currentSpecs[spec.Name].GetTask()
+				written[index], err = applyImageOptions(groupCtx, conn, options, spec, currentTask)
+				if written[index] != nil && currentTask != nil && currentTask.GetRepository() != spec.Task.GetRepository() {
+					written[index].PullsCurrentImage = !images.AreCredentialsRefused(groupCtx, spec.Task.Image, currentTask.Image)
+				}
 				if err == nil {
 					notices[index], err = protectImageVolumes(groupCtx, conn, options, spec, currentSpecs[spec.Name], current.Cluster)
 				}

@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/compose"
+	"github.com/quorate/quorate/internal/verify/dockertest"
 )
 
 func TestStackDeployKeepsTheVersionOfInheritedRegistryCredentials(t *testing.T) {
@@ -52,4 +55,35 @@ func TestRegistryCredentialsKeepTheirIndexAmongTheSecrets(t *testing.T) {
 		require.NoError(t, applyImageOptionsToStack(t.Context(), conn, &imageOptions{}, stack, state))
 		require.True(t, next.EqualVT(current), "%v", next)
 	})
+}
+
+func TestStackDeployTriesNewCredentialsOnTheCurrentImage(t *testing.T) {
+	for name, test := range map[string]struct {
+		password                              string
+		usesTokens, isOtherRegistry, expected bool
+	}{
+		"accepted": {password: "b", expected: true}, "accepted token": {password: "b", usesTokens: true, expected: true},
+		"refused": {password: "c"}, "refused token": {password: "c", usesTokens: true}, "other registry": {password: "b", isOtherRegistry: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			registry, directory := dockertest.StartRegistry(t), t.TempDir()
+			image, err := registry.PushImage("web:1", empty.Image)
+			require.NoError(t, err)
+			registry.Credentials.Store(&authn.Basic{Username: "a", Password: test.password})
+			registry.UsesTokens.Store(test.usesTokens)
+			if test.isOtherRegistry {
+				registry = dockertest.StartRegistry(t)
+			}
+			t.Setenv("DOCKER_CONFIG", directory)
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "config.json"), []byte(`{"auths": {"`+registry.Address+`": {"auth": "YTpi"}}}`), 0o600))
+			current := &api.ServiceSpec{Name: "shop_web", Task: &api.TaskSpec{Image: image, Runtime: new(api.Runtime_RUNTIME_CONTAINER)}}
+			next := current.CloneVT()
+			next.Task.Image, next.Task.UnresolvedImage = registry.Address+"/other:1", true
+			stack := &compose.Stack{Name: "shop", Services: []*api.ServiceSpec{next}}
+			state := &api.QueryResult{Cluster: &api.ClusterInfo{FeatureLevel: 4}, Services: []*api.ServiceInfo{{Spec: current}}}
+			conn := &app.Connection{App: &app.App{Timeout: time.Hour}}
+			require.NoError(t, applyImageOptionsToStack(t.Context(), conn, &imageOptions{withRegistryAuth: true}, stack, state))
+			require.Equal(t, test.expected, stack.Secrets[0].PullsCurrentImage)
+		})
+	}
 }
