@@ -325,6 +325,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-62-update-adopts-host-path-of-canary](task-62-update-adopts-host-path-of-canary.md): an update that adopts the host path of a removed canary waits (open).
 - [task-63-gate-refuses-script-below-init](task-63-gate-refuses-script-below-init.md): the gate refused a script without `#!` below `--init`.
 - [task-64-pending-creation-of-an-earlier-agent](task-64-pending-creation-of-an-earlier-agent.md): a pending request of an earlier agent fails a task (partly fixed).
+- [task-65-rollback-restores-expired-token](task-65-rollback-restores-expired-token.md): the rollback of a stack deploy restored an expired registry token.
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
