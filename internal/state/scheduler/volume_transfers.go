@@ -140,7 +140,7 @@ func (u *transferCheck) duplicatesService(other *store.Service, claim *store.Cla
 // hasSameConfiguration reports whether two templates have the same environment, secrets and host ports.
 func hasSameConfiguration(template, other *store.Template) bool {
 	hasSameName := func(left, right *api.SecretReference) bool { return left.GetName() == right.GetName() }
-	return slices.Equal(listSortedVariables(template), listSortedVariables(other)) && slices.Equal(template.Ports, other.Ports) &&
+	return template.HasEnvironmentOf(other) && slices.Equal(template.Ports, other.Ports) &&
 		slices.EqualFunc(template.Spec.GetSecrets(), other.Spec.GetSecrets(), hasSameName)
 }
 
@@ -154,7 +154,7 @@ func writesOtherVolume(template, other *store.Template) bool {
 func (u *transferCheck) mayReplace(other *store.Service, claim *store.Claim) bool {
 	if u.mount.IsShared {
 		// Services that share a volume on purpose often differ only in their environment.
-		return slices.Equal(listSortedVariables(u.revision.Template), listSortedVariables(other.Config.Template)) &&
+		return u.revision.Template.HasEnvironmentOf(other.Config.Template) &&
 			(u.isTakenOverByService() || other.ID == u.service.PredecessorServiceID || other.PredecessorServiceID == u.service.ID)
 	}
 	return u.store.AdmitsClaim(u.revision, claim) && !u.replacesRemovedService(claim)
@@ -173,10 +173,6 @@ func (u *transferCheck) replacesRemovedService(active *store.Claim) bool {
 		return c.IsWriter && !c.IsJob && c.HasProgramOf(u.revision.Template) && !u.store.HasService(c.ServiceId) &&
 			c.IsCurrent() && u.store.FindFirstClaim(c.Volume, c.Owner).IsCurrent()
 	})
-}
-
-func listSortedVariables(template *store.Template) []string {
-	return slices.Sorted(slices.Values(template.Spec.GetEnv()))
 }
 
 // mayMissCopy reports whether the first task of the slot may get another copy of a named volume than that of claim, although
