@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/sha256"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -56,8 +57,10 @@ type fakeCluster struct {
 
 type responseFilter func(request *api.ClientRequest, response *api.ClientResponse) bool
 
-// runFakeCluster calls test on a fake clock.
+// runFakeCluster calls test on a fake clock. It uses one thread, because the race detector of Go 1.26 can crash when two threads run
+// timers of one bubble, so t must not be parallel.
 func runFakeCluster(t *testing.T, test func(t *testing.T, f *fakeCluster)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) { test(t, newFakeCluster(t)) })
 }
 

@@ -41,5 +41,5 @@ partition that breaks no stream, repetitions resume up to 1 s later.
 
 **Tests.** `TestRepetitionsDoNotSaturateSlowUplinks` (32 KiB/s; 0 of 10 runs passed before, and 240 of 240 after), `TestLeaderGetsALargeCommandOnlyIfItReportsItMissing`,
 `TestQueuedBulkMessageOfAPeerIsNotQueuedAgain` and `TestPanicInAParallelChunkReachesTheCaller`. `TestBlockThatOutlastsTheViewTimeoutCommits` (8 KiB/s) is
-expected to fail. It depends on the order of goroutines, so a run without a failure is skipped as inconclusive, like that of a script that depends on timing.
+expected to fail. It depends on the order of goroutines, so it reports a fix only after three runs without a failure.
 In 137 runs, one of the first ten commands always failed.

@@ -10,3 +10,6 @@
 | An update was in progress | The old task and its successor counted as several writers, which share the volume on purpose | Tasks on one worker count as one writer. A forced removal now fences them too |
 
 **Test.** `TestGlobalTaskWaitsForEveryWriterOnAnExcludedWorker` fails in both cases without the fix.
+
+**A mistake** in the first fix made a service on all workers wait for a down worker that its new constraints exclude. An independent tester of the volumes (a model)
+found that. A slot that has written beside that task now does not wait: `TestRecreatedGlobalServiceDoesNotWaitForATaskBesideWhichItHasWritten`.

@@ -75,14 +75,15 @@ func TestRepetitionsDoNotSaturateSlowUplinks(t *testing.T) {
 	})
 }
 
-// The leader needs 24 s. The order of goroutines decides which commands commit, so one run cannot show that the bug is fixed.
+// The leader needs 24 s. The order of goroutines decides which commands commit, so all of three runs must.
 func TestBlockThatOutlastsTheViewTimeoutCommits(t *testing.T) {
 	t.Parallel()
-	runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) {
-		violation := deployOnSlowUplinks(t, start, 8<<10, 100)
-		if violation == nil {
-			t.Skip("inconclusive: HALT-17 did not occur in this run")
-		}
-		knownissue.ExpectFailure(t, "HALT-17", violation)
-	})
+	var violation error
+	for attempt := 0; attempt < 3 && violation == nil; attempt++ {
+		runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) {
+			if violation = deployOnSlowUplinks(t, start, 8<<10, 100); violation != nil || attempt == 2 {
+				knownissue.ExpectFailure(t, "HALT-17", violation)
+			}
+		})
+	}
 }

@@ -32,3 +32,31 @@ func TestGlobalTaskWaitsForEveryWriterOnAnExcludedWorker(t *testing.T) {
 		})
 	}
 }
+
+func TestLostTaskOfAGlobalServiceDoesNotBlockItsSharedVolume(t *testing.T) {
+	s, agent := newContainerSimulation(t, 3), makeGlobalSpec("agent", "", sharedMount)
+	agent.Placement = nil
+	s.deployAndSettle(agent)
+	s.setWorkersDown(true, 2)
+	s.passEvictionDelay()
+	s.deployService(makeNamedSpec("web", sharedMount))
+	s.require(len(s.listAssignedTasks("web")) == 1, "web is %v, expected one task", s.getService("web"))
+}
+
+func TestRecreatedGlobalServiceDoesNotWaitForATaskBesideWhichItHasWritten(t *testing.T) {
+	for _, isEvicted := range []bool{false, true} {
+		s, agent := newContainerSimulation(t, 3), makeGlobalSpec("agent", "", sharedMount)
+		agent.Placement = nil
+		s.deployAndSettle(agent)
+		if s.setWorkersDown(true, 2); isEvicted {
+			s.passEvictionDelay()
+		}
+		s.runBlock(func(o *Orchestrator) {
+			s.requireNoError(o.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "agent"}))
+		})
+		agent.Placement = &api.Placement{Constraints: []string{"node.hostname!=worker-2"}}
+		s.deployService(agent)
+		s.runFor(10)
+		s.require(s.getService("agent").GetRunningTasks() == 2, "agent has the tasks %v, expected 2 running", s.listTasks("agent"))
+	}
+}

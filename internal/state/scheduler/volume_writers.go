@@ -196,8 +196,9 @@ func (u *volumeUse) isSibling(t *store.Task) bool {
 		return false
 	}
 	if u.service.IsGlobal() && t.Template.ServiceID != u.service.ID && u.mount.IsShared && !u.service.Config.Placement.Admits(u.store.GetWorkerOf(t.ID).Terms) {
-		// The slot replaces a task of an earlier service, and no worker orders the two.
-		return false
+		// The slot replaces a task of an earlier service, and no worker orders the two, unless that service ran on both to its end.
+		claim := u.store.FindClaim(u.volume, t.Template.GetOwner(), t.Slot)
+		return u.own != nil && claim != nil && u.own.ServiceId >= t.Template.ServiceID && !u.scheduler.isReleasedAfter(claim, u.own)
 	}
 	hasSlot := t.Template.ServiceID == u.service.ID && u.service.GetSlot(t.Slot) != nil
 	return t.Slot == u.number || hasSlot || u.service.IsGlobal() || u.service.Replicas > 1
