@@ -449,6 +449,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [test-7-returning-worker](test-7-returning-worker.md): the operator histories raised a false alarm, and the fault matrix is old (partly fixed).
 - [test-8-forger-equivocates](test-8-forger-equivocates.md): the takeover test's attacker equivocated by accident.
 - [test-9-fake-manager-stream](test-9-fake-manager-stream.md): a fake manager could relay a log before it had stored its stream.
+- [test-10-race-detector-crash](test-10-race-detector-crash.md): the race detector crashed in a test of the client.
 - [client-include-declarations](client-include-declarations.md): `include` replaced volumes, networks and secrets.
 - [client-restated-network](client-restated-network.md): `service update` flags dropped restrictions.
 - [client-targets-of-removed-service](client-targets-of-removed-service.md): Prometheus kept the targets of a removed service.
