@@ -13,4 +13,7 @@ a timeout without progress by serving single blocks. With one source, 2 s still 
 **Cost.** If a lagging manager cannot reach an honest peer for 5 s, a faulty one can make it install an older snapshot that this peer has signed. That snapshot is
 correct and above the manager's height, so it only takes time.
 
-**Tests.** `TestLaggingSurvivorCatchesUpBesideAPeerThatOnlyClaimsToBeAhead` and `TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager`.
+**A mistake** in the first fix let a faulty peer do that with every snapshot of the epoch: an independent tester of recovery (a model) counted 121 installs in up to 52 s, against
+one in 16 s. After an install, the signatures that its source attaches now count again only after 5 s. With that patch the tester counted 3 to 5 installs, and no delay.
+
+**Tests.** `TestOneSourceCannotImposeSignedSnapshotsInARow`, `TestLaggingSurvivorCatchesUpBesideAPeerThatOnlyClaimsToBeAhead` and `TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager`.

@@ -15,6 +15,8 @@ type syncSource struct {
 	claimedAt     time.Time
 	// absentSince is since when another peer has been ahead while this one has not, or zero.
 	absentSince time.Time
+	// signaturesIgnoredUntil follows the installation of download, so that a faulty peer cannot impose many old snapshots in a row.
+	signaturesIgnoredUntil time.Time
 	// request is nil unless a response is due. It was last sent, or its response continued, at requestedAt.
 	request     *peerpb.SyncRequest
 	requestedAt time.Time

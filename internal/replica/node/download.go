@@ -258,6 +258,9 @@ func (n *Node) jumpToSnapshot(info *snapshotInfo, state consensus.OpaqueState) e
 		for peer := range n.peers {
 			// A peer that has offered a newer snapshot probably has the blocks from this one on.
 			n.peers[peer].source.retryAt, n.peers[peer].source.offers = n.now, nil
+			if source := &n.peers[peer].source; source.download != nil && source.download.info.checkpoint == info.checkpoint {
+				source.signaturesIgnoredUntil = n.now.Add(absentPeerDelay)
+			}
 		}
 		if err := n.renewNonce(); err != nil {
 			return err

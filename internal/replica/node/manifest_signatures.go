@@ -89,7 +89,7 @@ func (n *Node) isAbsent(peer int) bool {
 // hasAbsentVoucher reports whether a third manager has signed the offer of peer in this epoch. That counts only while
 // the signer is absent, because a faulty peer could otherwise impose the download of an old snapshot.
 func (n *Node) hasAbsentVoucher(peer int, offer *peerpb.SnapshotOffer) bool {
-	if n.isReplacingState() || len(offer.Signatures) >= certificate.ManagerCount {
+	if n.isReplacingState() || len(offer.Signatures) >= certificate.ManagerCount || n.now.Before(n.peers[peer].source.signaturesIgnoredUntil) {
 		return false
 	}
 	return slices.ContainsFunc(offer.Signatures, func(signature *peerpb.ManifestSignature) bool {

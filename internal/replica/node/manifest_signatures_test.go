@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -41,18 +42,40 @@ func TestOfferOfTheOnlySourceNeedsTheSignatureOfAThirdManager(t *testing.T) {
 			if test.isLate {
 				manager.Step(manager.now.Add(absentPeerDelay - soleSourceDelay))
 			}
-			checkpoint := certificate.Checkpoint{ClusterID: manager.trust.ClusterID(), Epoch: 1, Height: 1}
-			manifest := &peerpb.SnapshotManifest{FormatVersion: snapshotFormatVersion, Checkpoint: checkpoint.Encode(), ChunkDigests: make([]byte, sha256.Size)}
-			scope := certificate.Scope{Domain: certificate.DomainManifest, ClusterID: manager.trust.ClusterID(), Epoch: test.epoch}
-			signature := &peerpb.ManifestSignature{
-				Epoch: test.epoch, Signer: test.signer, Height: 1, Signature: manager.signers[test.signer].Key.Sign(scope, hashManifest(manifest)),
-			}
+			offer := manager.buildSignedOffer(test.signer, test.epoch, 1)
 			if test.isAltered {
-				manifest.ChunkDigests[0]++
+				offer.Manifest.ChunkDigests[0]++
 			}
-			offer := &peerpb.SnapshotOffer{Manifest: manifest, Signatures: []*peerpb.ManifestSignature{signature}}
 			manager.receiveSyncResponse(manager.now, sourceIndex, &peerpb.SyncResponse{Height: 1, Offers: []*peerpb.SnapshotOffer{offer}})
 			require.Equal(t, test.isDownloadExpected, manager.selectDownload(&manager.peers[sourceIndex].source))
 		})
 	}
+}
+
+func (m *testManager) buildSignedOffer(signer uint32, epoch, height uint64) *peerpb.SnapshotOffer {
+	checkpoint := certificate.Checkpoint{ClusterID: m.trust.ClusterID(), Epoch: 1, Height: height}
+	manifest := &peerpb.SnapshotManifest{FormatVersion: snapshotFormatVersion, Checkpoint: checkpoint.Encode(), ChunkDigests: make([]byte, sha256.Size)}
+	scope := certificate.Scope{Domain: certificate.DomainManifest, ClusterID: m.trust.ClusterID(), Epoch: epoch}
+	signature := &peerpb.ManifestSignature{Epoch: epoch, Signer: signer, Height: height, Signature: m.signers[signer].Key.Sign(scope, hashManifest(manifest))}
+	return &peerpb.SnapshotOffer{Manifest: manifest, Signatures: []*peerpb.ManifestSignature{signature}}
+}
+
+func TestOneSourceCannotImposeSignedSnapshotsInARow(t *testing.T) {
+	const sourceIndex, absentIndex, claimedHeight = 1, 2, 9
+	manager := newRequestingManager(t)
+	source := &manager.peers[sourceIndex].source
+	source.isConnected, source.claimedHeight = true, claimedHeight
+	manager.Step(manager.now)
+	manager.Step(manager.now.Add(soleSourceDelay))
+	isOfferSelected := func(height uint64) bool {
+		source.request, source.download = &peerpb.SyncRequest{}, nil
+		offers := []*peerpb.SnapshotOffer{manager.buildSignedOffer(absentIndex, 1, height)}
+		manager.receiveSyncResponse(manager.now, sourceIndex, &peerpb.SyncResponse{Height: claimedHeight, Offers: offers})
+		return manager.selectDownload(source)
+	}
+	require.True(t, isOfferSelected(1))
+	require.NoError(t, manager.jumpToSnapshot(source.download.info, new(ledger.State)))
+	require.False(t, isOfferSelected(2), "the next snapshot of the same source, at once")
+	manager.now = manager.now.Add(absentPeerDelay)
+	require.True(t, isOfferSelected(2), "the next snapshot of the same source, after absentPeerDelay")
 }
