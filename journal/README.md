@@ -446,7 +446,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [test-5-stalls-depose-leaders](test-5-stalls-depose-leaders.md): short stalls depose honest leaders (open).
 - [test-6-vacuous-checks](test-6-vacuous-checks.md): some checks can pass without testing (partly fixed).
 - [test-7-window-oracle](test-7-window-oracle.md): the simulator's check of the window raised a false alarm.
-- [test-7-returning-worker](test-7-returning-worker.md): the operator histories raised a false alarm, and the fault matrix is old (partly fixed).
+- [test-7-returning-worker](test-7-returning-worker.md): the operator histories raised a false alarm, and the fault matrix was old.
 - [test-8-forger-equivocates](test-8-forger-equivocates.md): the takeover test's attacker equivocated by accident.
 - [test-9-fake-manager-stream](test-9-fake-manager-stream.md): a fake manager could relay a log before it had stored its stream.
 - [test-10-race-detector-crash](test-10-race-detector-crash.md): the race detector crashed in a test of the client.

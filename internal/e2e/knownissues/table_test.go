@@ -79,5 +79,4 @@ var knownIssues = []knownIssue{
 	{id: "TEST-5", test: "internal/consensus/leaders_test.go:TestHonestLeadersThatAllStallKeepTheirViews"},
 	{id: "TEST-3", noScriptReason: gapInTests},
 	{id: "TEST-6", test: "internal/e2e/flood/observer_test.go:TestDelayedTimersExcuseNoSlowOperation"},
-	{id: "TEST-7", noScriptReason: gapInTests},
 }
