@@ -23,3 +23,6 @@ now also runs the move that the new message names.
 
 **A later find,** by an independent tester of the volumes (a model). The wait ended when the service with the lower slot was created again, and the task then started beside it.
 It now continues. A running service with another environment also no longer lowers the number (`TestAmbiguousSlotNumberStillWaitsAfterTheSiblingIsCreatedAgain`).
+
+Another independent tester (a model) found the same cause in an earlier build: a service that was renamed with another image, and removed while slot 1 was pending, returned without
+that slot (`TestSlotThatWasPendingSinceARenameReturnsAfterARemoval`).

@@ -16,3 +16,6 @@ The last copy does not attract such a replica, because the first may be waiting 
 **Cost.** One move for each replica, until no copy remains.
 
 **Limits.** A replica that already runs, and gets the mount in an update, does not wait. Nor does one that a scale-up adds after all slots have been moved.
+
+**A later find,** by an independent tester of the volumes (a model). The first fix took every contested copy for a remaining one, so the scale-up of an unrelated running service waited.
+A claim now names the service whose move has reserved it (`TestFurtherReplicasIgnoreTheGlobalCopiesThatAnotherServiceHasContested`).

@@ -231,7 +231,9 @@ func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, m
 			// An earlier name of the service must not lead back to the outdated copy.
 			next.SetWorker(target)
 		case claim.Owner.IsGlobal && keepsGlobalCopies && !wasShared && o.store.IsUnassignedCopy(r, mount, claim):
-			next.IsContested = true
+			if next.IsContested = true; o.store.LacksCopy(r.Template, number, mount) {
+				next.ReservingServiceId = r.Template.ServiceID
+			}
 		case !wasShared && !o.store.HasService(claim.ServiceId) && (mount.IsBind || claim.Owner.IsGlobal):
 			dismissCopy(next)
 		case isIdle || (wasShared && (claim.IsJob || !claim.IsWriter)):
@@ -262,13 +264,13 @@ func (o *Orchestrator) hasOtherSlotWithoutCopy(template *store.Template, number 
 }
 
 // assignGlobalCopies records that a moved replica gets the copy that a global service has left on target. Unless keepsOthers is set,
-// no later replica waits for the contested copies of a removed one.
+// no later replica waits for the reserved copies of a removed one.
 func (o *Orchestrator) assignGlobalCopies(r *store.ParsedRevision, mount *store.VolumeMount, target *store.Worker, keepsOthers bool) {
 	for _, claim := range slices.Collect(o.store.ListGlobalCopies(r.Template, mount)) {
 		next, isRemoved := claim.Clone(), !o.store.HasService(claim.ServiceId)
 		switch {
 		case !o.store.IsUnassignedCopy(r, mount, claim):
-		case isRemoved && (claim.IsOn(target) || (claim.IsContested && !keepsOthers)):
+		case isRemoved && (claim.IsOn(target) || (o.store.IsReservedCopy(r.Template, claim) && !keepsOthers)):
 			dismissCopy(next)
 		case claim.IsOn(target):
 			next.TakeoverSequence = store.TakeoverByOtherDeploy

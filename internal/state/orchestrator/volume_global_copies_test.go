@@ -75,3 +75,16 @@ func TestFurtherReplicasIgnoreARemovedGlobalServiceThatRanBesideThem(t *testing.
 	s.scaleService("db", 3)
 	s.require(len(s.listAssignedTasks("db")) == 3, "db has the tasks %v, expected three assigned ones", s.listTasks("db"))
 }
+
+func TestFurtherReplicasIgnoreTheGlobalCopiesThatAnotherServiceHasContested(t *testing.T) {
+	for _, agent := range []*api.ServiceSpec{makeNamedSpec("agent", localMount), makeRenamedSpec("agent", localMount)} {
+		s, global := newContainerSimulation(t, 3), agent.CloneVT()
+		global.Global, global.Replicas = true, nil
+		s.deployServices(makeRenamedSpec("db", localMount), global)
+		s.runUntilSettled()
+		s.removeServiceAndSettle("agent")
+		s.deployAndSettle(constrainSpec(agent, "worker-1"))
+		s.scaleService("db", 3)
+		s.require(len(s.listAssignedTasks("db")) == 3, "db has the tasks %v, expected three assigned ones", s.listTasks("db"))
+	}
+}

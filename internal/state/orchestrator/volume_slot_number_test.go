@@ -257,3 +257,14 @@ func TestAmbiguousSlotNumberStillWaitsAfterTheSiblingIsCreatedAgain(t *testing.T
 		s.requireOnlySlot("db", 2)
 	}
 }
+
+func TestSlotThatWasPendingSinceARenameReturnsAfterARemoval(t *testing.T) {
+	mount := makePerSlotMount("", false)
+	s, renamed := newDatabaseSimulation(t, mount), makeNamedSpec("new-image", mount)
+	renamed.Replicas = new(uint32(2))
+	s.replaceService("db", renamed)
+	s.requireOnlySlot(renamed.Name, 2)
+	s.removeServiceAndSettle(renamed.Name)
+	s.deployAndSettle(renamed)
+	s.requireSlotWorkers(renamed.Name, "worker-0", "worker-1", "")
+}

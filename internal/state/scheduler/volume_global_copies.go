@@ -7,7 +7,7 @@ import (
 )
 
 // explainUnassignedCopy returns why a new replica other than the first may be meant to get a copy that a global service has left, or "".
-// The first replica needs one of those copies. If it has got its own, those that it has contested remain.
+// The first replica needs one of those copies. If it has got its own, those that its move has reserved remain.
 func (u *volumeUse) explainUnassignedCopy() string {
 	r := u.revision
 	lowestIndex, lowest := u.service.Slots.Seek(0)
@@ -20,7 +20,7 @@ func (u *volumeUse) explainUnassignedCopy() string {
 		if !u.scheduler.isReadOnly {
 			u.store.Block.VolumeReadCost++
 		}
-		copyCount += store.CountIf((isFirstPending || claim.IsContested) && u.store.IsUnassignedCopy(r, u.mount, claim))
+		copyCount += store.CountIf((isFirstPending || u.store.IsReservedCopy(r.Template, claim)) && u.store.IsUnassignedCopy(r, u.mount, claim))
 		if copyCount > store.CountIf(isFirstPending) {
 			return fmt.Sprintf("a global service has left a copy of volume %s on worker %s, which no replica has taken over; "+
 				"'service move %s.%d --without-data --to WORKER' selects the one on that worker",

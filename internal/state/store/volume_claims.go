@@ -75,6 +75,7 @@ func (st *Store) DraftClaim(template *Template, number uint32, mount *VolumeMoun
 	if mount.IsPerSlot {
 		c.PatternHash = []byte(mount.patternID)
 	}
+	c.ReservingServiceId = 0
 	st.recordLowerSlots(c)
 	return c
 }

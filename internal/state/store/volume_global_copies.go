@@ -38,3 +38,9 @@ func (st *Store) LacksCopy(template *Template, number uint32, mount *VolumeMount
 	own := st.FindClaim(mount.GetID(number), template.GetOwner(), number)
 	return own == nil || (own.ServiceId != template.ServiceID && !own.IsCurrent())
 }
+
+// IsReservedCopy reports whether a move has left c to the further replicas of template, possibly under an earlier name.
+func (st *Store) IsReservedCopy(template *Template, c *Claim) bool {
+	serviceID := c.ReservingServiceId
+	return serviceID == template.ServiceID || (serviceID != 0 && serviceID < template.ServiceID && !st.HasService(serviceID))
+}

@@ -1066,6 +1066,8 @@ type VolumeClaimRecord struct {
 	// task, or 0.
 	LowestSlot    uint32 `protobuf:"varint,18,opt,name=lowest_slot,json=lowestSlot,proto3" json:"lowest_slot,omitempty"`
 	PrecedingSlot uint32 `protobuf:"varint,19,opt,name=preceding_slot,json=precedingSlot,proto3" json:"preceding_slot,omitempty"`
+	// The service whose first replica was moved to another copy of this global service while further replicas had none, or 0.
+	ReservingServiceId uint64 `protobuf:"varint,25,opt,name=reserving_service_id,json=reservingServiceId,proto3" json:"reserving_service_id,omitempty"`
 	// At the raise, feature level 3 would have sent a new service with this volume to this copy.
 	IsLevel3Location bool `protobuf:"varint,20,opt,name=is_level3_location,json=isLevel3Location,proto3" json:"is_level3_location,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1231,6 +1233,13 @@ func (x *VolumeClaimRecord) GetLowestSlot() uint32 {
 func (x *VolumeClaimRecord) GetPrecedingSlot() uint32 {
 	if x != nil {
 		return x.PrecedingSlot
+	}
+	return 0
+}
+
+func (x *VolumeClaimRecord) GetReservingServiceId() uint64 {
+	if x != nil {
+		return x.ReservingServiceId
 	}
 	return 0
 }
@@ -2099,7 +2108,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xd1\x05\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\x83\x06\n" +
 	"\x11VolumeClaimRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2126,7 +2135,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0ereleased_at_ms\x18\x11 \x01(\x03R\freleasedAtMs\x12\x1f\n" +
 	"\vlowest_slot\x18\x12 \x01(\rR\n" +
 	"lowestSlot\x12%\n" +
-	"\x0epreceding_slot\x18\x13 \x01(\rR\rprecedingSlot\x12,\n" +
+	"\x0epreceding_slot\x18\x13 \x01(\rR\rprecedingSlot\x120\n" +
+	"\x14reserving_service_id\x18\x19 \x01(\x04R\x12reservingServiceId\x12,\n" +
 	"\x12is_level3_location\x18\x14 \x01(\bR\x10isLevel3Location\"\x87\x01\n" +
 	"\x14VolumeLocationRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +

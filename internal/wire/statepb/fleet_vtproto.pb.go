@@ -270,6 +270,7 @@ func (m *VolumeClaimRecord) CloneVT() *VolumeClaimRecord {
 	r.ReleasedAtMs = m.ReleasedAtMs
 	r.LowestSlot = m.LowestSlot
 	r.PrecedingSlot = m.PrecedingSlot
+	r.ReservingServiceId = m.ReservingServiceId
 	r.IsLevel3Location = m.IsLevel3Location
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -992,6 +993,9 @@ func (this *VolumeClaimRecord) EqualVT(that *VolumeClaimRecord) bool {
 		return false
 	}
 	if this.IsLevel3Location != that.IsLevel3Location {
+		return false
+	}
+	if this.ReservingServiceId != that.ReservingServiceId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2301,6 +2305,13 @@ func (m *VolumeClaimRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReservingServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservingServiceId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.IsLevel3Location {
 		i--
 		if m.IsLevel3Location {
@@ -3577,6 +3588,9 @@ func (m *VolumeClaimRecord) SizeVT() (n int) {
 	}
 	if m.IsLevel3Location {
 		n += 3
+	}
+	if m.ReservingServiceId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservingServiceId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6682,6 +6696,25 @@ func (m *VolumeClaimRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLevel3Location = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservingServiceId", wireType)
+			}
+			m.ReservingServiceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservingServiceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
