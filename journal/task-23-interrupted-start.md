@@ -22,6 +22,7 @@ its container, so an agent that restarted in between took the gate's exit for th
 **Third fix:** An independent tester of workers (a model) found that a restart of containerd still failed such tasks, in 3 of 3 runs, because the engine stays up and responds with an error.
 A start behind an unreleased gate is now repeated after that error, for up to 30 s. Later ones fail, so that tasks leave a worker whose containerd stays down.
 `TestDockerStartIsRepeatedAfterARestartOfContainerd` fails without the fix. The tester's script passes with SIGKILL and SIGTERM.
+These repetitions prolonged the outage in [TASK-66](task-66-stopped-containerd-holds-tasks.md).
 
 **What remains:** A worker without nftables or the capabilities for a router has no directory that is known to allow the gate's execution. If its engine
 exits during a start and then does not show the container as started, the command may have run, and the task fails.

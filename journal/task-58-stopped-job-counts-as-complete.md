@@ -33,3 +33,8 @@ also with `--init`. Those that ignored the stop, or got SIGHUP, completed once.
 a job below an init program of its image, and one that had a handler within 2 s before the signal or installs one after it.
 An interrupted job still counts as complete if it exits later than that, has installed its handler within the last second, or if the engine dropped the event before
 the agent or watcher that sees the exit had started. `TestJobStoppedWithoutAnAgentOrWatcherHasNotCompleted` is expected to fail.
+
+An interrupted job also counts as complete if it removes its handler during its shutdown, and the agent restarts before the exit. An independent tester of the agent (a model) found that, for 4 of 4 jobs.
+`handlerHistory` is local to one call of `trackIgnoredSignals`, so the next call reads the masks after the signal, and takes it as ignored. The watcher, and a repeated wait after a
+restart of an engine with live-restore, use the same code. A marker written at the signal could keep the earlier masks. It was not tried, because a wrong marker repeats a completed job, as the first fix did.
+`TestJobThatRemovesItsHandlerBeforeAnAgentRestartHasNotCompleted` is expected to fail.

@@ -9,6 +9,9 @@ Found by an independent tester of workers (a model), in 3 of 3 runs.
 **Cause.** `docker-init` uses `execvp`, which passes such a file to `/bin/sh`. The gate called only `execve`.
 
 **Fix.** For a spec with `init`, the agent responds to `ENOEXEC` with a second kind of message, at which the gate executes `/bin/sh` with the script's path and arguments.
-Without `init` the start fails, as it does in Docker. An engine's default of `init` does not count.
+Without `init` the start fails, as it does in Docker.
 
 **Test.** `TestShellFallbackRunsAScriptWithoutAnInterpreterLine` fails without the fix. The tester's script passes. The gate for arm64 was run under QEMU.
+
+**Second fix.** An independent tester of the agent (a model) found that the script still failed, in 2 of 2 runs, with `"init": true` in the engine's configuration, because the driver read only the spec.
+The fallback now also applies if the gate's parent process is `docker-init`, which costs two reads in `/proc` for each start. `TestDockerDefaultInitRunsAScriptWithoutAnInterpreterLine` fails without it.

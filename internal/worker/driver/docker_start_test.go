@@ -1,7 +1,9 @@
 package driver_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"net"
 	"net/http"
@@ -15,10 +17,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/moby/moby/api/types/container"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/docker"
 )
@@ -171,4 +175,29 @@ func TestDockerContainerOfAnEarlierAgentsPendingRequestIsReplaced(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestDockerDefaultInitRunsAScriptWithoutAnInterpreterLine(t *testing.T) {
+	prerequisite.RequireProgram(t, "busybox")
+	f, scriptPath := newParallelDockerFixture(t), filepath.Join(t.TempDir(), "job")
+	require.NoError(t, os.WriteFile(scriptPath, []byte("exit 7\n"), 0o755))
+	// The proxy has the effect of "init": true in the engine's configuration.
+	f.interceptEngine(func(engine http.Handler, response http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/containers/create") {
+			var creation container.CreateRequest
+			lo.Must0(json.NewDecoder(request.Body).Decode(&creation))
+			creation.HostConfig.Init = new(true)
+			body := lo.Must(json.Marshal(creation))
+			request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		}
+		engine.ServeHTTP(response, request)
+	})
+	spec := f.createSpec()
+	spec.Command, spec.EntrypointLength = []string{"/job"}, new(uint32(1))
+	spec.Container = &api.ContainerSpec{HostNetwork: true, Mounts: []*api.Mount{
+		{Type: api.MountType_MOUNT_TYPE_BIND, Source: lo.Must(exec.LookPath("busybox")), Target: "/bin/sh", ReadOnly: true},
+		{Type: api.MountType_MOUNT_TYPE_BIND, Source: scriptPath, Target: "/job", ReadOnly: true},
+	}}
+	f.launchTask(1, spec)
+	f.expectExit(1, 7, "")
 }

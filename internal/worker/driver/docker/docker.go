@@ -92,6 +92,8 @@ type Driver struct {
 	ungatedStartCount atomic.Int32
 	// runtimeFailedAt is when a start first failed for lack of containerd since the last successful one, or nil.
 	runtimeFailedAt atomic.Pointer[time.Time]
+	// hasSeenContainerd is set once the engine has listed containerd among its components.
+	hasSeenContainerd atomic.Bool
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex

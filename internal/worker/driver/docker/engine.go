@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/moby/moby/api/types/system"
 	"github.com/moby/moby/client"
 	"golang.org/x/sync/semaphore"
 
@@ -80,12 +82,19 @@ func (d *Driver) reportEngineState(lacksEngine bool, cause error) {
 	}
 }
 
-// checkRuntime fails if containerd hangs. The engine then still responds to pings, but waits for containerd's version.
+// checkRuntime fails if containerd hangs or has stopped. The engine then still responds to pings, but waits for containerd's
+// version or omits it. An engine that has never listed that version may have another runtime.
 func (d *Driver) checkRuntime(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(d.config.runtimeCheckTimeout, runtimeCheckTimeout))
 	defer cancel()
-	if _, err := d.getEngine().ServerVersion(ctx, client.ServerVersionOptions{}); errors.Is(err, context.DeadlineExceeded) {
+	version, err := d.getEngine().ServerVersion(ctx, client.ServerVersionOptions{})
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("read the version of the engine's runtime: %w", err)
+	case slices.ContainsFunc(version.Components, func(component system.ComponentVersion) bool { return component.Name == "containerd" }):
+		d.hasSeenContainerd.Store(true)
+	case err == nil && d.hasSeenContainerd.Load():
+		return errors.New("the engine has lost its connection to containerd")
 	}
 	return nil
 }

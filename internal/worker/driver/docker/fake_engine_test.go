@@ -187,6 +187,7 @@ func (e *fakeEngine) addRoutes() {
 	}
 	e.routes = map[string]func(*http.Request) (int, any){
 		"GET /info":           func(*http.Request) (int, any) { return http.StatusOK, e.info },
+		"GET /version":        func(*http.Request) (int, any) { return http.StatusNotFound, "page not found" },
 		"POST /images/create": func(*http.Request) (int, any) { return http.StatusInternalServerError, "connection refused" },
 		"GET /distribution/":  func(*http.Request) (int, any) { return http.StatusUnauthorized, "unauthorized" },
 		"DELETE /images/":     func(*http.Request) (int, any) { return http.StatusOK, []any{} },

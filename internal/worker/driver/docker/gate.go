@@ -108,7 +108,6 @@ func startBehindGate(
 	if err != nil {
 		return startResult{err: err}
 	}
-	listener.HasShellFallback = command.hasInit
 	releaseCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	stopCancellation := context.AfterFunc(ctx, cancel)
@@ -116,6 +115,7 @@ func startBehindGate(
 	started, released := make(chan struct{}), make(chan error, 1)
 	go func() {
 		released <- listener.Release(releaseCtx, command.name, command.searchPath, func(pid int) error {
+			listener.HasShellFallback = command.hasInit || isChildOfInit(pid)
 			if err := connect(releaseCtx, pid); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -53,4 +54,36 @@ func TestUnstartedContainerWhoseRemovalEndsDuringAdoptionIsNoFailure(t *testing.
 	e.interceptRequests(c.id+"/json", func(*http.Request) { e.configure(func() { clear(e.containers) }) })
 	records := e.restartAgent()
 	knownissue.ExpectFailure(t, "TASK-64", lo.Validate(len(records) == 0, "the task never ran, and has the records %+v", records))
+}
+
+func TestJobThatRemovesItsHandlerBeforeAnAgentRestartHasNotCompleted(t *testing.T) {
+	e := newFakeEngine(t)
+	c := e.prepareTask(createTask(1))
+	pid := e.startProcess(c).Pid
+	hasCheckedMasks := func() bool { return e.tasks[1].ignoredSignalMask.Load() != 0 }
+	e.writeProcFile(fmt.Sprint(pid, "/status"), "Name:\tjob\nSigBlk:\t0\nSigCgt:\t4000\n")
+	e.configure(func() { c.state.Pid = pid })
+	e.Start(createTask(1))
+	e.waitUntil("the check of the signal masks", hasCheckedMasks)
+	e.tasks[1].recordStopSignal(createStopEvent(c.id))
+	e.writeProcFile(fmt.Sprint(pid, "/status"), "Name:\tjob\nSigBlk:\t0\nSigCgt:\t0\n")
+	e.restartAgent()
+	e.waitUntil("the next agent's check of the signal masks", hasCheckedMasks)
+	e.exitAfterSignal(c, "15", time.Second)
+	status := e.waitForExit(1)
+	knownissue.ExpectFailure(t, "TASK-58", lo.Validate(status.ExitCode != 0, "the interrupted job has the status %+v", status))
+}
+
+func TestRuntimeCheckFailsIfContainerdStoppedBeforeTheAgentStarted(t *testing.T) {
+	e := newFakeEngine(t)
+	e.setVersionResponse(http.StatusOK, "Engine", "runc")
+	e.restartAgent()
+	knownissue.ExpectFailure(t, "TASK-66", lo.Validate(e.checkRuntime(t.Context()) != nil, "checkRuntime succeeds without containerd"))
+}
+
+func TestExitCodeOutlastsAnOutageOfContainerd(t *testing.T) {
+	t.Parallel()
+	// The process is gone, and the engine says that it runs. The driver sees the same after any exit code.
+	status := killUnnoticed(t, 300*time.Millisecond).waitForExit(1)
+	knownissue.ExpectFailure(t, "TASK-67", lo.Validate(status.Message != unobservedExitMessage, "the job's exit code is lost: %+v", status))
 }

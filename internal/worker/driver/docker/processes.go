@@ -38,6 +38,19 @@ func (d *Driver) readProcessStat(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
+const initProgramName = "docker-init"
+
+// isChildOfInit reports whether the process with pid is known to run below docker-init, which an engine may add by default.
+func isChildOfInit(pid int) bool {
+	readStat := func(pid int) (stat procfs.ProcStat) {
+		if process, err := procfs.NewProc(pid); err == nil {
+			stat, _ = process.Stat()
+		}
+		return stat
+	}
+	return readStat(readStat(pid).PPID).Comm == initProgramName
+}
+
 // ignoreInvisibleProcess drops the errors for a process that has exited, or that the option hidepid hides.
 func ignoreInvisibleProcess(err error) error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ESRCH) || errors.Is(err, fs.ErrPermission) {

@@ -138,7 +138,7 @@ func (d *Driver) trackIgnoredSignals(ctx context.Context, t *task, pid int) {
 func (d *Driver) readSignalMasks(pid int) (caughtMask, awaitedMask uint64, _ error) {
 	directory := filepath.Join(d.config.procDirectory, strconv.Itoa(pid))
 	status, err := readSignalStatus(directory)
-	if err == nil && status.programName == "docker-init" {
+	if err == nil && status.programName == initProgramName {
 		// Not every kernel has this file.
 		children, _ := os.ReadFile(filepath.Join(directory, "task", strconv.Itoa(pid), "children"))
 		if childPID, _, hasChild := strings.Cut(string(children), " "); hasChild {
