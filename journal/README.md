@@ -326,6 +326,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-63-gate-refuses-script-below-init](task-63-gate-refuses-script-below-init.md): the gate refused a script without `#!` below `--init`.
 - [task-64-pending-creation-of-an-earlier-agent](task-64-pending-creation-of-an-earlier-agent.md): a pending request of an earlier agent fails a task (partly fixed).
 - [task-65-rollback-restores-expired-token](task-65-rollback-restores-expired-token.md): the rollback of a stack deploy restored an expired registry token.
+- [task-66-stopped-containerd-holds-tasks](task-66-stopped-containerd-holds-tasks.md): a worker whose containerd is stopped gets tasks (partly fixed).
+- [task-67-containerd-outage-repeats-job](task-67-containerd-outage-repeats-job.md): a job that completes during an outage of containerd runs again (open).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
