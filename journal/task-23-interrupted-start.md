@@ -27,3 +27,10 @@ These repetitions prolonged the outage in [TASK-66](task-66-stopped-containerd-h
 **What remains:** A worker without nftables or the capabilities for a router has no directory that is known to allow the gate's execution. If its engine
 exits during a start and then does not show the container as started, the command may have run, and the task fails.
 `TestInterruptedStartOnTheHostNetworkIsNoFailure` is expected to fail.
+
+An independent tester of the agent (a model) found two more cases, each in 2 of 2 runs. No fix was tried, because each further repetition can keep tasks on a broken worker, as the third fix did.
+
+- A restart of containerd fails a task whose image must be pulled, because `Prepare` repeats only after a restart of the engine. 0.3.0 has that too.
+  `TestPullIsRepeatedAfterARestartOfContainerd` is expected to fail.
+- Only a successful start resets `runtimeFailedAt`. Without one between two outages over 30 s apart, a start in the second fails at once.
+  `TestStartIsRepeatedInASecondOutageOfContainerd` is expected to fail.

@@ -1,9 +1,11 @@
 package docker
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/samber/lo"
@@ -86,4 +88,38 @@ func TestExitCodeOutlastsAnOutageOfContainerd(t *testing.T) {
 	// The process is gone, and the engine says that it runs. The driver sees the same after any exit code.
 	status := killUnnoticed(t, 300*time.Millisecond).waitForExit(1)
 	knownissue.ExpectFailure(t, "TASK-67", lo.Validate(status.Message != unobservedExitMessage, "the job's exit code is lost: %+v", status))
+}
+
+func TestNextAgentDetectsAnExitThatTheEngineHasMissed(t *testing.T) {
+	e := killUnnoticed(t, time.Hour)
+	e.waitUntil("the process's exit", func() bool { return !e.mayHaveProcesses(e.tasks[1]) })
+	// A task that the next agent adopts has no pid until observeContainer sets it.
+	adopted := &task{containerID: e.getContainer(1).id, isDisconnected: true}
+	lo.Must(e.observeContainer(t.Context(), adopted))
+	knownissue.ExpectFailure(t, "TASK-68", lo.Validate(e.disconnectIfExited(adopted), "a container without a process counts as running"))
+}
+
+func TestPullIsRepeatedAfterARestartOfContainerd(t *testing.T) {
+	e := newFakeEngine(t)
+	e.configure(func() {
+		pulledImage, requestCount := e.images[localImageName], 0
+		clear(e.images)
+		e.routes["POST /images/create"] = func(*http.Request) (int, any) {
+			if requestCount++; requestCount == 1 {
+				return http.StatusInternalServerError, "error creating temporary lease: transport is closing: unavailable"
+			}
+			e.images[localImageName] = pulledImage
+			return http.StatusOK, nil
+		}
+	})
+	knownissue.ExpectFailure(t, "TASK-23", e.Prepare(t.Context(), createTask(1)))
+}
+
+func TestStartIsRepeatedInASecondOutageOfContainerd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, startErr := &Driver{config: Config{EngineTimeout: time.Minute}}, errors.New("transport is closing: unavailable")
+		d.trackRuntimeOutage(startErr)
+		time.Sleep(time.Hour)
+		knownissue.ExpectFailure(t, "TASK-23", lo.Validate(d.trackRuntimeOutage(startErr), "the second outage has the start time of the first"))
+	})
 }
