@@ -56,6 +56,7 @@ var knownIssues = []knownIssue{
 	{id: "TOOL-15", test: "internal/state/foreign_names_test.go:TestRaiseToLevel3ReportsANetworkThatLeavesAPrefix"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
+	{id: "TASK-68", test: "internal/worker/driver/docker/known_issues_test.go:TestNextAgentDetectsAnExitThatTheEngineHasMissed"},
 	{id: "TASK-67", test: "internal/worker/driver/docker/known_issues_test.go:TestExitCodeOutlastsAnOutageOfContainerd"},
 	{id: "TASK-66", test: "internal/worker/driver/docker/known_issues_test.go:TestRuntimeCheckFailsIfContainerdStoppedBeforeTheAgentStarted"},
 	{id: "TASK-64", test: "internal/worker/driver/docker/known_issues_test.go:TestUnstartedContainerWhoseRemovalEndsDuringAdoptionIsNoFailure"},
