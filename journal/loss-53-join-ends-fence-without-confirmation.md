@@ -1,4 +1,4 @@
-# LOSS-53: a join under a removed worker's name started a second writer
+# LOSS-53: a join under a removed worker's name started a second writer (partly fixed)
 
 **Found by** a developer (a model), who reproduced the limit that [the fix of LOSS-47](loss-47-forced-removal-without-a-stop.md) had left.
 
@@ -15,7 +15,8 @@ has its engine, and has no process of a task that the state has deleted. `node r
 
 **Cost.** The replacement starts later by the time that the stop takes.
 
-**Limits.** The name is all that identifies the machine. Another machine that joins under it has no old process, and so confirms the stop at once.
+**Not fixed.** The name is all that identifies the machine. Another machine that joins under it has no old process, and so confirms the stop at once.
+`TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop` is expected to fail.
 
 **A later find,** by an independent tester of the volumes (a model). After a forced removal of the new worker too, its confirmation left the first fence. A manager now remembers
 which key followed which, until it restarts (`TestFenceEndsWhenTheRejoinedWorkerConfirmsTheStopAfterItsOwnRemoval`).

@@ -19,3 +19,6 @@ and the receiver starts in a slot other than its lowest, as it does if that slot
 writer started beside the receiver's higher slot. `supersedeFirstClaim` now marks the first claim too (`TestRevertedExchangeWaitsForAHigherSlotThatHasTakenOver`).
 Of 3,000 random histories with such returns, 7 had two writers of a shared volume before, and none afterwards. Three with local volumes did not complete, with or without
 the fix, and have not been analyzed.
+
+**A regression** of this fix was found by another tester (a model). The scale-up of a service that had always shared the volume counted as a takeover, so no replica of
+a paused update restarted. A task that starts beside a running writer now marks nothing (`TestScaleUpBesideAPausedUpdateTakesNoSharedVolumeOver`).

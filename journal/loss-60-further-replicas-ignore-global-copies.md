@@ -1,4 +1,4 @@
-# LOSS-60: after a change from global to replicated, the replicas after the first started empty
+# LOSS-60: after a change from global to replicated, the replicas after the first started empty (partly fixed)
 
 Found by an independent tester of the clients' records (a model), in 2 of 2 runs.
 
@@ -15,7 +15,9 @@ The last copy does not attract such a replica, because the first may be waiting 
 
 **Cost.** One move for each replica, until no copy remains.
 
-**Limits.** A replica that already runs, and gets the mount in an update, does not wait. Nor does one that a scale-up adds after all slots have been moved.
+**Not fixed.** A replica that already runs, and gets the mount in an update, does not wait. Nor does one that a scale-up adds after all slots have been moved,
+because those moves gave up the other copies. `TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy` is expected to fail.
 
 **A later find,** by an independent tester of the volumes (a model). The first fix took every contested copy for a remaining one, so the scale-up of an unrelated running service waited.
 A claim now names the service whose move has reserved it (`TestFurtherReplicasIgnoreTheGlobalCopiesThatAnotherServiceHasContested`).
+Another tester (a model) found that each further replica waited for the copy of a removed worker (`TestFurtherReplicasDoNotWaitForTheGlobalCopyOfARemovedWorker`).

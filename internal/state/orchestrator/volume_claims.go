@@ -102,6 +102,9 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 			// The operator may have copied the data by hand, and directed its service to the copy.
 			maySucceed := mount.IsWritable && (claim.HasProgramOf(template) || !c.store.AdmitsClaim(r, claim))
 			next.IsContested = claim.IsContested || maySucceed
+		case !r.Spec.GetJob() && c.isStillWriting(claim):
+			// A task that starts beside the writer shares the volume with it.
+			hasData = true
 		case staysCurrent || c.store.HasService(claim.ServiceId):
 			next.TakeoverSequence, hasData = max(claim.TakeoverSequence, sequence), true
 			if !r.Spec.GetJob() {
@@ -122,6 +125,22 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 		c.store.DeleteClaim(obsolete[index])
 	}
 	return hasData
+}
+
+// isStillWriting reports whether the slot of claim has a started task that writes its volume, and has not been told to stop.
+func (c *taskController) isStillWriting(claim *store.Claim) bool {
+	if !c.store.HasService(claim.ServiceId) {
+		return false
+	}
+	sl := c.store.FindService(claim.ServiceId).GetSlot(claim.Slot)
+	return sl != nil && slices.ContainsFunc([]uint64{sl.TaskID, sl.PredecessorID}, func(taskID uint64) bool {
+		t := c.store.FindTask(taskID)
+		if t == nil || !t.Started || t.IsStopping() {
+			return false
+		}
+		mount := t.Template.Data.FindMount(claim.Volume, claim.Slot)
+		return mount != nil && mount.IsWritable
+	})
 }
 
 // supersedeFirstClaim extends the takeover of claim, whose service has dropped the volume in an update, to the first claim of that service.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // newModeChangeSimulation replaces a global db that excludes worker-2 by one with replicaCount replicas.
@@ -87,4 +88,20 @@ func TestFurtherReplicasIgnoreTheGlobalCopiesThatAnotherServiceHasContested(t *t
 		s.scaleService("db", 3)
 		s.require(len(s.listAssignedTasks("db")) == 3, "db has the tasks %v, expected three assigned ones", s.listTasks("db"))
 	}
+}
+
+func TestFurtherReplicasDoNotWaitForTheGlobalCopyOfARemovedWorker(t *testing.T) {
+	s := newModeChangeSimulation(t, localMount, 2)
+	s.removeWorker("worker-0")
+	s.moveDatabaseSlot(1, "worker-1")
+	s.requireSlotWorkers("db", "worker-1", "worker-2")
+}
+
+func TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy(t *testing.T) {
+	s := newModeChangeSimulation(t, localMount, 1)
+	s.moveDatabaseSlot(1, "worker-1")
+	s.setAvailability("worker-0", drain)
+	s.scaleService("db", 2)
+	s.runUntilSettled()
+	knownissue.ExpectFailure(t, "LOSS-60", s.checkTasks(len(s.listAssignedTasks("db")) == 1, "no second task of db"))
 }

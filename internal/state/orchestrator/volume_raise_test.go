@@ -165,3 +165,18 @@ func TestRaiseTakesNoSharingByOtherProgramsForATakeover(t *testing.T) {
 		s.requireWorker("db", "worker-0")
 	}
 }
+
+func TestRaiseKeepsATakeoverWithinOneDeploy(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, sharedMount} {
+		s, green := newContainerSimulation(level3Reporter{t}, 1), makeRenamedSpec("green", mount)
+		green.Replicas = new(uint32(0))
+		s.deployServices(makeRenamedSpec("blue", mount), green)
+		s.runUntilSettled()
+		s.scaleService("blue", 0)
+		s.runUntilSettled()
+		s.scaleService("green", 1)
+		s.runUntilSettled()
+		s.raiseToNewestLevel()
+		s.requireWaitForGreen(1)
+	}
+}

@@ -227,3 +227,18 @@ func TestSharingOfAHostPathYieldsToTheNamedVolume(t *testing.T) {
 		s.requireWorker("job2", "worker-1")
 	})
 }
+
+func TestScaleUpBesideAPausedUpdateTakesNoSharedVolumeOver(t *testing.T) {
+	s, batch := newContainerSimulation(t, 3), makeNamedSpec("batch", sharedMount)
+	batch.Replicas = new(uint32(2))
+	s.deployServices(makeDatabaseSpec("v1", 3, sharedMount), batch)
+	s.runUntilSettled()
+	writers := s.listAssignedTasks("db")
+	s.deployService(makeDatabaseSpec("v2", 3))
+	s.scaleService("batch", 3)
+	s.require(len(s.listAssignedTasks("batch")) == 3 && !s.fleet.store.FindTask(writers[2].GetId()).IsStopping(), "the tasks are %v, expected 6 writers", s.listTasks(""))
+	s.runBlock(func(o *Orchestrator) {
+		_, err := o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
+		s.requireNoError(err)
+	})
+}

@@ -96,6 +96,8 @@ func (u *volumeUse) explainAmbiguousNumber() string {
 		moveHint = "; besides, " + reason
 	} else if !u.mount.IsShared {
 		moveHint = fmt.Sprintf(", or accept the former with 'service move %s.%d --without-data --to WORKER'", u.service.GetName(), first)
+	} else {
+		moveHint = "; if both had the same command, create the other service first"
 	}
 	return fmt.Sprintf("the data of one earlier service with this image begins at volume %s, and that of another at %s; remove this service "+
 		"and create it with its previous name and command or a constraint to its worker%s", u.mount.GetName(first), u.mount.GetName(alternative), moveHint)

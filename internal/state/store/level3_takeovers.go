@@ -91,5 +91,9 @@ func (st *Store) migrateLevel3Creations() {
 				s.PredecessorServiceID = max(s.PredecessorServiceID, id)
 			}
 		}
+		if s.PredecessorServiceID != 0 && s.Replicas == 0 && !s.IsGlobal() && len(s.Stopped.List()) > 0 {
+			// A service of its own deploy may have taken over, which no claim shows.
+			s.CreationCommandID = nil
+		}
 	}
 }
