@@ -218,7 +218,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-50-rename-to-earlier-name](loss-50-rename-to-earlier-name.md): four renames to an earlier name got outdated or empty data.
 - [loss-51-takeover-in-a-higher-slot](loss-51-takeover-in-a-higher-slot.md): a scale-up started a second writer beside a receiver without slot 1.
 - [loss-52-removed-service-lowers-slot-number](loss-52-removed-service-lowers-slot-number.md): a removed service of the same image lowered a slot number.
-- [loss-53-join-ends-fence-without-confirmation](loss-53-join-ends-fence-without-confirmation.md): a join under the name of a removed worker ended its fence, although the new agent had stopped nothing.
+- [loss-53-join-ends-fence-without-confirmation](loss-53-join-ends-fence-without-confirmation.md): a join under the name of a removed worker ended its fence, although the new agent had stopped nothing (partly fixed).
 - [loss-54-host-path-removed-before-raise](loss-54-host-path-removed-before-raise.md): a rename after the raise missed the host path of a service that was removed before it.
 - [loss-55-takeover-before-raise](loss-55-takeover-before-raise.md): the raise forgot a takeover between existing services.
 - [loss-56-outdated-claim-hides-newer-slot](loss-56-outdated-claim-hides-newer-slot.md): an outdated claim hid the data of a later service with its name.
@@ -227,7 +227,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-58-restart-after-takeover-in-higher-slot](loss-58-restart-after-takeover-in-higher-slot.md): a restart returned to a volume that a higher slot had taken over.
 - [loss-61-global-writer-on-excluded-worker](loss-61-global-writer-on-excluded-worker.md): a global task wrote a shared volume beside a task on an excluded worker.
 - [loss-62-update-receives-idle-host-path](loss-62-update-receives-idle-host-path.md): an update that receives an idle host path starts on an empty one (partly fixed).
-- [loss-60-further-replicas-ignore-global-copies](loss-60-further-replicas-ignore-global-copies.md): after a change from global to replicated, the replicas after the first started empty.
+- [loss-60-further-replicas-ignore-global-copies](loss-60-further-replicas-ignore-global-copies.md): after a change from global to replicated, the replicas after the first started empty (partly fixed).
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.
 - [halt-3-gossip-reconnections](halt-3-gossip-reconnections.md): reconnections multiplied a peer's gossip queue.

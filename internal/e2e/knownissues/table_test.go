@@ -36,6 +36,8 @@ const (
 
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
+	{id: "LOSS-60", test: "internal/state/orchestrator/volume_global_copies_test.go:TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy"},
+	{id: "LOSS-53", test: "internal/manager/witness/removed_worker_test.go:TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop"},
 	{id: "LOSS-62", test: "internal/state/orchestrator/volume_added_host_path_test.go:TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown"},
 	{id: "LOSS-59", test: "internal/state/orchestrator/volume_raise_test.go:TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas"},
 	{id: "LOSS-57", test: "internal/state/orchestrator/volume_per_worker_test.go:TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker"},
