@@ -18,3 +18,4 @@ its scale-up waits, and says why.
 **Two mistakes** in the first fix were found by an independent tester of the volumes (a model). It took any other writer of a directory of logs for a takeover
 (`TestRaiseTakesNoSharingByOtherProgramsForATakeover`), and it missed a shared volume that had returned to the older service (`TestRaiseKeepsATakeoverByTheOlderService`).
 A third tester (a model) found that it also missed a shared volume that had passed between two services of one deploy (`TestRaiseKeepsATakeoverWithinOneDeploy`).
+So did two stopped services beside a newer one with another environment (`TestRaiseRelatesStoppedServicesBesideOneWithAnotherEnvironment`).

@@ -12,3 +12,5 @@ if the other service had been scaled to 0 or had lost the mount earlier. It also
 **Not fixed.** An earlier release looks like that of a removed tool with the same directory of logs, for which an update must not wait
 (`TestNewestCopyOfAnAddedHostPathDelaysNoUpdate`). A wider rule would also widen [TASK-62](task-62-update-adopts-host-path-of-canary.md), so none was tried.
 `TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown` is expected to fail.
+
+**Cost.** After ten revisions, a replica that has not started with the path yet can wait for one that was released before its service got the mount.

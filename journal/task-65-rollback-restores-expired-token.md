@@ -14,3 +14,5 @@ if the registry refuses that. Without a response it writes them first, as releas
 **Tests.** `TestStackDeployTriesNewCredentialsOnTheCurrentImage` and `TestCredentialsThatPullTheCurrentImageAreWrittenBeforeTheDeploy`.
 
 **Cost.** One request, for at most 3 s, when the repository changes, also with `--no-resolve-image`. TASK-55 remains for a client that cannot reach the registry, with credentials for only the new repository.
+An independent tester (a model) showed two more cases of TASK-55 that this change reopens, and that 0.3.0 has too: a registry that needs over 3 s, and a deploy after a paused update,
+for which the client tries the image of the failed spec. Neither was attempted.

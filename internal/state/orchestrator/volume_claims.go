@@ -8,7 +8,7 @@ import (
 )
 
 // From feature level 4, a task claims each of its volumes at the moment at which its worker may start it. The functions of
-// this file are the only writers of claims, apart from their release and the raise.
+// this file and of volume_takeovers.go are the only writers of claims, apart from their release and the raise.
 
 // chargeVolumeCheck adds the work of checking the volumes of a slot to the block's cost. The scheduler cannot, because queries
 // run the same checks.
@@ -88,11 +88,9 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 		// Nor do two services succeed each other that were both current before a job.
 		precedesJob := own != nil && own.TakeoverSequence == store.TakeoverByJob && claim.TakeoverSequence == store.TakeoverByJob
 		staysCurrent := (r.Spec.GetJob() || precedesJob) && !claim.IsJob && claim.IsCurrent()
-		sequence := uint64(store.TakeoverOfExistingService)
+		sequence := c.getTakeoverSequence(claim, template)
 		if r.Spec.GetJob() || precedesJob || own.IsTakenOverByJob(template.ServiceID) {
 			sequence = store.TakeoverByJob
-		} else if previous := c.store.FindService(claim.ServiceId); previous != nil && !previous.IsCreatedWith(c.store.FindService(template.ServiceID)) {
-			sequence = store.TakeoverByOtherDeploy
 		}
 		if isSameCopy && !staysCurrent && claim.HasProgramOf(template) && !c.store.HasService(claim.ServiceId) {
 			next.ProgramHash = nil
@@ -120,42 +118,14 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 		}
 		c.store.WriteClaim(next)
 	}
+	if mount.IsWritable && !r.Spec.GetJob() {
+		c.supersedeDroppedVolume(template, number, mount, w)
+	}
 	// One claim of a removed service is enough for the others of this deploy to find the copy.
 	for index := 0; hasTakeover && index < len(obsolete); index++ {
 		c.store.DeleteClaim(obsolete[index])
 	}
 	return hasData
-}
-
-// isStillWriting reports whether the slot of claim has a started task that writes its volume, and has not been told to stop.
-func (c *taskController) isStillWriting(claim *store.Claim) bool {
-	if !c.store.HasService(claim.ServiceId) {
-		return false
-	}
-	sl := c.store.FindService(claim.ServiceId).GetSlot(claim.Slot)
-	return sl != nil && slices.ContainsFunc([]uint64{sl.TaskID, sl.PredecessorID}, func(taskID uint64) bool {
-		t := c.store.FindTask(taskID)
-		if t == nil || !t.Started || t.IsStopping() {
-			return false
-		}
-		mount := t.Template.Data.FindMount(claim.Volume, claim.Slot)
-		return mount != nil && mount.IsWritable
-	})
-}
-
-// supersedeFirstClaim extends the takeover of claim, whose service has dropped the volume in an update, to the first claim of that service.
-// That one counts for all slots, and a receiver need not begin with its lowest slot.
-func (c *taskController) supersedeFirstClaim(claim *store.Claim, mount *store.VolumeMount, w *store.Worker, sequence uint64) {
-	if claim.IsJob || !c.store.HasService(claim.ServiceId) || c.store.FindService(claim.ServiceId).GetSlot(claim.Slot) == nil {
-		return
-	}
-	first := c.store.FindFirstClaim(claim.Volume, claim.Owner)
-	if first.Slot != claim.Slot && first.ServiceId == claim.ServiceId && first.IsWriter == claim.IsWriter && (mount.IsShared || first.IsOn(w)) &&
-		c.store.HasLeftVolume(claim.ServiceId, claim.Slot, claim.Volume, claim.IsWriter) && c.store.IsIdle(first) {
-		next := first.Clone()
-		next.TakeoverSequence = max(first.TakeoverSequence, sequence)
-		c.store.WriteClaim(next)
-	}
 }
 
 // listTaskClaims returns the claims that describe the volumes of t.

@@ -251,3 +251,26 @@ func (s *simulation) requireExchangeParallelism() {
 		s.require(s.getService(name).GetRunningTasks() >= 2, "%s has the tasks %v, expected two running ones", name, s.listTasks(name))
 	}
 }
+
+func TestRevertedExchangeWaitsForASlotThatHasNoCounterpart(t *testing.T) {
+	s, otherMount := newContainerSimulation(t, 3), sharedMount.CloneVT()
+	otherMount.Source = "other"
+	deployBoth := func(smallMount, largeMount *api.Mount) {
+		s.deployServices(makeNamedSpec("small", smallMount), makeDatabaseSpec("v1", 3, largeMount))
+	}
+	deployBoth(sharedMount, otherMount)
+	s.runFor(20)
+	s.failTask(s.fleet.store.LookUpService("db").GetSlot(3).TaskID)
+	deployBoth(otherMount, sharedMount)
+	hasMoved := func() bool {
+		task := s.fleet.store.FindTask(s.fleet.store.LookUpService("db").GetSlot(3).TaskID)
+		return task != nil && task.Started && task.Template.Data.Mounts[0].GetName(3) == sharedMount.Source
+	}
+	for second := 0; !hasMoved(); second++ {
+		s.require(second < 30, "db has the tasks %v, expected an updated slot 3", s.listTasks("db"))
+		s.runWithExclusiveVolumes(1)
+	}
+	deployBoth(sharedMount, otherMount)
+	s.runWithExclusiveVolumes(60)
+	s.require(s.getService("small").GetRunningTasks() == 1 && s.getService("db").GetRunningTasks() == 3, "the tasks are %v, expected 4 running", s.listTasks(""))
+}

@@ -180,3 +180,17 @@ func TestRaiseKeepsATakeoverWithinOneDeploy(t *testing.T) {
 		s.requireWaitForGreen(1)
 	}
 }
+
+func TestRaiseRelatesStoppedServicesBesideOneWithAnotherEnvironment(t *testing.T) {
+	s, mailer := newContainerSimulation(level3Reporter{t}, 1), makeRenamedSpec("mailer", sharedMount)
+	mailer.Task.Env = []string{"ROLE=mailer"}
+	for _, service := range []*api.ServiceSpec{makeRenamedSpec("blue", sharedMount), makeRenamedSpec("green", sharedMount), mailer} {
+		s.deployAndSettle(service)
+		s.scaleService(service.Name, 0)
+		s.runUntilSettled()
+	}
+	s.raiseToNewestLevel()
+	s.scaleService("green", 1)
+	s.runUntilSettled()
+	s.requireWaitForGreen(1)
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"strings"
 )
 
 // volumeCopy identifies one copy of a volume, and optionally a program that writes it. workerKey is empty for a shared volume.
@@ -58,21 +59,23 @@ func (c *Claim) getCopy(programHash []byte) volumeCopy {
 // command. FindPredecessorService cannot be used, because a service without replicas has no claim on a shared volume.
 func (st *Store) migrateLevel3Creations() {
 	var services []*Service
+	environments := map[uint64]string{}
 	for _, s := range st.Services.Ascend(0) {
 		if !s.Removed && s.HasVolumes() {
 			services = append(services, s)
+			environments[s.ID] = strings.Join(s.Config.Template.listSortedVariables(), "\x00")
 		}
 	}
 	type sharedUse struct {
-		patternID   VolumeID
-		programHash string
-		hasReplicas bool
+		patternID                VolumeID
+		programHash, environment string
+		hasReplicas              bool
 	}
 	newestServiceIDs := map[sharedUse]uint64{}
 	for _, s := range services {
 		data := &s.Config.Template.Data
 		for _, mount := range data.Mounts {
-			if key := (sharedUse{mount.patternID, data.programHash, s.Replicas > 0}); mount.IsShared && !s.IsGlobal() {
+			if key := (sharedUse{mount.patternID, data.programHash, environments[s.ID], s.Replicas > 0}); mount.IsShared && !s.IsGlobal() {
 				newestServiceIDs[key] = max(newestServiceIDs[key], s.ID)
 			}
 		}
@@ -83,9 +86,9 @@ func (st *Store) migrateLevel3Creations() {
 		data := &s.Config.Template.Data
 		// The relation holds in both directions, and joins two services of which at least one has no replicas.
 		for _, mount := range data.Mounts {
-			id := newestServiceIDs[sharedUse{mount.patternID, data.programHash, false}]
+			id := newestServiceIDs[sharedUse{mount.patternID, data.programHash, environments[s.ID], false}]
 			if s.Replicas == 0 && !s.IsGlobal() {
-				id = cmp.Or(newestServiceIDs[sharedUse{mount.patternID, data.programHash, true}], id)
+				id = cmp.Or(newestServiceIDs[sharedUse{mount.patternID, data.programHash, environments[s.ID], true}], id)
 			}
 			if mount.IsShared && id != s.ID {
 				s.PredecessorServiceID = max(s.PredecessorServiceID, id)

@@ -223,6 +223,11 @@ func listFirstClaims(claims *claimMap, volume VolumeID) iter.Seq[*Claim] {
 	}
 }
 
+// ListFirstClaims returns the claim with the lowest slot number of each owner of volume.
+func (st *Store) ListFirstClaims(volume VolumeID) []*Claim {
+	return slices.Collect(listFirstClaims(&st.Volumes.claims.byVolume, volume))
+}
+
 // FindClaim returns the claim of a slot on volume, or nil.
 func (st *Store) FindClaim(volume VolumeID, owner Owner, number uint32) *Claim {
 	c, _ := st.Volumes.claims.byVolume.Get(string(volume) + owner.makeSlotKey(number))

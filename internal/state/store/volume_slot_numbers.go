@@ -130,5 +130,9 @@ func (st *Store) FindAlternativeFirstSlot(r *ParsedRevision, mount *VolumeMount,
 
 // HasEnvironmentOf reports whether t and other have the same variables, in any order.
 func (t *Template) HasEnvironmentOf(other *Template) bool {
-	return slices.Equal(slices.Sorted(slices.Values(t.Spec.GetEnv())), slices.Sorted(slices.Values(other.Spec.GetEnv())))
+	return slices.Equal(t.listSortedVariables(), other.listSortedVariables())
+}
+
+func (t *Template) listSortedVariables() []string {
+	return slices.Sorted(slices.Values(t.Spec.GetEnv()))
 }
