@@ -26,3 +26,14 @@ The same measurement after the later fixes:
 | Resident memory of a manager (MiB) | 276 to 281 | 287 to 304 |
 
 In the slowest run of 0.3.0, three managers complained about a late block.
+
+And after all but three small fixes of the volume rules:
+
+| figure | 0.3.0 (5f91c20) | 2e5cc573 |
+| --- | --- | --- |
+| Effect latency, p50 (ms) | 50.2 to 54.1 | 50.1 to 50.4 |
+| Effect latency, p99 (ms) | 66.8 to 75.9 | 67.0 to 68.8 |
+| Read latency, p99 (ms) | 87.4 | 87.3 to 88.0 |
+| Longest commit gap (ms) | 36 to 51 | 36 to 48 |
+| Cores of the busiest manager | 1.07 to 1.10 | 1.07 to 1.11 |
+| Resident memory of a manager (MiB) | 276 to 292 | 289 to 301 |

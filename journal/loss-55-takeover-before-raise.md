@@ -19,3 +19,4 @@ its scale-up waits, and says why.
 (`TestRaiseTakesNoSharingByOtherProgramsForATakeover`), and it missed a shared volume that had returned to the older service (`TestRaiseKeepsATakeoverByTheOlderService`).
 A third tester (a model) found that it also missed a shared volume that had passed between two services of one deploy (`TestRaiseKeepsATakeoverWithinOneDeploy`).
 So did two stopped services beside a newer one with another environment (`TestRaiseRelatesStoppedServicesBesideOneWithAnotherEnvironment`).
+Comparing the environments then missed a pair that differed only at the raise, as a fourth tester (a model) found (`TestRaiseKeepsATakeoverWhileTheEnvironmentsDiffer`).

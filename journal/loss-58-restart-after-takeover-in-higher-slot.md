@@ -23,3 +23,4 @@ the fix, and have not been analyzed.
 **A regression** of this fix was found by another tester (a model). The scale-up of a service that had always shared the volume counted as a takeover, so no replica of
 a paused update restarted. A task that starts beside a running writer now marks nothing (`TestScaleUpBesideAPausedUpdateTakesNoSharedVolumeOver`).
 That tester also showed the reverted exchange with a slot that the other service lacks. `supersedeDroppedVolume` covers it (`TestRevertedExchangeWaitsForASlotThatHasNoCounterpart`).
+The exception for sharing also hid the takeover by a move, so a rollback gave two writers. A third tester (a model) found that (`TestMoveBeforeThePreviousWriterStopsIsATakeover`).

@@ -49,7 +49,7 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 		previous := c.store.FindClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot)
 		next := c.store.DraftClaim(t.Template, t.Slot, mount, w)
 		if previous == nil || previous.IsSuperseded() || (mount.IsWritable && !previous.IsWriter) {
-			if hasData := c.supersedeClaims(s.Config.ResolveRevision(t.Revision), t.Slot, mount, w); previous == nil && !hasData {
+			if hasData := c.supersedeClaims(s.Config.ResolveRevision(t.Revision), t.Slot, mount, w, false); previous == nil && !hasData {
 				next.ProvisionalTaskId = t.ID
 			}
 		}
@@ -74,7 +74,7 @@ func (c *taskController) claimVolumes(s *store.Service, t *store.Task) {
 
 // supersedeClaims marks the idle claims of other services on the volume that a slot begins to use on w, and reports whether
 // one of them has left data there.
-func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32, mount *store.VolumeMount, w *store.Worker) (hasData bool) {
+func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32, mount *store.VolumeMount, w *store.Worker, isMove bool) (hasData bool) {
 	template := r.Template
 	var obsolete []*store.Claim
 	hasTakeover, own := false, c.store.FindClaim(mount.GetID(number), template.GetOwner(), number)
@@ -100,8 +100,8 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 			// The operator may have copied the data by hand, and directed its service to the copy.
 			maySucceed := mount.IsWritable && (claim.HasProgramOf(template) || !c.store.AdmitsClaim(r, claim))
 			next.IsContested = claim.IsContested || maySucceed
-		case !r.Spec.GetJob() && c.isStillWriting(claim):
-			// A task that starts beside the writer shares the volume with it.
+		case !isMove && !r.Spec.GetJob() && c.isStillWriting(claim):
+			// A task that starts beside the writer shares the volume with it. A moved slot waits for its stop instead.
 			hasData = true
 		case staysCurrent || c.store.HasService(claim.ServiceId):
 			next.TakeoverSequence, hasData = max(claim.TakeoverSequence, sequence), true
@@ -220,7 +220,7 @@ func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, m
 			// An earlier name of the service must not lead back to the outdated copy.
 			next.SetWorker(target)
 		case claim.Owner.IsGlobal && keepsGlobalCopies && !wasShared && o.store.IsUnassignedCopy(r, mount, claim):
-			if next.IsContested = true; o.store.LacksCopy(r.Template, number, mount) {
+			if next.IsContested = true; o.store.LacksCopy(r.Template, number, mount) && o.store.FindClaimedWorker(claim) != nil {
 				next.ReservingServiceId = r.Template.ServiceID
 			}
 		case !wasShared && !o.store.HasService(claim.ServiceId) && (mount.IsBind || claim.Owner.IsGlobal):
@@ -230,7 +230,7 @@ func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, m
 		}
 		o.store.WriteClaim(next)
 	}
-	o.tasks.supersedeClaims(r, number, mount, target)
+	o.tasks.supersedeClaims(r, number, mount, target, true)
 	if !r.Spec.GetJob() {
 		o.assignGlobalCopies(r, mount, target, keepsGlobalCopies)
 	}

@@ -105,3 +105,11 @@ func TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy(t *testing.T) {
 	s.runUntilSettled()
 	knownissue.ExpectFailure(t, "LOSS-60", s.checkTasks(len(s.listAssignedTasks("db")) == 1, "no second task of db"))
 }
+
+func TestRemovalOfAWorkerDoesNotEndTheWaitForItsGlobalCopy(t *testing.T) {
+	s := newModeChangeSimulation(t, localMount, 2)
+	s.moveDatabaseSlot(1, "worker-1")
+	s.removeWorker("worker-0")
+	s.runUntilSettled()
+	s.requireSlotWorkers("db", "worker-1", "")
+}

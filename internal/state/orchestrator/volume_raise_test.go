@@ -194,3 +194,27 @@ func TestRaiseRelatesStoppedServicesBesideOneWithAnotherEnvironment(t *testing.T
 	s.runUntilSettled()
 	s.requireWaitForGreen(1)
 }
+
+func TestRaiseKeepsATakeoverWhileTheEnvironmentsDiffer(t *testing.T) {
+	s, green := newContainerSimulation(level3Reporter{t}, 1), makeRenamedSpec("green", sharedMount)
+	s.deployAndSettle(makeRenamedSpec("blue", sharedMount))
+	s.scaleService("blue", 0)
+	s.runUntilSettled()
+	green.Task.Env = []string{"DEBUG=1"}
+	s.deployAndSettle(green)
+	s.raiseToNewestLevel()
+	s.deployAndSettle(makeRenamedSpec("green", sharedMount))
+	s.requireWaitForGreen(1)
+}
+
+func TestServiceThatSharedAVolumeScalesUpAfterTheRaise(t *testing.T) {
+	s := newContainerSimulation(level3Reporter{t}, 2)
+	s.deployServices(makeRenamedSpec("east", sharedMount), makeRenamedSpec("west", sharedMount))
+	s.runUntilSettled()
+	s.scaleService("west", 0)
+	s.runUntilSettled()
+	s.raiseToNewestLevel()
+	s.scaleService("west", 1)
+	s.runUntilSettled()
+	knownissue.ExpectFailure(t, "TASK-69", s.checkTasks(s.getService("west").GetRunningTasks() == 1, "a running task of west"))
+}

@@ -242,3 +242,17 @@ func TestScaleUpBesideAPausedUpdateTakesNoSharedVolumeOver(t *testing.T) {
 		s.requireNoError(err)
 	})
 }
+
+func TestMoveBeforeThePreviousWriterStopsIsATakeover(t *testing.T) {
+	s := newDatabaseSimulation(t, localMount)
+	s.deployServices(makeDatabaseSpec("v2", 1), makeNamedSpec("receiver", localMount))
+	s.runBlock(func(o *Orchestrator) {
+		s.requireNoError(o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "receiver", Slot: 1, Worker: "worker-0"}))
+	})
+	s.runFor(30)
+	s.requireWorker("receiver", "worker-0")
+	s.runBlock(func(o *Orchestrator) {
+		_, err := o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, "is being transferred")
+	})
+}

@@ -20,10 +20,6 @@ func (u *volumeUse) explainUnassignedCopy() string {
 		if !u.scheduler.isReadOnly {
 			u.store.Block.VolumeReadCost++
 		}
-		if !isFirstPending && u.store.FindClaimedWorker(claim) == nil {
-			// No move could select this copy, and the operator has moved the first replica.
-			continue
-		}
 		copyCount += store.CountIf((isFirstPending || u.store.IsReservedCopy(r.Template, claim)) && u.store.IsUnassignedCopy(r, u.mount, claim))
 		if copyCount > store.CountIf(isFirstPending) {
 			return fmt.Sprintf("a global service has left a copy of volume %s on worker %s, which no replica has taken over; "+

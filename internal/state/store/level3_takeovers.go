@@ -55,48 +55,62 @@ func (c *Claim) getCopy(programHash []byte) volumeCopy {
 	return volumeCopy{c.Volume, string(c.WorkerKey), string(programHash)}
 }
 
+// sharedUse describes how a service uses a shared volume.
+type sharedUse struct {
+	patternID                VolumeID
+	programHash, environment string
+	hasReplicas              bool
+}
+
+// anyEnvironment is the sharedUse.environment that matches all services. No list of variables has this text.
+const anyEnvironment = "="
+
+func (t *Template) formatEnvironment() string { return strings.Join(t.listSortedVariables(), "\x00") }
+
 // migrateLevel3Creations sets what level 4 records at the creation of a service. The services of one block count as those of one
 // command. FindPredecessorService cannot be used, because a service without replicas has no claim on a shared volume.
 func (st *Store) migrateLevel3Creations() {
 	var services []*Service
-	environments := map[uint64]string{}
-	for _, s := range st.Services.Ascend(0) {
-		if !s.Removed && s.HasVolumes() {
-			services = append(services, s)
-			environments[s.ID] = strings.Join(s.Config.Template.listSortedVariables(), "\x00")
-		}
-	}
-	type sharedUse struct {
-		patternID                VolumeID
-		programHash, environment string
-		hasReplicas              bool
-	}
 	newestServiceIDs := map[sharedUse]uint64{}
-	for _, s := range services {
-		data := &s.Config.Template.Data
-		for _, mount := range data.Mounts {
-			if key := (sharedUse{mount.patternID, data.programHash, environments[s.ID], s.Replicas > 0}); mount.IsShared && !s.IsGlobal() {
-				newestServiceIDs[key] = max(newestServiceIDs[key], s.ID)
+	for _, s := range st.Services.Ascend(0) {
+		if s.Removed || !s.HasVolumes() {
+			continue
+		}
+		services = append(services, s)
+		template := s.Config.Template
+		for _, environment := range []string{template.formatEnvironment(), anyEnvironment} {
+			for _, mount := range template.Data.Mounts {
+				if key := (sharedUse{mount.patternID, template.Data.programHash, environment, s.Replicas > 0}); mount.IsShared && !s.IsGlobal() {
+					newestServiceIDs[key] = max(newestServiceIDs[key], s.ID)
+				}
 			}
 		}
 	}
 	for _, s := range services {
 		s = st.EditService(s.GetIndex())
 		s.CreationCommandID = binary.BigEndian.AppendUint64(nil, uint64(s.CreatedAtMs))
-		data := &s.Config.Template.Data
-		// The relation holds in both directions, and joins two services of which at least one has no replicas.
-		for _, mount := range data.Mounts {
-			id := newestServiceIDs[sharedUse{mount.patternID, data.programHash, environments[s.ID], false}]
-			if s.Replicas == 0 && !s.IsGlobal() {
-				id = cmp.Or(newestServiceIDs[sharedUse{mount.patternID, data.programHash, environments[s.ID], true}], id)
-			}
-			if mount.IsShared && id != s.ID {
-				s.PredecessorServiceID = max(s.PredecessorServiceID, id)
-			}
-		}
-		if s.PredecessorServiceID != 0 && s.Replicas == 0 && !s.IsGlobal() && len(s.Stopped.List()) > 0 {
+		if s.PredecessorServiceID = s.findLevel3Predecessor(newestServiceIDs, s.Config.Template.formatEnvironment()); s.PredecessorServiceID == 0 {
+			// An update may yet make the environments equal.
+			s.PredecessorServiceID = s.findLevel3Predecessor(newestServiceIDs, anyEnvironment)
+		} else if s.Replicas == 0 && !s.IsGlobal() && len(s.Stopped.List()) > 0 {
 			// A service of its own deploy may have taken over, which no claim shows.
 			s.CreationCommandID = nil
 		}
 	}
+}
+
+// findLevel3Predecessor returns another service with the program and a shared volume of s, or 0. At least one of the two has no
+// replicas. The relation holds in both directions.
+func (s *Service) findLevel3Predecessor(newestServiceIDs map[sharedUse]uint64, environment string) (serviceID uint64) {
+	data := &s.Config.Template.Data
+	for _, mount := range data.Mounts {
+		id := newestServiceIDs[sharedUse{mount.patternID, data.programHash, environment, false}]
+		if s.Replicas == 0 && !s.IsGlobal() {
+			id = cmp.Or(newestServiceIDs[sharedUse{mount.patternID, data.programHash, environment, true}], id)
+		}
+		if mount.IsShared && id != s.ID {
+			serviceID = max(serviceID, id)
+		}
+	}
+	return serviceID
 }
