@@ -36,16 +36,16 @@ const (
 
 // knownIssues has the order of the README: worst first.
 var knownIssues = []knownIssue{
+	{id: "LOSS-25", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval"},
+	{id: "LOSS-27", test: "client/images/volumes_test.go:TestVolumesOfAnUnresolvedImageAreProtected"},
+	{id: "LOSS-13", test: "internal/worker/driver/docker_volume_test.go:TestDockerPruneKeepsAVolumeOfAnEarlierRelease"},
+	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
+	{id: "LOSS-62", test: "internal/state/orchestrator/volume_added_host_path_test.go:TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown"},
 	{id: "LOSS-60", test: "internal/state/orchestrator/volume_global_copies_test.go:TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy"},
 	{id: "LOSS-53", test: "internal/manager/witness/removed_worker_test.go:TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop"},
-	{id: "LOSS-62", test: "internal/state/orchestrator/volume_added_host_path_test.go:TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown"},
-	{id: "LOSS-59", test: "internal/state/orchestrator/volume_raise_test.go:TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas"},
-	{id: "LOSS-57", test: "internal/state/orchestrator/volume_per_worker_test.go:TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker"},
-	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
-	{id: "LOSS-25", test: "internal/state/orchestrator/volume_known_issues_test.go:TestRenameWithAnotherProgramKeepsItsHostPathWithoutRemoval"},
-	{id: "LOSS-13", test: "internal/worker/driver/docker_volume_test.go:TestDockerPruneKeepsAVolumeOfAnEarlierRelease"},
-	{id: "LOSS-27", test: "client/images/volumes_test.go:TestVolumesOfAnUnresolvedImageAreProtected"},
 	{id: "LOSS-21", test: "internal/worker/copy_test.go:TestAgentThatACopyHasDisplacedLeavesNoTaskRunning"},
+	{id: "LOSS-57", test: "internal/state/orchestrator/volume_per_worker_test.go:TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker"},
+	{id: "LOSS-59", test: "internal/state/orchestrator/volume_raise_test.go:TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas"},
 	{id: "HALT-9", test: "internal/verify/simulation/rejoin_tie_test.go:TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal"},
 	{id: "HALT-7", test: "internal/state/level3_snapshot_issue_test.go:TestSnapshotOpensAfterTheRaiseHasSkippedSomeOfManyWorkers"},
 	{id: "HALT-10", test: "internal/verify/simulation/rolled_back_image_test.go:TestRolledBackManagerSignsNothingWhileItsOnlyWitnessIsUnreachable"},
