@@ -20,3 +20,4 @@ its scale-up waits, and says why.
 A third tester (a model) found that it also missed a shared volume that had passed between two services of one deploy (`TestRaiseKeepsATakeoverWithinOneDeploy`).
 So did two stopped services beside a newer one with another environment (`TestRaiseRelatesStoppedServicesBesideOneWithAnotherEnvironment`).
 Comparing the environments then missed a pair that differed only at the raise, as a fourth tester (a model) found (`TestRaiseKeepsATakeoverWhileTheEnvironmentsDiffer`).
+A fifth found the same within one deploy (`TestRaiseKeepsATakeoverWithinOneDeployWhileTheEnvironmentsDiffer`).

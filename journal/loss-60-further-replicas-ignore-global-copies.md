@@ -22,6 +22,8 @@ because those moves gave up the other copies. `TestScaleUpAfterAChangeOfModeWait
 A claim now names the service whose move has reserved it (`TestFurtherReplicasIgnoreTheGlobalCopiesThatAnotherServiceHasContested`).
 Another tester (a model) found that each further replica waited for the copy of a removed worker (`TestFurtherReplicasDoNotWaitForTheGlobalCopyOfARemovedWorker`).
 The first remedy also ended a wait at a later `node rm`, which a further tester (a model) found (`TestRemovalOfAWorkerDoesNotEndTheWaitForItsGlobalCopy`).
+The second gave up the copy of a worker that had joined again (`TestGlobalCopyOfARejoinedWorkerRemainsForAFurtherReplica`). A copy whose worker is removed at the time
+of the first move is still given up.
 
 **Also open,** from that tester, without an attempt: if a second global service with that volume changes its mode too, replica 2 of either can start empty. A reader does not wait, and
 its claim then places the writer. The moves of one writer give up the other's copies. A global service that was removed before the raise has left no record at all.

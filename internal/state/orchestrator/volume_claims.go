@@ -220,7 +220,8 @@ func (o *Orchestrator) moveOtherClaims(r *store.ParsedRevision, number uint32, m
 			// An earlier name of the service must not lead back to the outdated copy.
 			next.SetWorker(target)
 		case claim.Owner.IsGlobal && keepsGlobalCopies && !wasShared && o.store.IsUnassignedCopy(r, mount, claim):
-			if next.IsContested = true; o.store.LacksCopy(r.Template, number, mount) && o.store.FindClaimedWorker(claim) != nil {
+			// A machine that has joined again may still have its copy.
+			if next.IsContested = true; o.store.LacksCopy(r.Template, number, mount) && o.store.WorkersByName.Has(claim.WorkerName) {
 				next.ReservingServiceId = r.Template.ServiceID
 			}
 		case !wasShared && !o.store.HasService(claim.ServiceId) && (mount.IsBind || claim.Owner.IsGlobal):

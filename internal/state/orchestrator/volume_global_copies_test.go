@@ -113,3 +113,13 @@ func TestRemovalOfAWorkerDoesNotEndTheWaitForItsGlobalCopy(t *testing.T) {
 	s.runUntilSettled()
 	s.requireSlotWorkers("db", "worker-1", "")
 }
+
+func TestGlobalCopyOfARejoinedWorkerRemainsForAFurtherReplica(t *testing.T) {
+	s := newModeChangeSimulation(t, localMount, 2)
+	s.removeWorker("worker-0")
+	s.addWorkers(3, 1, func(_ int, worker *api.WorkerSpec) {
+		worker.Name, worker.Runtime = "worker-0", api.Runtime_RUNTIME_CONTAINER
+	})
+	s.moveDatabaseSlot(1, "worker-1")
+	s.requireSlotWorkers("db", "worker-1", "")
+}

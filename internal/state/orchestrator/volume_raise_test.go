@@ -218,3 +218,17 @@ func TestServiceThatSharedAVolumeScalesUpAfterTheRaise(t *testing.T) {
 	s.runUntilSettled()
 	knownissue.ExpectFailure(t, "TASK-69", s.checkTasks(s.getService("west").GetRunningTasks() == 1, "a running task of west"))
 }
+
+func TestRaiseKeepsATakeoverWithinOneDeployWhileTheEnvironmentsDiffer(t *testing.T) {
+	s, green := newContainerSimulation(level3Reporter{t}, 1), makeRenamedSpec("green", sharedMount)
+	green.Replicas, green.Task.Env = new(uint32(0)), []string{"DEBUG=1"}
+	s.deployServices(makeRenamedSpec("blue", sharedMount), green)
+	s.runUntilSettled()
+	s.scaleService("blue", 0)
+	s.runUntilSettled()
+	s.scaleService("green", 1)
+	s.runUntilSettled()
+	s.raiseToNewestLevel()
+	s.deployAndSettle(makeRenamedSpec("green", sharedMount))
+	s.requireWaitForGreen(1)
+}

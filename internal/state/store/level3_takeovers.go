@@ -92,7 +92,8 @@ func (st *Store) migrateLevel3Creations() {
 		if s.PredecessorServiceID = s.findLevel3Predecessor(newestServiceIDs, s.Config.Template.formatEnvironment()); s.PredecessorServiceID == 0 {
 			// An update may yet make the environments equal.
 			s.PredecessorServiceID = s.findLevel3Predecessor(newestServiceIDs, anyEnvironment)
-		} else if s.Replicas == 0 && !s.IsGlobal() && len(s.Stopped.List()) > 0 {
+		}
+		if s.PredecessorServiceID != 0 && s.Replicas == 0 && !s.IsGlobal() && len(s.Stopped.List()) > 0 {
 			// A service of its own deploy may have taken over, which no claim shows.
 			s.CreationCommandID = nil
 		}
