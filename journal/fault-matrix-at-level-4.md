@@ -165,3 +165,8 @@ cores. The lossy network ran at dff2c1bf, in four shards on eight cores. Every c
 | crash-tasks:region:east | 8000/8000 | 80 | 400/400 | 137 |
 | crash-tasks:region:south | 8000/8000 | 109 | 400/400 | 132 |
 | crash-tasks:region:west | 8000/8000 | 79 | 400/400 | 110 |
+
+## The second run at peak load
+
+At ac591aa1, all 160 cases ran once more and passed, in four shards of five cores each, beside other tests. No task moved without cause. The commit gap of a replacement was
+0.8 to 1.8 s. Eight other cases had gaps above 0.6 s, up to 1,108 ms for `rollback:manager:2`. The first run had none; the cause was not investigated.
