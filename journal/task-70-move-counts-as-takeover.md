@@ -1,12 +1,16 @@
-# TASK-70: a move beside a paused update counts as a takeover (open)
+# TASK-70: a move beside a paused update counted as a takeover
 
 **Found by** an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **How it showed.** Two services shared a host path. An update that dropped it from the first had paused, and a replica of the second was moved to that worker.
 None of the first one's three replicas restarted after an exit, and its rollback was refused. 0.3.0 restarts all three.
 
-**Cause.** Since the last fix of LOSS-58, a move always marks a takeover, although this slot starts beside the writer.
+**Cause.** Since the last fix of LOSS-58, a move always marked a takeover, although this slot starts beside the writer.
 
-**Not fixed.** Without that mark a rollback gave two writers, which is worse. Marking only if the moved slot has to wait was not attempted.
+**Fix,** from feature level 4. A move marks no takeover if both services have an assigned writer of the target's copy. The moved slot then starts at once, as after a scale-up.
+The check reads the writers of the whole service, because the counterpart of the moved slot may be the one replica that the update has replaced.
 
-**Test.** `TestMoveBesideAPausedUpdateTakesNoVolumeOver` is expected to fail.
+**Cost.** None was seen. A slot whose service has no writer on the target still waits for the other's stop. That remains a transfer, which refuses the rollback
+and the restarts (`TestMoveBeforeThePreviousWriterStopsIsATakeover`).
+
+**Test.** `TestMoveBesideAPausedUpdateTakesNoVolumeOver` fails without the fix.

@@ -103,6 +103,9 @@ func (c *taskController) supersedeClaims(r *store.ParsedRevision, number uint32,
 		case !isMove && !r.Spec.GetJob() && c.isStillWriting(claim):
 			// A task that starts beside the writer shares the volume with it. A moved slot waits for its stop instead.
 			hasData = true
+		case isMove && !r.Spec.GetJob() && c.isCopyWrittenByBoth(claim, template, w):
+			// This moved slot waits for no writer, because its service already shares that copy.
+			hasData = true
 		case staysCurrent || c.store.HasService(claim.ServiceId):
 			next.TakeoverSequence, hasData = max(claim.TakeoverSequence, sequence), true
 			if !r.Spec.GetJob() {

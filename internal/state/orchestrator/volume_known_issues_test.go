@@ -48,21 +48,6 @@ func TestRenameStartsBesideTheHostPathOfARemovedSibling(t *testing.T) {
 	knownissue.ExpectFailure(t, "TASK-56", s.checkTasks(len(s.listAssignedTasks("database")) == 1, "a task of database"))
 }
 
-func TestMoveBesideAPausedUpdateTakesNoVolumeOver(t *testing.T) {
-	s, batch := newContainerSimulation(t, 2), makeNamedSpec("batch", bindMount)
-	batch.Replicas = new(uint32(2))
-	s.deployServices(batch, constrainSpec(makeDatabaseSpec("v1", 3, bindMount), "worker-0"))
-	s.runUntilSettled()
-	s.requireSlotWorkers("batch", "worker-0", "worker-1")
-	s.deployService(constrainSpec(makeDatabaseSpec("v2", 3), "worker-0"))
-	var violation error
-	s.runBlock(func(o *Orchestrator) {
-		s.requireNoError(o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "batch", Slot: 2, Worker: "worker-0"}))
-		_, violation = o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
-	})
-	knownissue.ExpectFailure(t, "TASK-70", violation)
-}
-
 func TestSecondReplicaOfABackupFindsItsDatabase(t *testing.T) {
 	s, backup := newDatabaseSimulation(t, localMount), makeNamedSpec("backup", readOnlyMount)
 	backup.Replicas = new(uint32(2))

@@ -256,3 +256,26 @@ func TestMoveBeforeThePreviousWriterStopsIsATakeover(t *testing.T) {
 		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, "is being transferred")
 	})
 }
+
+func TestMoveBesideAPausedUpdateTakesNoVolumeOver(t *testing.T) {
+	for index, worker := range []string{"worker-1", "worker-0"} {
+		s, batch := newContainerSimulation(t, 2), makeNamedSpec("batch", bindMount)
+		batch.Replicas = new(uint32(2))
+		s.deployAndSettle(batch)
+		s.deployAndSettle(constrainSpec(makeDatabaseSpec("v1", 3, bindMount), worker))
+		s.requireSlotWorkers("batch", "worker-0", "worker-1")
+		s.deployService(constrainSpec(makeDatabaseSpec("crash", 3), worker))
+		s.runFor(30)
+		s.runBlock(func(o *Orchestrator) {
+			s.requireNoError(o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "batch", Slot: uint32(index + 1), Worker: worker}))
+		})
+		s.runFor(30)
+		s.requireSlotWorkers("batch", worker, worker)
+		s.runBlock(func(o *Orchestrator) {
+			_, err := o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
+			s.requireNoError(err)
+		})
+		s.runUntilSettled()
+		s.requireSlotWorkers("db", worker, worker, worker)
+	}
+}

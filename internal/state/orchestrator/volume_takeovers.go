@@ -24,6 +24,12 @@ func (c *taskController) isStillWriting(claim *store.Claim) bool {
 	})
 }
 
+// isCopyWrittenByBoth reports whether the services of claim and of template each have an assigned writer of its volume on w.
+func (c *taskController) isCopyWrittenByBoth(claim *store.Claim, template *store.Template, w *store.Worker) bool {
+	return claim.ServiceId != template.ServiceID && c.store.HasService(claim.ServiceId) &&
+		c.store.HasAssignedWriter(claim.Volume, claim.ServiceId, w) && c.store.HasAssignedWriter(claim.Volume, template.ServiceID, w)
+}
+
 // supersedeFirstClaim extends the takeover of claim, whose service has dropped the volume in an update, to the first claim of that service.
 // That one counts for all slots, and a receiver need not begin with its lowest slot.
 func (c *taskController) supersedeFirstClaim(claim *store.Claim, mount *store.VolumeMount, w *store.Worker, sequence uint64) {
