@@ -9,9 +9,15 @@
 **Fix,** from feature level 4. A deploy that adds such a writable mount to a replicated service is rejected unless it states a scope. `local` pins the replica.
 The mount is ambiguous: a directory of logs for each worker has the same spec.
 
-**Not fixed.** A service from before the raise keeps its scope. Pinning by default was considered: a template's scope also decides the placements of level 3,
-so that would change released hashes.
+**Second fix,** for a service from before the raise. Its scope cannot change, because a template's scope also decides the placements of level 3, and so the released hashes.
+The slot's claim pins it instead, since claims exist only from level 4. `FindPerWorkerClaim` selects the worker by its name, as the plugin does. The message of a slot that
+stays or waits names the remedy, the scope `shared`.
 
-**Cost.** A new service with such a mount needs a scope, unlike in 0.3.0.
+**Not fixed.** Level 3 has no location for the shared volume of a replica that is scaled down, so the raise gives it no claim. A slot with a local volume follows only that one,
+so an update that adds the first can move it.
 
-**Tests.** `TestSharedVolumeThatIsNamedAfterItsWorkerNeedsAScope` fails without the fix. `TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker` is expected to fail.
+**Cost.** A new service with such a mount needs a scope, unlike in 0.3.0. An existing one stays on a draining worker, and waits for a removed or full one, until it has the scope `shared`.
+That includes a directory of logs. It has no reservation between two tasks.
+
+**Tests.** `TestSharedVolumeThatIsNamedAfterItsWorkerNeedsAScope`, `TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker` and `TestScopeReleasesAVolumeOfLevel3ThatIsNamedAfterItsWorker`
+fail without the fixes. `TestStoppedReplicaOfLevel3ReturnsToTheVolumeOfItsWorker` is expected to fail.

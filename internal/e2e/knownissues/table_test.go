@@ -44,7 +44,7 @@ var knownIssues = []knownIssue{
 	{id: "LOSS-60", test: "internal/state/orchestrator/volume_global_copies_test.go:TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy"},
 	{id: "LOSS-53", test: "internal/manager/witness/removed_worker_test.go:TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop"},
 	{id: "LOSS-21", test: "internal/worker/copy_test.go:TestAgentThatACopyHasDisplacedLeavesNoTaskRunning"},
-	{id: "LOSS-57", test: "internal/state/orchestrator/volume_per_worker_test.go:TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker"},
+	{id: "LOSS-57", test: "internal/state/orchestrator/volume_per_worker_test.go:TestStoppedReplicaOfLevel3ReturnsToTheVolumeOfItsWorker"},
 	{id: "LOSS-59", test: "internal/state/orchestrator/volume_raise_test.go:TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas"},
 	{id: "HALT-9", test: "internal/verify/simulation/rejoin_tie_test.go:TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal"},
 	{id: "HALT-7", test: "internal/state/level3_snapshot_issue_test.go:TestSnapshotOpensAfterTheRaiseHasSkippedSomeOfManyWorkers"},

@@ -1,7 +1,6 @@
 package orchestrator
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -24,17 +23,62 @@ func TestSharedVolumeThatIsNamedAfterItsWorkerNeedsAScope(t *testing.T) {
 	s.requireWorker("db", "worker-0")
 }
 
-func TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker(t *testing.T) {
-	mount := makePerWorkerMount(api.MountScope_MOUNT_SCOPE_AUTO)
-	s := newDatabaseSimulation(level3Reporter{t}, mount)
+// newPerWorkerSimulation has db on worker-0, with a mount without a scope from before the raise.
+func newPerWorkerSimulation(t *testing.T) *simulation {
+	s := newDatabaseSimulation(level3Reporter{t}, makePerWorkerMount(api.MountScope_MOUNT_SCOPE_AUTO))
 	s.raiseToNewestLevel()
-	s.deployAndSettle(makeDatabaseSpec("v2", 1, mount))
-	worker := s.listAssignedTasks("db")[0].GetWorker()
-	s.setAvailability(worker, drain)
+	return s
+}
+
+func TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker(t *testing.T) {
+	s := newPerWorkerSimulation(t)
+	s.deployAndSettle(makeDatabaseSpec("v2", 1, makePerWorkerMount(api.MountScope_MOUNT_SCOPE_AUTO)))
+	s.requireAssigned(0, "v2")
+	s.setAvailability("worker-0", drain)
 	s.runFor(30)
-	var violation error
-	if s.listAssignedTasks("db")[0].GetWorker() != worker {
-		violation = errors.New("the drain has given db the volume of another worker")
+	task := s.requireWorker("db", "worker-0")
+	s.requireContains(s.listAssignedTasks("db")[0].GetMessage(), "the scope shared")
+	s.exitTask(task, 1)
+	s.runFor(30)
+	s.requirePending("db", "the scope shared")
+	s.setAvailability("worker-0", api.Availability_AVAILABILITY_ACTIVE)
+	s.runFor(30)
+	s.requireWorker("db", "worker-0")
+}
+
+func TestScopeReleasesAVolumeOfLevel3ThatIsNamedAfterItsWorker(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		s := newPerWorkerSimulation(t)
+		if s.setAvailability("worker-0", drain); isRemoved {
+			s.removeWorker("worker-0")
+			s.runFor(60)
+			s.requirePending("db", "the scope shared")
+		}
+		s.deployService(makeDatabaseSpec("v1", 1, makePerWorkerMount(api.MountScope_MOUNT_SCOPE_SHARED)))
+		s.runFor(60)
+		s.requireWorker("db", "worker-1")
 	}
-	knownissue.ExpectFailure(t, "LOSS-57", violation)
+}
+
+func TestVolumeThatIsNamedAfterItsWorkerRestrictsNoNewSlotOrJob(t *testing.T) {
+	s, mount := newPerWorkerSimulation(t), makePerWorkerMount(api.MountScope_MOUNT_SCOPE_AUTO)
+	s.scaleService("db", 3)
+	s.requireSlotWorkers("db", "worker-0", "worker-1", "worker-2")
+	for _, worker := range []string{"worker-0", "worker-1"} {
+		job := constrainSpec(makeJobSpec(mount), worker)
+		job.Task.Env = []string{"WORKER=" + worker}
+		s.deployService(job)
+		s.requireSlotWorkers("job", worker)
+		s.runFor(30)
+	}
+}
+
+func TestStoppedReplicaOfLevel3ReturnsToTheVolumeOfItsWorker(t *testing.T) {
+	s := newDatabaseSimulation(level3Reporter{t}, makePerWorkerMount(api.MountScope_MOUNT_SCOPE_AUTO))
+	s.scaleService("db", 0)
+	s.runUntilSettled()
+	s.raiseToNewestLevel()
+	s.setAvailability("worker-0", drain)
+	s.scaleService("db", 1)
+	knownissue.ExpectFailure(t, "LOSS-57", s.checkTasks(len(s.listAssignedTasks("db")) == 0, "no task of db"))
 }

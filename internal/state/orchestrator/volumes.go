@@ -28,7 +28,7 @@ func isExclusive(st *store.Store, template *store.Template) bool {
 
 // isPinned reports whether t cannot leave its worker without losing data.
 func isPinned(st *store.Store, t *store.Task) bool {
-	return st.UsesData(t) && t.Template.Data.IsPinned()
+	return st.UsesData(t) && st.IsSlotPinned(t.Template, t.Slot)
 }
 
 // hasPinnedSlots reports whether the slots of s are told apart by their volumes: local ones, or a shared one for each slot.

@@ -58,7 +58,17 @@ func (a *Affinity) addVolume(volume, workerName string, w *store.Worker) {
 // mounts.
 func (sc *Scheduler) FindVolumeAffinity(r *store.ParsedRevision, number uint32) (affinity Affinity) {
 	template := r.Template
-	if !template.Data.IsPinned() || template.Global || sc.store.IsBelowLevel3() {
+	if template.Global || sc.store.IsBelowLevel3() {
+		return affinity
+	}
+	if !template.Data.IsPinned() {
+		if claim, volumeName := sc.store.FindPerWorkerClaim(template, number); claim != nil {
+			affinity.addVolume(volumeName, claim.WorkerName, nil)
+			// The name selects the volume, so a worker that has joined again has it too.
+			if index, found := sc.store.WorkersByName.Get(claim.WorkerName); found {
+				affinity.Worker = sc.store.Workers.Get(index)
+			}
+		}
 		return affinity
 	}
 	if !sc.store.IsBelowLevel4() {
@@ -230,6 +240,9 @@ func (sc *Scheduler) explainAffinity(s *store.Service, number uint32) string {
 }
 
 func formatMoveHint(template *store.Template, number uint32) string {
+	if !template.Data.IsPinned() {
+		return "give the mount the scope shared to start it with the volume of another worker"
+	}
 	hint := fmt.Sprintf("'service move %s.%d --without-data' starts it on another worker", template.ServiceName, number)
 	if slices.ContainsFunc(template.Data.LocalVolumes,
 		func(volume store.Volume) bool { return volume.MayBeShared }) {
@@ -281,12 +294,16 @@ func (sc *Scheduler) ExplainPinnedTask(t *store.Task) string {
 	case w.Down && data.WritesShared:
 		return sc.explainBlocker(t)
 	}
+	_, volumeName := sc.store.FindPerWorkerClaim(t.Template, t.Slot)
+	if data.IsPinned() {
+		volumeName = data.LocalVolumes[0].Name
+	}
 	return fmt.Sprintf("stays on worker %s, which has its volume %s; %s",
-		w.Spec.GetName(), data.LocalVolumes[0].Name, formatMoveHint(t.Template, t.Slot))
+		w.Spec.GetName(), volumeName, formatMoveHint(t.Template, t.Slot))
 }
 
 // IsPinnedTask reports whether t is assigned to a worker that is draining or down, and stays there because of its data.
 func (sc *Scheduler) IsPinnedTask(t *store.Task) bool {
 	w := sc.store.GetWorkerOf(t.ID)
-	return !t.IsStopping() && sc.store.UsesData(t) && (w.Down || (w.IsDraining() && t.Template.Data.IsPinned()))
+	return !t.IsStopping() && sc.store.UsesData(t) && (w.Down || (w.IsDraining() && sc.store.IsSlotPinned(t.Template, t.Slot)))
 }

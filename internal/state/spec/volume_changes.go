@@ -21,7 +21,7 @@ func CheckVolumeChanges(previous, next *api.ServiceSpec, isEdit bool) error {
 			return fmt.Errorf("volume name %s has 1 character, and the engine needs at least 2", Quote(mount.Source))
 		}
 		// An existing service stays editable.
-		if !next.Global && !next.Job && isSharedPerWorker(mount) && !slices.ContainsFunc(previous.GetTask().GetContainer().GetMounts(), mount.EqualVT) {
+		if !next.Global && !next.Job && IsSharedPerWorker(mount) && !slices.ContainsFunc(previous.GetTask().GetContainer().GetMounts(), mount.EqualVT) {
 			return fmt.Errorf("the network volume %s is another one on each worker; state the scope local to keep each replica "+
 				"with its data, or shared to let it move without", Quote(mount.Source))
 		}
@@ -49,8 +49,8 @@ func CheckVolumeChanges(previous, next *api.ServiceSpec, isEdit bool) error {
 	return nil
 }
 
-// isSharedPerWorker reports whether mount is shared by default, although the worker's name selects its data.
-func isSharedPerWorker(mount *api.Mount) bool {
+// IsSharedPerWorker reports whether mount is shared by default, although the worker's name selects its data.
+func IsSharedPerWorker(mount *api.Mount) bool {
 	hasDevice := slices.ContainsFunc(mount.VolumeOptions, func(option *api.Label) bool { return option.GetKey() == "device" })
 	return mount.Type == api.MountType_MOUNT_TYPE_VOLUME && mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO && !mount.ReadOnly && !hasDevice &&
 		mount.ResolveScope() == api.MountScope_MOUNT_SCOPE_SHARED && (strings.Contains(mount.Source, ".Node.Hostname") || strings.Contains(mount.Source, ".Node.ID"))

@@ -106,3 +106,24 @@ func (st *Store) expandLevel3Claim(c *Claim, template *Template, mountIndex int)
 		}
 	}
 }
+
+// FindPerWorkerClaim returns the claim of the slot with number on a network volume that is named after its worker and has no scope,
+// and the name of that volume. It returns nil if there is none. Feature level 4 accepts no new mount of that kind in a replicated service.
+func (st *Store) FindPerWorkerClaim(template *Template, number uint32) (claim *Claim, volumeName string) {
+	for index := range template.Data.Mounts {
+		mount := &template.Data.Mounts[index]
+		if !mount.isPerWorker || template.Global || !mount.OutlastsTask() {
+			continue
+		}
+		if c := st.FindClaim(mount.GetID(number), template.GetOwner(), number); c != nil && c.ServiceId == template.ServiceID && !c.IsJob {
+			return c, mount.GetName(number)
+		}
+	}
+	return nil, ""
+}
+
+// IsSlotPinned reports whether a task of template in the slot with number would miss its data on another worker.
+func (st *Store) IsSlotPinned(template *Template, number uint32) bool {
+	claim, _ := st.FindPerWorkerClaim(template, number)
+	return template.Data.IsPinned() || claim != nil
+}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // The placeholders that remain in the name of a VolumeMount. The slot is known at each placement. A volume whose name has
@@ -30,6 +31,8 @@ type VolumeMount struct {
 	IsPerSlot bool
 	// IsPerService is set if the volume's name is derived from the service's, so that a rename changes it.
 	IsPerService bool
+	// isPerWorker is set if the mount is shared by default, although the worker's name selects its data.
+	isPerWorker bool
 	// pattern is the expanded name, except for the placeholders above.
 	pattern   string
 	patternID VolumeID
@@ -99,7 +102,7 @@ func listVolumeMounts(serviceName string, isGlobal bool, taskSpec *api.TaskSpec)
 		tracked.IsPerSlot = !tracked.IsBind && strings.Contains(tracked.pattern, slotPlaceholder)
 		tracked.IsPerService = tracked.pattern != formatVolumePattern(mount, "", slot) ||
 			mount.GetSource() == api.FormatImageVolumeName(serviceName, mount.GetTarget())
-		tracked.patternID = hashVolumeName(tracked.pattern)
+		tracked.patternID, tracked.isPerWorker = hashVolumeName(tracked.pattern), spec.IsSharedPerWorker(mount)
 		if !tracked.IsBind && strings.Contains(mount.GetSource(), "/") {
 			// Level 3 took such a name for a path, and so possibly for the volume of another tenant.
 			tracked.level3ID = tracked.patternID
