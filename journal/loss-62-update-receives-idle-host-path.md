@@ -9,8 +9,12 @@ if the other service had been scaled to 0 or had lost the mount earlier. It also
 
 **Fix.** If that revision may be gone, the time of the last one without the mount counts: `TestWaitForAReceivedHostPathOutlastsTheRevisionHistory`.
 
-**Not fixed.** An earlier release looks like that of a removed tool with the same directory of logs, for which an update must not wait
-(`TestNewestCopyOfAnAddedHostPathDelaysNoUpdate`). A wider rule would also widen [TASK-62](task-62-update-adopts-host-path-of-canary.md), so none was tried.
-`TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown` is expected to fail.
+**Second fix.** The removal of a service that was scaled down, and still has the mount, counts as a release. Its first claim records that time in `service_removed_at_ms`, a new field
+of level 4. `TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown` fails without it.
+
+**Not fixed.** The other service may stay at 0 replicas, or may have lost the mount or been removed earlier. That looks like an idle or removed tool with the same directory of logs.
+An attempt counted every earlier release, and made the update in `TestNewestCopyOfAnAddedHostPathDelaysNoUpdate` wait, so it was dropped.
+`TestUpdateWaitsForTheHostPathOfAServiceWithoutReplicas` is expected to fail.
 
 **Cost.** After ten revisions, a replica that has not started with the path yet can wait for one that was released before its service got the mount.
+[TASK-62](task-62-update-adopts-host-path-of-canary.md) now also applies to a canary that had 0 replicas at its removal. The old task keeps running, and a move to either worker ends the wait.

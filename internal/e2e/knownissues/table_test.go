@@ -40,7 +40,7 @@ var knownIssues = []knownIssue{
 	{id: "LOSS-27", test: "client/images/volumes_test.go:TestVolumesOfAnUnresolvedImageAreProtected"},
 	{id: "LOSS-13", test: "internal/worker/driver/docker_volume_test.go:TestDockerPruneKeepsAVolumeOfAnEarlierRelease"},
 	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
-	{id: "LOSS-62", test: "internal/state/orchestrator/volume_added_host_path_test.go:TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown"},
+	{id: "LOSS-62", test: "internal/state/orchestrator/volume_added_host_path_test.go:TestUpdateWaitsForTheHostPathOfAServiceWithoutReplicas"},
 	{id: "LOSS-60", test: "internal/state/orchestrator/volume_global_copies_test.go:TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy"},
 	{id: "LOSS-53", test: "internal/manager/witness/removed_worker_test.go:TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop"},
 	{id: "LOSS-21", test: "internal/worker/copy_test.go:TestAgentThatACopyHasDisplacedLeavesNoTaskRunning"},

@@ -210,6 +210,7 @@ func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.
 	}
 	o.store.IndexName(s, true)
 	o.store.UpdateFootprint(s, false)
+	o.store.RecordServiceRemoval(s)
 	// The volume locations of s are orphaned from now on.
 	o.store.Block.HasAffinityChange = true
 	o.work.scheduleService(s, cause)

@@ -38,10 +38,25 @@ func TestWaitForAReceivedHostPathOutlastsTheRevisionHistory(t *testing.T) {
 }
 
 func TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown(t *testing.T) {
+	for _, target := range []string{"worker-0", "worker-1"} {
+		s := newHostPathSimulation(t)
+		s.scaleService("blue", 0)
+		s.runFor(30)
+		s.replaceService("blue", makeHostPathReceiverSpec())
+		s.runFor(60)
+		s.require(s.getService("green").GetUpdatedTasks() == 0, "green has the tasks %v, expected no updated one", s.listTasks("green"))
+		s.requireWorker("green", "worker-1")
+		s.moveService("green", target)
+		s.runFor(60)
+		s.require(s.getService("green").GetUpdatedTasks() == 1, "green has the tasks %v, expected an updated one", s.listTasks("green"))
+	}
+}
+
+func TestUpdateWaitsForTheHostPathOfAServiceWithoutReplicas(t *testing.T) {
 	s := newHostPathSimulation(t)
 	s.scaleService("blue", 0)
 	s.runFor(30)
-	s.replaceService("blue", makeHostPathReceiverSpec())
+	s.deployService(makeHostPathReceiverSpec())
 	s.runFor(60)
 	knownissue.ExpectFailure(t, "LOSS-62", s.checkTasks(s.getService("green").GetUpdatedTasks() == 0, "no updated task of green"))
 }

@@ -149,7 +149,7 @@ func (sc *Scheduler) selectHostPathCopies(
 }
 
 // isHostPathTransferred reports whether claim has the program of template, and was released when or after the service of
-// template got mount.
+// template got mount. The removal of a service that was scaled down earlier counts as a release.
 func (sc *Scheduler) isHostPathTransferred(template *store.Template, mount *store.VolumeMount, claim *store.Claim) bool {
 	s := sc.store.FindService(template.ServiceID)
 	if s == nil || s.Config == nil || claim.IsJob || !claim.HasProgramOf(template) || sc.store.KeepsVolume(claim) {
@@ -165,7 +165,8 @@ func (sc *Scheduler) isHostPathTransferred(template *store.Template, mount *stor
 			if revision.GetRevision() > previous.GetRevision()+1 {
 				revision = previous
 			}
-			return revision.GetCreatedAtMs() <= sc.store.GetReleaseTimeMs(claim)
+			removedAtMs := sc.store.FindFirstClaim(claim.Volume, claim.Owner).ServiceRemovedAtMs
+			return revision.GetCreatedAtMs() <= max(sc.store.GetReleaseTimeMs(claim), removedAtMs)
 		}
 		previous = revision
 	}

@@ -75,7 +75,7 @@ func (st *Store) DraftClaim(template *Template, number uint32, mount *VolumeMoun
 	if mount.IsPerSlot {
 		c.PatternHash = []byte(mount.patternID)
 	}
-	c.ReservingServiceId = 0
+	c.ReservingServiceId, c.ServiceRemovedAtMs = 0, 0
 	st.recordLowerSlots(c)
 	return c
 }

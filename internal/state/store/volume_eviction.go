@@ -51,6 +51,18 @@ func (r *releasedClaims) indexClaim(c *Claim, isPresent bool) {
 	r.groupsByCount.Set(makeCountKey(count), group)
 }
 
+// RecordServiceRemoval records the block's time for the host paths that s still mounts, but whose claims a scale-down has released.
+func (st *Store) RecordServiceRemoval(s *Service) {
+	for _, mount := range s.Config.Template.Data.Mounts {
+		c := st.FindFirstClaim(mount.patternID, s.Config.Template.GetOwner())
+		if mount.IsBind && mount.IsWritable && !mount.IsShared && c != nil && c.ServiceId == s.ID && c.IsReleased && c.IsCurrent() {
+			next := c.Clone()
+			next.ServiceRemovedAtMs = st.TimeMs
+			st.WriteClaim(next)
+		}
+	}
+}
+
 // ReleaseClaims releases the claims of the slot with number of s, except those on the volumes that kept mounts. kept may be
 // nil.
 func (st *Store) ReleaseClaims(s *Service, number uint32, kept *Template) {

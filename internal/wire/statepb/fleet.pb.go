@@ -1070,8 +1070,11 @@ type VolumeClaimRecord struct {
 	ReservingServiceId uint64 `protobuf:"varint,25,opt,name=reserving_service_id,json=reservingServiceId,proto3" json:"reserving_service_id,omitempty"`
 	// At the raise, feature level 3 would have sent a new service with this volume to this copy.
 	IsLevel3Location bool `protobuf:"varint,20,opt,name=is_level3_location,json=isLevel3Location,proto3" json:"is_level3_location,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The block time at which the service was removed, if its spec still had this host path and the claim was already released, or 0.
+	// Only the claim with the lowest slot number has it.
+	ServiceRemovedAtMs int64 `protobuf:"varint,26,opt,name=service_removed_at_ms,json=serviceRemovedAtMs,proto3" json:"service_removed_at_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VolumeClaimRecord) Reset() {
@@ -1249,6 +1252,13 @@ func (x *VolumeClaimRecord) GetIsLevel3Location() bool {
 		return x.IsLevel3Location
 	}
 	return false
+}
+
+func (x *VolumeClaimRecord) GetServiceRemovedAtMs() int64 {
+	if x != nil {
+		return x.ServiceRemovedAtMs
+	}
+	return 0
 }
 
 // VolumeLocationRecord names the worker that has one local volume of one slot, at feature level 3. A record with only a
@@ -2108,7 +2118,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\x83\x06\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xb6\x06\n" +
 	"\x11VolumeClaimRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2137,7 +2147,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"lowestSlot\x12%\n" +
 	"\x0epreceding_slot\x18\x13 \x01(\rR\rprecedingSlot\x120\n" +
 	"\x14reserving_service_id\x18\x19 \x01(\x04R\x12reservingServiceId\x12,\n" +
-	"\x12is_level3_location\x18\x14 \x01(\bR\x10isLevel3Location\"\x87\x01\n" +
+	"\x12is_level3_location\x18\x14 \x01(\bR\x10isLevel3Location\x121\n" +
+	"\x15service_removed_at_ms\x18\x1a \x01(\x03R\x12serviceRemovedAtMs\"\x87\x01\n" +
 	"\x14VolumeLocationRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +

@@ -272,6 +272,7 @@ func (m *VolumeClaimRecord) CloneVT() *VolumeClaimRecord {
 	r.PrecedingSlot = m.PrecedingSlot
 	r.ReservingServiceId = m.ReservingServiceId
 	r.IsLevel3Location = m.IsLevel3Location
+	r.ServiceRemovedAtMs = m.ServiceRemovedAtMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -996,6 +997,9 @@ func (this *VolumeClaimRecord) EqualVT(that *VolumeClaimRecord) bool {
 		return false
 	}
 	if this.ReservingServiceId != that.ReservingServiceId {
+		return false
+	}
+	if this.ServiceRemovedAtMs != that.ServiceRemovedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2305,6 +2309,13 @@ func (m *VolumeClaimRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ServiceRemovedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceRemovedAtMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ReservingServiceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservingServiceId))
 		i--
@@ -3591,6 +3602,9 @@ func (m *VolumeClaimRecord) SizeVT() (n int) {
 	}
 	if m.ReservingServiceId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservingServiceId))
+	}
+	if m.ServiceRemovedAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ServiceRemovedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6711,6 +6725,25 @@ func (m *VolumeClaimRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservingServiceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceRemovedAtMs", wireType)
+			}
+			m.ServiceRemovedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceRemovedAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
