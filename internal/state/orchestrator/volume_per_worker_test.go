@@ -68,8 +68,8 @@ func TestVolumeThatIsNamedAfterItsWorkerRestrictsNoNewSlotOrJob(t *testing.T) {
 		job := constrainSpec(makeJobSpec(mount), worker)
 		job.Task.Env = []string{"WORKER=" + worker}
 		s.deployService(job)
-		s.requireSlotWorkers("job", worker)
 		s.runFor(30)
+		s.exitTask(s.requireWorker("job", worker), 0)
 	}
 }
 
