@@ -223,7 +223,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-55-takeover-before-raise](loss-55-takeover-before-raise.md): the raise forgot a takeover between existing services.
 - [loss-56-outdated-claim-hides-newer-slot](loss-56-outdated-claim-hides-newer-slot.md): an outdated claim hid the data of a later service with its name.
 - [loss-57-shared-volume-named-after-worker](loss-57-shared-volume-named-after-worker.md): a drain gives a replica an empty network volume that is named after the worker (partly fixed).
-- [loss-59-many-stopped-replicas-at-level-2](loss-59-many-stopped-replicas-at-level-2.md): over 32 replicas that were stopped at level 2 do not all find their volumes (open).
+- [loss-59-many-stopped-replicas-at-level-2](loss-59-many-stopped-replicas-at-level-2.md): over 32 replicas that were stopped at level 2 do not all find their volumes (partly fixed).
 - [loss-58-restart-after-takeover-in-higher-slot](loss-58-restart-after-takeover-in-higher-slot.md): a restart returned to a volume that a higher slot had taken over.
 - [loss-61-global-writer-on-excluded-worker](loss-61-global-writer-on-excluded-worker.md): a global task wrote a shared volume beside a task on an excluded worker.
 - [loss-62-update-receives-idle-host-path](loss-62-update-receives-idle-host-path.md): an update that receives an idle host path starts on an empty one (partly fixed).

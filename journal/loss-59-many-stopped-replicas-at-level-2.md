@@ -1,4 +1,4 @@
-# LOSS-59: over 32 replicas that were stopped at level 2 do not all find their volumes (open)
+# LOSS-59: over 32 replicas that were stopped at level 2 do not all find their volumes (partly fixed)
 
 **Found by** an independent tester of the upgrade (a model). The raise to level 3 in 0.3.0 has it too.
 
@@ -6,7 +6,13 @@
 
 **Cause.** Level 2 records no location of a volume. The raise derives them from the service's stopped tasks, of which the state keeps 32.
 
-**Not fixed.** The state holds neither the workers of the other slots nor how many there were, and the records of level 2 cannot change. No fix was attempted.
-The changelog says to keep such a service running during the raise.
+**Fix.** The task history names the slot and the worker of each task that a scale-down has stopped, and the state holds the unsealed segment of that stream.
+A raise from level 2 to 4 takes the missing locations from there. It reads only the last scale-down of each service, because a scale-up takes the lowest located slots,
+and those of an earlier one may be outdated.
 
-**Test.** `TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas` is expected to fail.
+**Not fixed.** The raise to level 3 is released, and cannot change. A segment is sealed at 1 MiB, and a manager may lack it, so the state machine cannot read it.
+The slots of an earlier scale-down, and those with only shared volumes, get no location. The changelog says to keep such a service running during the raise.
+
+**Cost.** That raise decodes up to 1 MiB of events once.
+
+**Tests.** `TestRaiseFromLevel2LocatesVolumesByTheEventsOfTheLastScaleDown` fails without the fix. `TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas` has no events, and is expected to fail.

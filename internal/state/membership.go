@@ -253,6 +253,10 @@ func (s *State) raiseFeatureLevel(request *request, level uint32) {
 	wasLevel1, wasBelowLevel3, wasBelowLevel4 := s.IsLevel1(), s.IsBelowLevel3(), s.IsBelowLevel4()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level
+	if wasBelowLevel3 && !wasLevel1 && level >= 4 {
+		s.orchestrator.RaiseFeatureLevel(3)
+		s.orchestrator.RestoreLevel2Locations(s.history.ListUnsealedEvents(api.EventStream_EVENT_STREAM_SCALE_DOWNS))
+	}
 	s.orchestrator.RaiseFeatureLevel(level)
 	if wasBelowLevel3 && !s.IsBelowLevel3() {
 		s.getStore().RecountPrefixes()

@@ -98,6 +98,30 @@ func (o *Orchestrator) migrateLevel2RemovedSlots(s *store.Service) {
 	}
 }
 
+// RestoreLevel2Locations completes migrateLevel2RemovedSlots for the tasks that Service.Stopped no longer holds. It runs at level 3, within
+// a raise from level 2 to 4. Of events, which are in ascending order, it uses only the last scale-down of each service: a scale-up takes
+// the lowest located slots, and those of an earlier one may be outdated.
+func (o *Orchestrator) RestoreLevel2Locations(events []*api.Event) {
+	lastCommandIDs := map[uint64]string{}
+	for _, event := range slices.Backward(events) {
+		s, number := o.store.LookUpService(event.GetTarget()), event.GetTask().GetSlot()
+		if s == nil || s.IsGlobal() || !s.Config.Template.Data.IsPinned() || len(s.Stopped.List()) < store.MaxStoppedTasks ||
+			event.GetTimeMs() < s.CreatedAtMs || event.GetTask().GetReason() != api.EndReason_END_REASON_SCALED_DOWN {
+			continue
+		}
+		if _, found := lastCommandIDs[s.ID]; !found {
+			lastCommandIDs[s.ID] = string(event.GetCommandId())
+		}
+		if lastCommandIDs[s.ID] != string(event.GetCommandId()) || event.GetTask().GetStartedAtMs() == 0 || number <= findHighestSlot(s) ||
+			o.store.Volumes.FindLocation(s.GetName(), number, s.Config.Template.Data.LocalVolumes[0]) != nil {
+			continue
+		}
+		if w, err := o.store.FindWorkerByName(event.GetWorkers()[0]); err == nil {
+			o.store.SetVolumeLocations(s.Config.Template, number, w)
+		}
+	}
+}
+
 func (o *Orchestrator) migrateLevel2Slot(s *store.Service, number uint32, sl *store.Slot) {
 	t, predecessor := o.store.FindTask(sl.TaskID), o.store.FindTask(sl.PredecessorID)
 	if o.store.UsesData(predecessor) && !predecessor.IsStopping() && (t == nil || !t.Held) {

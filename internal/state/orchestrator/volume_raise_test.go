@@ -115,6 +115,7 @@ func TestRaiseKeepsTheServicesOfOneDeployTogether(t *testing.T) {
 	}
 }
 
+// The simulation has no event history, like a cluster that has sealed the events of the scale-down.
 func TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas(t *testing.T) {
 	const replicas = store.MaxStoppedTasks + 6
 	s := newContainerSimulation(level2Reporter{t}, 3)
