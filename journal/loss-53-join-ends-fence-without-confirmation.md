@@ -18,5 +18,10 @@ has its engine, and has no process of a task that the state has deleted. `node r
 **Not fixed.** The name is all that identifies the machine. Another machine that joins under it has no old process, and so confirms the stop at once.
 `TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop` is expected to fail.
 
+**A failed attempt.** A manager accepted the confirmation only after the new agent had reported a process of a deleted task. That test passed, as did the other tests of a manager's fences.
+But the same machine after a reboot, or after a stop that precedes the manager's scan, sends exactly the status of that test. Its replacement would wait until the operator removed the new worker too,
+in the documented recovery of a lost directory, so the attempt was dropped. A fix needs an identity of the machine that outlasts a reboot and that directory, in the worker's record and in the fence.
+`AgentDescription.instance_id` changes at each boot.
+
 **A later find,** by an independent tester of the volumes (a model). After a forced removal of the new worker too, its confirmation left the first fence. A manager now remembers
 which key followed which, until it restarts (`TestFenceEndsWhenTheRejoinedWorkerConfirmsTheStopAfterItsOwnRemoval`).

@@ -18,6 +18,10 @@ The last copy does not attract such a replica, because the first may be waiting 
 **Not fixed.** A replica that already runs, and gets the mount in an update, does not wait. Nor does one that a scale-up adds after all slots have been moved,
 because those moves gave up the other copies. `TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy` is expected to fail.
 
+**A failed attempt.** A move reserved the other copies even if every slot had one. That test passed, but `TestFurtherReplicasIgnoreTheGlobalCopiesThatNoSlotHasSelected` failed:
+a plain scale-up, however much later, waited for a copy that the operator had passed over. The two histories differ only in a drain and the number of replicas, which say nothing
+about the copy, so the attempt was dropped. A fix needs a move that states whether the other copies are given up.
+
 **A later find,** by an independent tester of the volumes (a model). The first fix took every contested copy for a remaining one, so the scale-up of an unrelated running service waited.
 A claim now names the service whose move has reserved it (`TestFurtherReplicasIgnoreTheGlobalCopiesThatAnotherServiceHasContested`).
 Another tester (a model) found that each further replica waited for the copy of a removed worker (`TestFurtherReplicasDoNotWaitForTheGlobalCopyOfARemovedWorker`).

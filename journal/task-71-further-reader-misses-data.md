@@ -6,6 +6,12 @@
 
 **Cause.** In `ListCounterparts`, replica N follows replica N, and further replicas are never drawn to one copy. That rule is meant for writers.
 
-**Not fixed.** No fix was attempted.
+**Not fixed.** An attempt placed each further reader beside the volume's only writer, if that worker had room. A flag in the reader's claim kept it from leading a second writer
+to the same copy, and moved it to the writer with its number after a scale-up. The reproduction passed, but two plain updates of such a reader then went wrong, so the attempt was dropped:
+
+- One that set a limit of one replica on each worker stalled, because both slots were pinned to the writer's worker.
+- One that made the mount writable left three writers on one copy.
+
+A fix needs a placement that pins no reader, which claims cannot express yet.
 
 **Test.** `TestSecondReplicaOfABackupFindsItsDatabase` is expected to fail.
