@@ -35,11 +35,12 @@ func (d *Driver) observeContainer(ctx context.Context, t *task) (seen observatio
 		return seen, err
 	}
 	if isRunning(seen.state) {
-		if d.isOfContainer(t, seen.state.Pid) {
+		if d.isOfContainer(t, seen.state.Pid) || d.hasRecordedProcessExited(t, seen.state.Pid) {
 			t.pid = seen.state.Pid
 		}
-		if instance = cmp.Or(instance, t.EngineInstance); t.BootID != d.bootID || t.EngineInstance != instance {
-			t.BootID, t.EngineInstance = d.bootID, instance
+		mainProcess := cmp.Or(d.identifyProcess(t.pid), t.MainProcess)
+		if instance = cmp.Or(instance, t.EngineInstance); t.BootID != d.bootID || t.EngineInstance != instance || t.MainProcess != mainProcess {
+			t.BootID, t.EngineInstance, t.MainProcess = d.bootID, instance, mainProcess
 			d.saveRecord(t)
 		}
 		return seen, nil
@@ -132,6 +133,7 @@ func findExitEvent(history []events.Message) *events.Message {
 // engine restarts and keeps its containers. If the engine does not return, the absence of the container's process
 // decides.
 func (d *Driver) waitForExit(t *task) {
+	t.MainProcess = cmp.Or(t.MainProcess, d.identifyProcess(t.pid))
 	d.saveRecord(t)
 	t.waitForStartResponse()
 	for {

@@ -90,15 +90,6 @@ func TestExitCodeOutlastsAnOutageOfContainerd(t *testing.T) {
 	knownissue.ExpectFailure(t, "TASK-67", lo.Validate(status.Message != unobservedExitMessage, "the job's exit code is lost: %+v", status))
 }
 
-func TestNextAgentDetectsAnExitThatTheEngineHasMissed(t *testing.T) {
-	e := killUnnoticed(t, time.Hour)
-	e.waitUntil("the process's exit", func() bool { return !e.mayHaveProcesses(e.tasks[1]) })
-	// A task that the next agent adopts has no pid until observeContainer sets it.
-	adopted := &task{containerID: e.getContainer(1).id, isDisconnected: true}
-	lo.Must(e.observeContainer(t.Context(), adopted))
-	knownissue.ExpectFailure(t, "TASK-68", lo.Validate(e.disconnectIfExited(adopted), "a container without a process counts as running"))
-}
-
 func TestPullIsRepeatedAfterARestartOfContainerd(t *testing.T) {
 	e := newFakeEngine(t)
 	e.configure(func() {

@@ -65,6 +65,21 @@ func (d *Driver) isOfContainer(t *task, pid int) bool {
 	return found
 }
 
+// identifyProcess qualifies pid with the boot ID and the agent's PID namespace. It returns "" if pid or the namespace is unknown.
+func (d *Driver) identifyProcess(pid int) string {
+	namespace, err := os.Readlink(filepath.Join(d.config.procDirectory, "self/ns/pid"))
+	if err != nil || pid <= 0 {
+		return ""
+	}
+	return d.bootID + "/" + namespace + "/" + strconv.Itoa(pid)
+}
+
+// hasRecordedProcessExited reports whether pid is t.MainProcess, and no longer exists. Its absence from /proc would not prove
+// that, because of hidepid, which does not affect signal 0.
+func (d *Driver) hasRecordedProcessExited(t *task, pid int) bool {
+	return t.MainProcess != "" && t.MainProcess == d.identifyProcess(pid) && errors.Is(syscall.Kill(pid, 0), syscall.ESRCH)
+}
+
 // listProcesses returns the live processes in the container's control group that the agent can see.
 func (d *Driver) listProcesses(t *task) (pids []int, _ error) {
 	entries, err := os.ReadDir(d.config.procDirectory)

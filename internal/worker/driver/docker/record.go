@@ -51,6 +51,8 @@ type record struct {
 	// running. Each is empty if it is unknown.
 	BootID         string `json:"boot_id,omitempty"`
 	EngineInstance string `json:"engine_instance,omitempty"`
+	// MainProcess is the result of identifyProcess for the main process, once a driver has seen it. Only saveRecord's copy has it.
+	MainProcess string `json:"main_process,omitempty"`
 }
 
 func (r *record) getIdentity() driver.Identity {

@@ -33,7 +33,7 @@ type task struct {
 	command *gatedCommand
 	// pendingStart is that of the task's startResult.
 	pendingStart <-chan struct{}
-	// pid is that of the container's main process, or 0 if the agent has not seen it. waitForExit owns it.
+	// pid is that of the container's main process, or 0 if no agent has seen it. waitForExit owns it.
 	pid int
 	// isDisconnected is set by disconnectIfExited. Only waitForExit writes it.
 	isDisconnected bool
