@@ -35,8 +35,10 @@ func (d *Driver) observeContainer(ctx context.Context, t *task) (seen observatio
 		return seen, err
 	}
 	if isRunning(seen.state) {
-		if d.isOfContainer(t, seen.state.Pid) || d.hasRecordedProcessExited(t, seen.state.Pid) {
+		if d.isOfContainer(t, seen.state.Pid) {
 			t.pid = seen.state.Pid
+		} else if t.pid == 0 && d.hasRecordedProcessExited(t, seen.state.Pid) {
+			t.pid, t.hasExitedBeforeAdoption = seen.state.Pid, true
 		}
 		mainProcess := cmp.Or(d.identifyProcess(t.pid), t.MainProcess)
 		if instance = cmp.Or(instance, t.EngineInstance); t.BootID != d.bootID || t.EngineInstance != instance || t.MainProcess != mainProcess {
@@ -66,6 +68,14 @@ func (d *Driver) classifyExit(ctx context.Context, t *task, state *container.Sta
 	}
 	if exit := findExitEvent(history); state == nil && (exit == nil || exit.Actor.Attributes["exitCode"] != "0") {
 		return observation{}, nil
+	}
+	if d.hasMarker(t, markerExitRequested) {
+		exitedAt, err := time.Parse(time.RFC3339Nano, seen.state.FinishedAt)
+		if isConfirmed := err == nil && t.precedesExitRequest(exitedAt); !isConfirmed {
+			return observation{state: seen.state, failure: unobservedExitMessage}, nil
+		}
+		// The engine's own event is late, and may be outside the grace period of a stop signal.
+		history = append(history, events.Message{Action: events.ActionDie, TimeNano: exitedAt.UnixNano()})
 	}
 	if seen.failure, err = d.findInterruption(ctx, t, engineInstance); err != nil || seen.failure != "" {
 		return seen, err
@@ -184,7 +194,8 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 	d.mutex.Unlock()
 	waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
 	// An engine whose runtime hangs still responds, but learns of no exit.
-	checkInterval := min(pingInterval, d.config.EngineTimeout/3)
+	requestDelay := cmp.Or(d.config.exitRequestDelay, d.config.EngineTimeout/3)
+	checkInterval, isRequestAccepted := min(pingInterval, requestDelay), false
 	for exitedFor := time.Duration(0); exitedFor <= d.config.EngineTimeout; {
 		select {
 		case <-waiter.Result:
@@ -193,8 +204,15 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 			d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
 			return d.observeContainer(ctx, t)
 		case <-time.After(checkInterval):
-			if d.disconnectIfExited(t) {
-				exitedFor += checkInterval
+			if !d.disconnectIfExited(t) {
+				continue
+			}
+			if exitedFor += checkInterval; exitedFor >= requestDelay && !isRequestAccepted {
+				startedAt := time.Now()
+				if isRequestAccepted = d.requestExitCode(ctx, t); isRequestAccepted {
+					exitedFor = 0
+				}
+				exitedFor += time.Since(startedAt)
 			}
 		}
 	}
@@ -202,6 +220,32 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 		return observation{failure: unobservedExitMessage}, nil
 	}
 	return seen, err
+}
+
+// requestExitCode makes the engine process an exit whose event it has missed, and reports whether it has accepted the request.
+// If a signal finds no process, the engine reads the exit code from containerd after t.StopGracePeriod. The signal is not SIGKILL,
+// which the engine would also send to the PID itself, although another process may have it by then.
+func (d *Driver) requestExitCode(ctx context.Context, t *task) (isAccepted bool) {
+	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
+	defer cancel()
+	if t.hasExitedBeforeAdoption || !t.isDisconnected || t.StopGracePeriod >= d.config.EngineTimeout || d.checkRuntime(ctx) != nil {
+		return false
+	}
+	if t.exitRequestedAt.IsZero() {
+		t.exitRequestedAt = time.Now()
+		d.writeMarker(t, markerExitRequested)
+	}
+	if !d.hasMarker(t, markerExitRequested) {
+		return false
+	}
+	_, err := d.getEngine().ContainerKill(ctx, t.containerID, client.ContainerKillOptions{Signal: "SIGURG"})
+	return err == nil
+}
+
+// precedesExitRequest reports whether exitedAt is earlier than this driver's first requestExitCode, even if the wall clock has
+// been set back since. An engine that cannot read the exit code stores 0, with the current time.
+func (t *task) precedesExitRequest(exitedAt time.Time) bool {
+	return !exitedAt.IsZero() && exitedAt.Before(t.exitRequestedAt) && time.Since(t.exitRequestedAt) < time.Since(exitedAt)
 }
 
 // finishAfterLastProcess kills the processes that the engine has lost, and records the exit when none is left.

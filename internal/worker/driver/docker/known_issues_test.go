@@ -83,11 +83,26 @@ func TestRuntimeCheckFailsIfContainerdStoppedBeforeTheAgentStarted(t *testing.T)
 	knownissue.ExpectFailure(t, "TASK-66", lo.Validate(e.checkRuntime(t.Context()) != nil, "checkRuntime succeeds without containerd"))
 }
 
-func TestExitCodeOutlastsAnOutageOfContainerd(t *testing.T) {
-	t.Parallel()
-	// The process is gone, and the engine says that it runs. The driver sees the same after any exit code.
-	status := killUnnoticed(t, 300*time.Millisecond).waitForExit(1)
-	knownissue.ExpectFailure(t, "TASK-67", lo.Validate(status.Message != unobservedExitMessage, "the job's exit code is lost: %+v", status))
+func TestMissedExitCodeOutlastsARestartOfTheAgent(t *testing.T) {
+	e := newFakeEngine(t)
+	e.exitAtSignal(e.launchTaskWithPID(unusedPID), 0, pastExitTime)
+	e.closeDriver()
+	e.removeProcEntry(unusedPID)
+	e.config.EngineTimeout = 3 * time.Millisecond
+	e.restartAgent()
+	status := e.waitForExit(1)
+	knownissue.ExpectFailure(t, "TASK-67", lo.Validate(status.ExitCode == 0, "the job's exit code is lost: %+v", status))
+}
+
+func TestMissedExitIsDetectedWithoutARecordOfTheProcess(t *testing.T) {
+	e := newFakeEngine(t)
+	c := e.launchTaskWithPID(unusedPID)
+	e.removeProcEntry(unusedPID)
+	e.interceptRequests("/kill", func(*http.Request) { panic(http.ErrAbortHandler) })
+	// The record of an agent of 0.3.0 has no MainProcess.
+	adopted := &task{containerID: c.id}
+	lo.Must(e.observeContainer(t.Context(), adopted))
+	knownissue.ExpectFailure(t, "TASK-68", lo.Validate(e.disconnectIfExited(adopted), "a container without a process counts as running"))
 }
 
 func TestPullIsRepeatedAfterARestartOfContainerd(t *testing.T) {

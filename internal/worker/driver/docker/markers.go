@@ -26,6 +26,8 @@ const (
 	markerCompleted markerKind = ".completed"
 	// markerInterrupted is empty too. It means that a stop signal from the engine has caused an exit with code 0.
 	markerInterrupted markerKind = ".interrupted"
+	// markerExitRequested is empty too. It precedes the signal of requestExitCode, after which the engine's exit code 0 may be false.
+	markerExitRequested markerKind = ".exit-requested"
 )
 
 func (d *Driver) getMarkerDirectory() string { return filepath.Join(d.config.Directory, "markers") }
@@ -86,7 +88,7 @@ func (d *Driver) readRecords() (map[string]record, error) {
 }
 
 func (d *Driver) removeMarkers(t *task) {
-	for _, kind := range []markerKind{markerStarted, markerHealthy, markerCompleted, markerInterrupted} {
+	for _, kind := range []markerKind{markerStarted, markerHealthy, markerCompleted, markerInterrupted, markerExitRequested} {
 		if err := os.Remove(d.getMarkerPath(t.containerID, kind)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			d.config.Logger.Error("cannot remove the stored state of a task", "task", t.ID, "error", err)
 		}

@@ -35,6 +35,10 @@ type task struct {
 	pendingStart <-chan struct{}
 	// pid is that of the container's main process, or 0 if no agent has seen it. waitForExit owns it.
 	pid int
+	// hasExitedBeforeAdoption is set if pid comes from the record. The driver may then have missed a stop signal. waitForExit owns it.
+	hasExitedBeforeAdoption bool
+	// exitRequestedAt is when this driver wrote markerExitRequested, or zero. waitForExit owns it.
+	exitRequestedAt time.Time
 	// isDisconnected is set by disconnectIfExited. Only waitForExit writes it.
 	isDisconnected bool
 	// ignoredSignalMask has the signals that are known to have no effect on the main process.
