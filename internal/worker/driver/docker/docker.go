@@ -55,7 +55,7 @@ type Config struct {
 	lacksWatcher bool
 	// runtimeCheckTimeout, unless 0, replaces the constant in a test.
 	runtimeCheckTimeout time.Duration
-	// exitRequestDelay, unless 0, replaces a third of EngineTimeout as the time from an exit to requestExitCode in a test.
+	// exitRequestDelay, unless 0, replaces the constant in a test.
 	exitRequestDelay time.Duration
 }
 

@@ -194,8 +194,8 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 	d.mutex.Unlock()
 	waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
 	// An engine whose runtime hangs still responds, but learns of no exit.
-	requestDelay := cmp.Or(d.config.exitRequestDelay, d.config.EngineTimeout/3)
-	checkInterval, isRequestAccepted := min(pingInterval, requestDelay), false
+	requestDelay := cmp.Or(d.config.exitRequestDelay, exitRequestDelay)
+	checkInterval, isRequestAccepted := min(pingInterval, d.config.EngineTimeout/3, requestDelay), false
 	for exitedFor := time.Duration(0); exitedFor <= d.config.EngineTimeout; {
 		select {
 		case <-waiter.Result:
