@@ -327,8 +327,8 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-64-pending-creation-of-an-earlier-agent](task-64-pending-creation-of-an-earlier-agent.md): a pending request of an earlier agent fails a task (partly fixed).
 - [task-65-rollback-restores-expired-token](task-65-rollback-restores-expired-token.md): the rollback of a stack deploy restored an expired registry token.
 - [task-66-stopped-containerd-holds-tasks](task-66-stopped-containerd-holds-tasks.md): a worker whose containerd is stopped gets tasks (partly fixed).
-- [task-67-containerd-outage-repeats-job](task-67-containerd-outage-repeats-job.md): a job that completes during an outage of containerd runs again (open).
-- [task-68-adopted-dead-task-stays-running](task-68-adopted-dead-task-stays-running.md): a dead task stays running after a restart of its agent (open).
+- [task-67-containerd-outage-repeats-job](task-67-containerd-outage-repeats-job.md): a job that completes during an outage of containerd runs again (partly fixed).
+- [task-68-adopted-dead-task-stays-running](task-68-adopted-dead-task-stays-running.md): a dead task stays running after a restart of its agent (partly fixed).
 - [task-69-stopped-sibling-waits-after-raise](task-69-stopped-sibling-waits-after-raise.md): a stopped service that shared a volume waits after the raise (open).
 - [task-70-move-counts-as-takeover](task-70-move-counts-as-takeover.md): a move beside a paused update counted as a takeover.
 - [task-71-further-reader-misses-data](task-71-further-reader-misses-data.md): the second replica of a backup service reads an empty volume (open).

@@ -1,4 +1,4 @@
-# TASK-68: a dead task stays running after a restart of its agent (open)
+# TASK-68: a dead task stays running after a restart of its agent (partly fixed)
 
 Found by an independent tester of the agent (a model), in 2 of 2 runs. 0.3.0 has it too.
 
@@ -6,9 +6,22 @@ Found by an independent tester of the agent (a model), in 2 of 2 runs. 0.3.0 has
 
 **Effect.** The task counts as running, and is not replaced until `service update --force`.
 
-**Cause.** `observeContainer` sets `pid` only for a live process, and `disconnectIfExited` returns false without one.
+**Cause.** `observeContainer` set `pid` only for a live process, and `disconnectIfExited` returns false without one.
 
-**Fix.** None was tried. The absence of processes could decide instead, but `pid` is also 0 if the agent cannot see the processes of a live container.
-Such a task would then fail while it runs, and run twice.
+**Fix.** The task's record now holds the PID of the main process, with the boot ID and the PID namespace in which an agent saw it. The next agent adopts that PID if all three
+match and signal 0 returns `ESRCH`. The task then fails after the usual 30 s.
 
-**Test.** `TestNextAgentDetectsAnExitThatTheEngineHasMissed` is expected to fail.
+**Rejected.** The absence of processes in `/proc` proves nothing under `hidepid` or in another PID namespace, where a live task would fail and run twice.
+A visible engine is no proof of a shared namespace either, because the socket's process may be a proxy.
+
+**Result.** With Docker 20.10.24 and an outage of 18 s, four dead tasks still counted as running after 74 s. With the fix all four were replaced, whether the agent restarted
+during or after the outage (one run each). A fifth, live task was untouched.
+
+**Cost.** The record has the optional field `main_process`. It is written once more if the start did not yield that PID, as without a gate.
+A completed job among such tasks now runs again, which is TASK-67.
+
+**Still open.** The task stays running if no agent has recorded its process: after the upgrade from 0.3.0, after a loss of the data directory, or in another PID namespace.
+It also does if the PID belongs to a zombie or another process when the agent starts.
+
+**Tests.** `TestNextAgentDetectsAnExitThatTheEngineHasMissed` fails without the fix, and `TestInvisibleProcessDoesNotCountAsExited` covers its conditions.
+`TestMissedExitIsDetectedWithoutARecordOfTheProcess` is expected to fail.
