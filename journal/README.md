@@ -444,6 +444,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [sec-17-paused-update-names-another-service](sec-17-paused-update-names-another-service.md): a paused update named a service outside the reader's prefix.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
+- [test-3-free-port-twice](test-3-free-port-twice.md): a test of health checks could give two tasks one port.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
 - [test-3-slow-links-on-wall-time](test-3-slow-links-on-wall-time.md): the test of a deploy on slow links depended on the machine's load.
 - [test-4-richer-histories](test-4-richer-histories.md): The generated histories lacked what broke.

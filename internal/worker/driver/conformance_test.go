@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
 
@@ -164,8 +165,9 @@ func TestAdoptedTaskGetsItsStopSignalAndThenIsKilled(t *testing.T) {
 	})
 }
 
+// findFreePort returns a port that no other call returns, and that no outgoing connection takes.
 func findFreePort() uint32 {
-	listener := lo.Must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := lo.Must(bootstrap.ListenOnLoopback())
 	defer listener.Close()
 	return uint32(listener.Addr().(*net.TCPAddr).Port)
 }
