@@ -9,4 +9,8 @@ already due runs it on its own thread, so two threads can use that context at on
 
 **Fix.** The client's tests with a fake cluster run on one thread. The race detector still compares their goroutines.
 
-**Test.** None: a small program with such timers did not reproduce the crash. Other packages still have bubbles on several threads.
+**Test.** None in the repository. A bubble in which eight goroutines each receive from `time.After(0)` 20,000 times crashed the race detector in three runs of three
+on eight threads, and in none of three on one thread.
+
+**What remains.** Other packages still have bubbles on several threads. An instrumented runtime showed timers that were already due in the tests of five: the dashboard,
+the backfill, the replica, the transport and the worker. No test had more than 11 of them. Those of the dashboard, the replica and the transport passed 15,000 runs in total.
