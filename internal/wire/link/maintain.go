@@ -170,9 +170,14 @@ func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err 
 
 // serveStream calls Config.Serve. It returns the manager's streampb.EpochEnd if the connection can carry another stream.
 func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers) *streampb.EpochEnd {
-	stream := &epochStream{Stream: d.connection}
+	// Close may be called after this function has returned, so it reads a copy of the dialer.
+	dialerCopy := *d
+	stream := &dialerStream{
+		epochStream:         epochStream{Stream: d.connection},
+		isUsableInNextEpoch: func() bool { return dialerCopy.isUsableIn(getNextTrust(ctx)) },
+	}
 	interrupt := sync.OnceFunc(func() {
-		if d.isUsableIn(getNextTrust(ctx)) {
+		if stream.isUsableInNextEpoch() {
 			stream.beginEnding(nil, epochEndTimeout)
 		} else {
 			d.connection.Close()

@@ -110,6 +110,21 @@ func (s *epochStream) releaseConnection() *streampb.EpochEnd {
 	return s.decoder.received
 }
 
+// dialerStream is a dialer's end of a stream, in one epoch.
+type dialerStream struct {
+	epochStream
+	// isUsableInNextEpoch reports whether a reconfiguration has ended the epoch, and has kept the manager.
+	isUsableInNextEpoch func() bool
+}
+
+// Close keeps a connection that the next epoch can use, and closes any other.
+func (s *dialerStream) Close() {
+	if s.isUsableInNextEpoch() {
+		s.beginEnding(nil, epochEndTimeout)
+	}
+	s.epochStream.Close()
+}
+
 // ServerStream is a manager's end of a stream, in one epoch.
 type ServerStream struct {
 	epochStream

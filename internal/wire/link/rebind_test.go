@@ -27,6 +27,8 @@ type rebindFixture struct {
 	streams [certificate.ManagerCount]*link.ServerStream
 	// editMessage may replace what manager 1 sends on connection.
 	editMessage func(connection transport.Stream, message api.Message) api.Message
+	// closesOnCancel makes the dialer's Serve close the streams of managers 1 to 3 as soon as its context ends.
+	closesOnCancel bool
 
 	connectionCounts [certificate.ManagerCount]int
 	openEpochs       [certificate.ManagerCount]uint64
@@ -89,9 +91,13 @@ func (f *rebindFixture) start(first *linktest.Epoch) {
 	group.Go(func() {
 		link.Maintain(f.t.Context(), link.Config{
 			Network: &f.network, Channel: transport.ChannelWorker, GetKey: func() *certificate.PrivateKey { return key }, Trust: first.Trust,
-			Serve: func(_ context.Context, managers *certificate.Managers, index int, stream transport.Stream) {
+			Serve: func(ctx context.Context, managers *certificate.Managers, index int, stream transport.Stream) {
 				f.update(func() { f.openEpochs[index] = managers.Epoch() })
-				_ = f.exchangeEpochs(stream, managers.Epoch())
+				if f.closesOnCancel && index > 0 {
+					<-ctx.Done()
+				} else {
+					_ = f.exchangeEpochs(stream, managers.Epoch())
+				}
 				stream.Close()
 				f.update(func() { f.openEpochs[index] = 0 })
 			},
@@ -141,6 +147,29 @@ func TestSurvivorsConnectionsLastThroughReconfigurationsForALimitedTime(t *testi
 		f.update(func() {
 			if counts := f.connectionCounts; min(counts[1], counts[2], counts[3]) == 1 {
 				t.Errorf("the managers accepted %v connections, expected a new one at each survivor", counts)
+			}
+		})
+	})
+}
+
+func TestServeThatClosesItsStreamAtTheEndOfTheEpochKeepsTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Each reconfiguration is one race between Serve and the link. All fit into the lifetime of a kept connection.
+		const lastEpoch = 25
+		f, epoch := &rebindFixture{t: t, closesOnCancel: true}, linktest.NewEpoch(t)
+		f.start(epoch)
+		for number := uint64(2); number <= lastEpoch; number++ {
+			epoch = epoch.Replace(t, 0, number)
+			f.startManager(0, epoch)
+			// The replaced manager is the first to send the reconfiguration.
+			f.enterEpoch(epoch, 0)
+			time.Sleep(100 * time.Millisecond)
+			f.enterEpoch(epoch, 1, 2, 3)
+			f.expectStreams([4]uint64{number, number, number, number})
+		}
+		f.update(func() {
+			if expected := [4]int{lastEpoch, 1, 1, 1}; f.connectionCounts != expected {
+				t.Errorf("the managers accepted %v connections, expected %v", f.connectionCounts, expected)
 			}
 		})
 	})
