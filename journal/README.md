@@ -399,6 +399,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-33-reset-in-a-list](client-33-reset-in-a-list.md): `!reset` did not remove a key from a list.
 - [client-34-second-stack-file-refused](client-34-second-stack-file-refused.md): the check for renames refuses an unrelated service (partly fixed).
 - [client-35-port-variable-without-interpolation](client-35-port-variable-without-interpolation.md): `stack config --skip-interpolation` did not name a port that it could not parse.
+- [client-38-kept-connection-closed](client-38-kept-connection-closed.md): a client closed connections that it should have kept through a replacement.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
 - [tool-2-honest-manager-accused](tool-2-honest-manager-accused.md): workers accused honest managers of forging orders.
 - [tool-3-upgrade-host-port-outage](tool-3-upgrade-host-port-outage.md): the upgrade from 0.2.0 takes a host-mode port down.
@@ -446,6 +447,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
 - [test-3-free-port-twice](test-3-free-port-twice.md): a test of health checks could give two tasks one port.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
+- [test-3-rebinding-on-wall-time](test-3-rebinding-on-wall-time.md): the test of kept connections depended on the machine's load.
 - [test-3-slow-links-on-wall-time](test-3-slow-links-on-wall-time.md): the test of a deploy on slow links depended on the machine's load.
 - [test-4-richer-histories](test-4-richer-histories.md): The generated histories lacked what broke.
 - [test-5-allocation-bound-and-retry](test-5-allocation-bound-and-retry.md): a bound on allocations had been loosened, and a retry had no count.

@@ -20,8 +20,13 @@ import (
 
 func TestReboundConnectionsCarryLeasesAndReceiptsOfTheNewEpoch(t *testing.T) {
 	t.Parallel()
+	// A dialer reconnects if a manager's EpochEnd is 250 ms late, so the result must not depend on the machine's load.
+	runVirtualSubtest(t, "replacement", checkReboundConnections)
+}
+
+func checkReboundConnections(t *testing.T, start testcluster.StartFunc) {
 	var leaseCount, receiptCount atomic.Int64
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 2, WrapNetwork: func(_ int, network transport.Network) transport.Network {
+	cluster := start(testcluster.Options{Workers: 2, WrapNetwork: func(_ int, network transport.Network) transport.Network {
 		return hookedNetwork{network, func(stream transport.Stream) transport.Stream {
 			var isRebound atomic.Bool
 			return &filteredStream{stream, func(message api.Message) bool {
@@ -44,7 +49,7 @@ func TestReboundConnectionsCarryLeasesAndReceiptsOfTheNewEpoch(t *testing.T) {
 	cluster.Apply(newDeployOperation(2))
 	cluster.WaitForService("web", 2)
 	// link.Dial greets as the first release does.
-	oldClient, err := link.Dial(t.Context(), transport.NewNetwork(nil), transport.ChannelClient, cluster.AdminConfig.Key, cluster.Trust, cluster.Managers[0].Identity)
+	oldClient, err := link.Dial(t.Context(), cluster.NewNetwork(), transport.ChannelClient, cluster.AdminConfig.Key, cluster.Trust, cluster.Managers[0].Identity)
 	require.NoError(t, err)
 	defer oldClient.Close()
 
