@@ -445,6 +445,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [sec-17-paused-update-names-another-service](sec-17-paused-update-names-another-service.md): a paused update named a service outside the reader's prefix.
 - [test-1-catch-up-on-wall-time](test-1-catch-up-on-wall-time.md): a test of catch-up depended on the machine's speed.
 - [test-3-engine-pause](test-3-engine-pause.md): a test read from an engine that had not yet paused.
+- [test-3-floods-share-cores](test-3-floods-share-cores.md): the floods failed beside other packages' tests.
 - [test-3-free-port-twice](test-3-free-port-twice.md): a test of health checks could give two tasks one port.
 - [test-3-random-seeds](test-3-random-seeds.md): property tests drew a new seed in each run of CI.
 - [test-3-rebinding-on-wall-time](test-3-rebinding-on-wall-time.md): the test of kept connections depended on the machine's load.
