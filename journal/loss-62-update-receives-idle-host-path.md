@@ -12,9 +12,12 @@ if the other service had been scaled to 0 or had lost the mount earlier. It also
 **Second fix.** The removal of a service that was scaled down, and still has the mount, counts as a release. Its first claim records that time in `service_removed_at_ms`, a new field
 of level 4. `TestUpdateWaitsForTheHostPathOfAServiceThatWasScaledDown` fails without it.
 
+**Third fix.** An independent tester of volumes (a model) scaled the other service from 2 replicas to 1, and the receiver's second replica started on an empty directory.
+The time was recorded only if the first claim had been released. That condition is gone: `TestUpdateWaitsForTheHostPathOfAReplicaThatWasScaledDown`.
+
 **Not fixed.** The other service may stay at 0 replicas, or may have lost the mount or been removed earlier. That looks like an idle or removed tool with the same directory of logs.
 An attempt counted every earlier release, and made the update in `TestNewestCopyOfAnAddedHostPathDelaysNoUpdate` wait, so it was dropped.
 `TestUpdateWaitsForTheHostPathOfAServiceWithoutReplicas` is expected to fail.
 
 **Cost.** After ten revisions, a replica that has not started with the path yet can wait for one that was released before its service got the mount.
-[TASK-62](task-62-update-adopts-host-path-of-canary.md) now also applies to a canary that had 0 replicas at its removal. The old task keeps running, and a move to either worker ends the wait.
+[TASK-62](task-62-update-adopts-host-path-of-canary.md) now also applies to the replicas that a canary lost in a scale-down before its removal. The old task keeps running, and a move to either worker ends the wait.

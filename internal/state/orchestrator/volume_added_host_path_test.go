@@ -67,3 +67,25 @@ func TestUpdateAdoptsTheLogDirectoryOfARemovedCanary(t *testing.T) {
 	s.runFor(60)
 	knownissue.ExpectFailure(t, "TASK-62", s.checkTasks(s.getService("green").GetUpdatedTasks() == 1, "an updated task of green"))
 }
+
+func TestUpdateWaitsForTheHostPathOfAReplicaThatWasScaledDown(t *testing.T) {
+	s := newContainerSimulation(t, 3)
+	blue, green, receiver := makeRenamedSpec("blue", bindMount), makeRenamedSpec("green", localMount), makeHostPathReceiverSpec()
+	s.deployServices(constrainSpec(blue.CloneVT(), "worker-0"), constrainSpec(green.CloneVT(), "worker-0"))
+	s.runUntilSettled()
+	blue.Replicas, green.Replicas, receiver.Replicas = new(uint32(2)), new(uint32(2)), new(uint32(2))
+	s.deployAndSettle(blue)
+	s.deployAndSettle(green)
+	s.requireSlotWorkers("blue", "worker-0", "worker-1")
+	s.requireSlotWorkers("green", "worker-0", "worker-2")
+	s.scaleService("blue", 1)
+	s.runFor(30)
+	s.replaceService("blue", receiver)
+	s.runFor(120)
+	s.require(s.getService("green").GetUpdatedTasks() == 1, "green has the tasks %v, expected 1 updated one", s.listTasks("green"))
+	s.runBlock(func(o *Orchestrator) {
+		s.requireNoError(o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "green", Slot: 2, Worker: "worker-2"}))
+	})
+	s.runFor(60)
+	s.require(s.getService("green").GetUpdatedTasks() == 2, "green has the tasks %v, expected 2 updated ones", s.listTasks("green"))
+}

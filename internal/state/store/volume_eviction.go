@@ -51,11 +51,12 @@ func (r *releasedClaims) indexClaim(c *Claim, isPresent bool) {
 	r.groupsByCount.Set(makeCountKey(count), group)
 }
 
-// RecordServiceRemoval records the block's time for the host paths that s still mounts, but whose claims a scale-down has released.
+// RecordServiceRemoval records the block's time for the host paths that s still mounts. A scale-down may have released some of their
+// claims earlier, and the first claim holds the time for all.
 func (st *Store) RecordServiceRemoval(s *Service) {
 	for _, mount := range s.Config.Template.Data.Mounts {
 		c := st.FindFirstClaim(mount.patternID, s.Config.Template.GetOwner())
-		if mount.IsBind && mount.IsWritable && !mount.IsShared && c != nil && c.ServiceId == s.ID && c.IsReleased && c.IsCurrent() {
+		if mount.IsBind && mount.IsWritable && !mount.IsShared && c != nil && c.ServiceId == s.ID && c.IsCurrent() {
 			next := c.Clone()
 			next.ServiceRemovedAtMs = st.TimeMs
 			st.WriteClaim(next)

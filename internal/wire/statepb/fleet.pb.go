@@ -1070,7 +1070,7 @@ type VolumeClaimRecord struct {
 	ReservingServiceId uint64 `protobuf:"varint,25,opt,name=reserving_service_id,json=reservingServiceId,proto3" json:"reserving_service_id,omitempty"`
 	// At the raise, feature level 3 would have sent a new service with this volume to this copy.
 	IsLevel3Location bool `protobuf:"varint,20,opt,name=is_level3_location,json=isLevel3Location,proto3" json:"is_level3_location,omitempty"`
-	// The block time at which the service was removed, if its spec still had this host path and the claim was already released, or 0.
+	// The block time at which the service was removed, if its spec still had this host path, or 0.
 	// Only the claim with the lowest slot number has it.
 	ServiceRemovedAtMs int64 `protobuf:"varint,26,opt,name=service_removed_at_ms,json=serviceRemovedAtMs,proto3" json:"service_removed_at_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
