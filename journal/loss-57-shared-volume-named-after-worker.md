@@ -13,11 +13,15 @@ The mount is ambiguous: a directory of logs for each worker has the same spec.
 The slot's claim pins it instead, since claims exist only from level 4. `FindPerWorkerClaim` selects the worker by its name, as the plugin does. The message of a slot that
 stays or waits names the remedy, the scope `shared`.
 
+**Third fix.** An independent tester of volumes (a model) scaled such a service from 1 replica to 2 and back, which stopped the one with the data. `hasPinnedSlots` ignored
+these mounts. A scale-down now removes the highest slots (`TestScaleDownKeepsTheOldestVolumeThatIsNamedAfterItsWorker`). The refusal of `service move` said that a drain moves
+the task, and now names the scopes (`TestMoveOfAVolumeThatIsNamedAfterItsWorkerNamesTheScope`).
+
 **Not fixed.** Level 3 has no location for the shared volume of a replica that is scaled down, so the raise gives it no claim. A slot with a local volume follows only that one,
 so an update that adds the first can move it.
 
 **Cost.** A new service with such a mount needs a scope, unlike in 0.3.0. An existing one stays on a draining worker, and waits for a removed or full one, until it has the scope `shared`.
-That includes a directory of logs. It has no reservation between two tasks.
+That includes a directory of logs. It has no reservation between two tasks, and its scale-down prefers neither unready replicas nor crowded workers.
 
 **Tests.** `TestSharedVolumeThatIsNamedAfterItsWorkerNeedsAScope`, `TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker` and `TestScopeReleasesAVolumeOfLevel3ThatIsNamedAfterItsWorker`
 fail without the fixes. `TestStoppedReplicaOfLevel3ReturnsToTheVolumeOfItsWorker` is expected to fail.

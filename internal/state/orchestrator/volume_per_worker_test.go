@@ -82,3 +82,26 @@ func TestStoppedReplicaOfLevel3ReturnsToTheVolumeOfItsWorker(t *testing.T) {
 	s.scaleService("db", 1)
 	knownissue.ExpectFailure(t, "LOSS-57", s.checkTasks(len(s.listAssignedTasks("db")) == 0, "no task of db"))
 }
+
+func TestScaleDownKeepsTheOldestVolumeThatIsNamedAfterItsWorker(t *testing.T) {
+	s, workers := newPerWorkerSimulation(t), []string{"worker-0", "worker-1", "worker-2"}
+	for _, replicas := range []uint32{2, 1, 3, 2, 0, 1, 3} {
+		s.scaleService("db", replicas)
+		s.runUntilSettled()
+		s.require(findHighestSlot(s.fleet.store.LookUpService("db")) == replicas, "db has the tasks %v, expected slots 1 to %d", s.listTasks("db"), replicas)
+		s.requireSlotWorkers("db", workers[:replicas]...)
+	}
+}
+
+func TestMoveOfAVolumeThatIsNamedAfterItsWorkerNamesTheScope(t *testing.T) {
+	s := newPerWorkerSimulation(t)
+	s.runBlock(func(o *Orchestrator) {
+		err := o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "db", Slot: 1})
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_INVALID, "the scope shared")
+	})
+	s.deployAndSettle(makeDatabaseSpec("v1", 1, makePerWorkerMount(api.MountScope_MOUNT_SCOPE_LOCAL)))
+	s.requireWorker("db", "worker-0")
+	s.moveService("db", "worker-1")
+	s.runFor(30)
+	s.requireWorker("db", "worker-1")
+}

@@ -31,14 +31,16 @@ func isPinned(st *store.Store, t *store.Task) bool {
 	return st.UsesData(t) && st.IsSlotPinned(t.Template, t.Slot)
 }
 
-// hasPinnedSlots reports whether the slots of s are told apart by their volumes: local ones, or a shared one for each slot.
+// hasPinnedSlots reports whether the slots of s are told apart by their volumes: local ones, or a shared one for each slot or worker.
 func hasPinnedSlots(st *store.Store, s *store.Service) bool {
 	if st.IsBelowLevel3() || s.IsGlobal() {
 		return false
 	}
 	for r := range s.Config.ListSlotRevisions() {
-		isPerSlot := func(mount store.VolumeMount) bool { return mount.IsPerSlot }
-		if r.Template.Data.IsPinned() || (!st.IsBelowLevel4() && slices.ContainsFunc(r.Template.Data.Mounts, isPerSlot)) {
+		differsBySlot := func(mount store.VolumeMount) bool {
+			return mount.IsPerSlot || (mount.PinsByWorkerName() && !r.Spec.GetJob())
+		}
+		if r.Template.Data.IsPinned() || (!st.IsBelowLevel4() && slices.ContainsFunc(r.Template.Data.Mounts, differsBySlot)) {
 			return true
 		}
 	}
@@ -291,6 +293,10 @@ func (o *Orchestrator) checkMovable(r *store.ParsedRevision, number uint32) erro
 		}
 	}
 	if !r.Template.Data.IsPinned() {
+		if claim, volumeName := o.store.FindPerWorkerClaim(r.Template, number); claim != nil {
+			return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "the network volume %s of service %q is named after its worker; "+
+				"give the mount the scope shared to let a drain move its tasks, or local to move one slot", volumeName, name)
+		}
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID,
 			"service %q has no local volume; a drain or a rebalance moves its tasks", name)
 	}

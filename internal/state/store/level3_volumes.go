@@ -112,7 +112,7 @@ func (st *Store) expandLevel3Claim(c *Claim, template *Template, mountIndex int)
 func (st *Store) FindPerWorkerClaim(template *Template, number uint32) (claim *Claim, volumeName string) {
 	for index := range template.Data.Mounts {
 		mount := &template.Data.Mounts[index]
-		if !mount.isPerWorker || template.Global || !mount.OutlastsTask() {
+		if !mount.PinsByWorkerName() || template.Global {
 			continue
 		}
 		if c := st.FindClaim(mount.GetID(number), template.GetOwner(), number); c != nil && c.ServiceId == template.ServiceID && !c.IsJob {

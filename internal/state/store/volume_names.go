@@ -196,6 +196,9 @@ func (m *VolumeMount) OutlastsTask() bool {
 	return !strings.Contains(m.pattern, " ") && !strings.Contains(m.pattern, taskPlaceholder)
 }
 
+// PinsByWorkerName reports whether m is a network volume without a scope that the slot's next task finds only on the same worker.
+func (m *VolumeMount) PinsByWorkerName() bool { return m.isPerWorker && m.OutlastsTask() }
+
 // HasVolumes reports whether a revision that slots of s may have has a tracked mount.
 func (s *Service) HasVolumes() bool {
 	for r := range s.Config.ListSlotRevisions() {
