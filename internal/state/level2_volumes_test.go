@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,4 +38,74 @@ func TestRaiseFromLevel2LocatesVolumesByTheEventsOfTheLastScaleDown(t *testing.T
 		c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 4}}})
 		require.Equal(t, expected, scaleDatabase(replicas), "%d replicas", replicas)
 	}
+}
+
+// addedVolumeHistory is a history of level 2 in which db is scaled from 6 replicas to 4, and gets a volume in an update.
+type addedVolumeHistory struct {
+	isMountedBeforeScaleDown bool
+	// updateCount is the number of later updates.
+	updateCount int
+	levels      []uint32
+}
+
+// raiseAndScaleUp runs h, raises to each of h.levels, and returns the tasks that a scale-up to 6 adds and the number of claims before it.
+func (h addedVolumeHistory) raiseAndScaleUp(t *testing.T) (tasks []*store.Task, claimCount int) {
+	c := newClusterAtLevel(t, 2)
+	applyAndSettle := func(operation *api.Operation) {
+		if deploy := operation.GetDeployService(); deploy != nil {
+			deploy.Spec.Update = &api.UpdatePolicy{Parallelism: new(uint32(0)), MonitorMs: new(uint32(0))}
+		}
+		c.applyOperations(operation)
+		for range 4 {
+			c.settleTasks()
+		}
+	}
+	deployVolume := func(replicas uint32, version int) {
+		operation := buildContainerDeploy("db", replicas, &api.ContainerSpec{Mounts: []*api.Mount{{Source: "data-{{.Task.Slot}}", Target: "/data"}}})
+		operation.GetDeployService().Spec.Task.Env = []string{fmt.Sprint("VERSION=", version)}
+		applyAndSettle(operation)
+	}
+	c.applyOperations(buildAddContainerWorker("w0"), buildAddContainerWorker("w1"))
+	applyAndSettle(buildContainerDeploy("db", 6, &api.ContainerSpec{}))
+	if h.isMountedBeforeScaleDown {
+		deployVolume(6, 0)
+	}
+	applyAndSettle(buildScale("db", 4))
+	for version := range h.updateCount + 1 {
+		deployVolume(4, version)
+	}
+	c.executeReports(&statepb.Report{FeatureLevel: 4}, 0, 1, 2, 3)
+	for _, level := range h.levels {
+		c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: level}}})
+		c.state = reloadState(t, c.state)
+	}
+	claimCount = c.state.getStore().CountClaims()
+	c.applyOperations(buildScale("db", 6))
+	for _, taskID := range append(c.listTaskIDs(0), c.listTaskIDs(1)...) {
+		if task := c.state.getStore().FindTask(taskID); task.Slot > 4 {
+			tasks = append(tasks, task)
+		}
+	}
+	require.Len(t, tasks, 2)
+	return tasks, claimCount
+}
+
+func TestRaiseRequiresNoVolumeThatWasAddedAfterAScaleDown(t *testing.T) {
+	for _, history := range []addedVolumeHistory{
+		{levels: []uint32{4}}, {levels: []uint32{3, 4}}, {updateCount: 8, levels: []uint32{4}}, {updateCount: 12, levels: []uint32{4}},
+		{isMountedBeforeScaleDown: true, levels: []uint32{4}}, {isMountedBeforeScaleDown: true, levels: []uint32{3, 4}},
+		{isMountedBeforeScaleDown: true, updateCount: 8, levels: []uint32{4}},
+	} {
+		t.Run(fmt.Sprintf("%+v", history), func(t *testing.T) {
+			tasks, _ := history.raiseAndScaleUp(t)
+			for _, task := range tasks {
+				require.Equal(t, history.isMountedBeforeScaleDown, task.RequiredVolumeMask != 0, "slot %d requires its volume", task.Slot)
+			}
+		})
+	}
+}
+
+func TestRaisePinsNoSlotByAnEventThatPrecedesItsVolume(t *testing.T) {
+	_, claimCount := addedVolumeHistory{updateCount: 8, levels: []uint32{4}}.raiseAndScaleUp(t)
+	require.Equal(t, 4, claimCount)
 }

@@ -102,7 +102,7 @@ func (o *Orchestrator) migrateLevel2RemovedSlots(s *store.Service) {
 // a raise from level 2 to 4. Of events, which are in ascending order, it uses only the last scale-down of each service: a scale-up takes
 // the lowest located slots, and those of an earlier one may be outdated.
 func (o *Orchestrator) RestoreLevel2Locations(events []*api.Event) {
-	lastCommandIDs := map[uint64]string{}
+	lastCommandIDs, revisionsBeforeMounts := map[uint64]string{}, map[uint64][]uint64{}
 	for _, event := range slices.Backward(events) {
 		s, number := o.store.LookUpService(event.GetTarget()), event.GetTask().GetSlot()
 		if s == nil || s.IsGlobal() || !s.Config.Template.Data.IsPinned() || len(s.Stopped.List()) < store.MaxStoppedTasks ||
@@ -110,9 +110,10 @@ func (o *Orchestrator) RestoreLevel2Locations(events []*api.Event) {
 			continue
 		}
 		if _, found := lastCommandIDs[s.ID]; !found {
-			lastCommandIDs[s.ID] = string(event.GetCommandId())
+			lastCommandIDs[s.ID], revisionsBeforeMounts[s.ID] = string(event.GetCommandId()), s.Config.ListRevisionsBeforeMounts()
 		}
 		if lastCommandIDs[s.ID] != string(event.GetCommandId()) || event.GetTask().GetStartedAtMs() == 0 || number <= findHighestSlot(s) ||
+			slices.Contains(revisionsBeforeMounts[s.ID], event.GetTask().GetRevision()) ||
 			o.store.Volumes.FindLocation(s.GetName(), number, s.Config.Template.Data.LocalVolumes[0]) != nil {
 			continue
 		}
