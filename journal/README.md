@@ -330,8 +330,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-67-containerd-outage-repeats-job](task-67-containerd-outage-repeats-job.md): a job that completes during an outage of containerd runs again (partly fixed).
 - [task-68-adopted-dead-task-stays-running](task-68-adopted-dead-task-stays-running.md): a dead task stays running after a restart of its agent (partly fixed).
 - [task-69-stopped-sibling-waits-after-raise](task-69-stopped-sibling-waits-after-raise.md): a stopped service that shared a volume waits after the raise (open).
-- [task-70-move-counts-as-takeover](task-70-move-counts-as-takeover.md): a move beside a paused update counted as a takeover.
+- [task-70-move-counts-as-takeover](task-70-move-counts-as-takeover.md): a move beside a paused update counts as a takeover (partly fixed).
 - [task-71-further-reader-misses-data](task-71-further-reader-misses-data.md): the second replica of a backup service reads an empty volume (open).
+- [task-72-raise-requires-unused-volume](task-72-raise-requires-unused-volume.md): after the raise, a replica requires a volume that never existed (partly fixed).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.

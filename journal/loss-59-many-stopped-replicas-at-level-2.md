@@ -13,6 +13,12 @@ and those of an earlier one may be outdated.
 **Not fixed.** The raise to level 3 is released, and cannot change. A segment is sealed at 1 MiB, and a manager may lack it, so the state machine cannot read it.
 The slots of an earlier scale-down, and those with only shared volumes, get no location. The changelog says to keep such a service running during the raise.
 
-**Cost.** That raise decodes up to 1 MiB of events once.
+An independent tester of volumes (a model) showed a second trigger, which needs only two replicas: a scale-down at level 2 keeps a higher slot. After 38 to 1, the raise
+and a scale-up to 38, slot 39 started on a new volume, and slot 1 did not return. An attempt located the lower slots too, and let a scale-up take a free lower number with a claim.
+Slot 1 returned in the simulation, but the next scale-down stopped slot 2, which had run throughout and had the current data. The attempt was dropped.
+A fix needs the age of each slot for the order of a scale-down.
+
+**Cost.** That raise decodes up to 1 MiB of events once. The fix widened [TASK-72](task-72-raise-requires-unused-volume.md).
 
 **Tests.** `TestRaiseFromLevel2LocatesVolumesByTheEventsOfTheLastScaleDown` fails without the fix. `TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas` has no events, and is expected to fail.
+So is `TestRaiseFromLevel2KeepsTheVolumesBelowARemainingSlot`.

@@ -1,4 +1,4 @@
-# TASK-70: a move beside a paused update counted as a takeover
+# TASK-70: a move beside a paused update counts as a takeover (partly fixed)
 
 **Found by** an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -10,7 +10,11 @@ None of the first one's three replicas restarted after an exit, and its rollback
 **Fix,** from feature level 4. A move marks no takeover if both services have an assigned writer of the target's copy. The moved slot then starts at once, as after a scale-up.
 The check reads the writers of the whole service, because the counterpart of the moved slot may be the one replica that the update has replaced.
 
-**Cost.** None was seen. A slot whose service has no writer on the target still waits for the other's stop. That remains a transfer, which refuses the rollback
-and the restarts (`TestMoveBeforeThePreviousWriterStopsIsATakeover`).
+**Cost.** None was seen.
 
-**Test.** `TestMoveBesideAPausedUpdateTakesNoVolumeOver` fails without the fix.
+**Not fixed.** A slot whose service has no writer on the target still waits for the other's stop. That remains a transfer, which refuses the rollback
+and the restarts (`TestMoveBeforeThePreviousWriterStopsIsATakeover`). An independent tester of volumes (a model) showed that on real processes.
+An attempt marked no takeover while the other service's update was paused and it had a writer on the target. In the simulation, the rollback was then accepted, and
+the waiting slot got a task beside the three writers. The mark exists to prevent that (LOSS-58), so the attempt was dropped.
+
+**Tests.** `TestMoveBesideAPausedUpdateTakesNoVolumeOver` fails without the fix. `TestMoveWithoutAWriterBesideAPausedUpdatePermitsItsRollback` is expected to fail.

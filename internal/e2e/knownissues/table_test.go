@@ -59,6 +59,8 @@ var knownIssues = []knownIssue{
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}, test: "internal/state/orchestrator/rollout_outcome_test.go:TestRaiseFromLevel1ToLevel3KeepsCompletedReplicasComplete"},
 	{id: "TASK-71", test: "internal/state/orchestrator/volume_known_issues_test.go:TestSecondReplicaOfABackupFindsItsDatabase"},
+	{id: "TASK-72", test: "internal/state/orchestrator/volume_raise_test.go:TestTwoRaisesRequireNoVolumeThatWasAddedAfterAScaleDown"},
+	{id: "TASK-70", test: "internal/state/orchestrator/volume_known_issues_test.go:TestMoveWithoutAWriterBesideAPausedUpdatePermitsItsRollback"},
 	{id: "TASK-69", test: "internal/state/orchestrator/volume_raise_test.go:TestServiceThatSharedAVolumeScalesUpAfterTheRaise"},
 	{id: "TASK-68", test: "internal/worker/driver/docker/known_issues_test.go:TestMissedExitIsDetectedWithoutARecordOfTheProcess"},
 	{id: "TASK-67", test: "internal/worker/driver/docker/known_issues_test.go:TestMissedExitCodeOutlastsARestartOfTheAgent"},

@@ -55,3 +55,19 @@ func TestSecondReplicaOfABackupFindsItsDatabase(t *testing.T) {
 	tasks := s.listAssignedTasks("backup")
 	knownissue.ExpectFailure(t, "TASK-71", s.checkTasks(tasks[len(tasks)-1].GetWorker() == tasks[0].GetWorker(), "no task of backup on a second worker"))
 }
+
+func TestMoveWithoutAWriterBesideAPausedUpdatePermitsItsRollback(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployAndSettle(makeNamedSpec("batch", bindMount))
+	s.deployAndSettle(constrainSpec(makeDatabaseSpec("v1", 3, bindMount), "worker-1"))
+	s.requireWorker("batch", "worker-0")
+	s.deployService(constrainSpec(makeDatabaseSpec("crash", 3), "worker-1"))
+	s.runFor(30)
+	s.moveService("batch", "worker-1")
+	s.runFor(30)
+	var violation error
+	s.runBlock(func(o *Orchestrator) {
+		_, violation = o.RollbackService(s.nextCommandID(), &api.RollbackService{Name: "db"}, s.resolveSecret)
+	})
+	knownissue.ExpectFailure(t, "TASK-70", violation)
+}

@@ -233,3 +233,30 @@ func TestRaiseKeepsATakeoverWithinOneDeployWhileTheEnvironmentsDiffer(t *testing
 	s.deployAndSettle(makeRenamedSpec("green", sharedMount))
 	s.requireWaitForGreen(1)
 }
+
+func TestRaiseFromLevel2KeepsTheVolumesBelowARemainingSlot(t *testing.T) {
+	s := newContainerSimulation(level2Reporter{t}, 2)
+	s.deployAndSettle(makeDatabaseSpec("v1", 2, &api.Mount{Source: "data-{{.Task.Slot}}", Target: "/data"}))
+	s.scaleService("db", 1)
+	s.runUntilSettled()
+	s.require(s.listAssignedTasks("db")[0].GetSlot() == 2, "db has the tasks %v, expected one in slot 2", s.listTasks("db"))
+	s.raiseToNewestLevel()
+	s.scaleService("db", 2)
+	s.runUntilSettled()
+	knownissue.ExpectFailure(t, "LOSS-59", s.checkTasks(s.fleet.store.LookUpService("db").GetSlot(1) != nil, "a task in slot 1"))
+}
+
+// The simulation has no event history, like a cluster that has sealed the events of the scale-down.
+func TestTwoRaisesRequireNoVolumeThatWasAddedAfterAScaleDown(t *testing.T) {
+	s := newContainerSimulation(level2Reporter{t}, 2)
+	s.deployAndSettle(makeDatabaseSpec("v1", 6))
+	s.scaleService("db", 4)
+	s.runUntilSettled()
+	s.deployAndSettle(makeDatabaseSpec("v1", 4, &api.Mount{Source: "data-{{.Task.Slot}}", Target: "/data"}))
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(3) })
+	s.raiseToNewestLevel()
+	s.scaleService("db", 5)
+	st := s.fleet.store
+	task := st.FindTask(st.LookUpService("db").GetSlot(5).TaskID)
+	knownissue.ExpectFailure(t, "TASK-72", s.checkTasks(task.RequiredVolumeMask == 0, "no required volume in slot 5"))
+}
