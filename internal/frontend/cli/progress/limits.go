@@ -11,6 +11,9 @@ const (
 	stabilityPeriod = time.Second
 	// oneShotStabilityPeriod replaces it for containers that are never restarted. Their completion ends the wait sooner.
 	oneShotStabilityPeriod = 10 * time.Second
+	// maxConfirmationDelay is how late a stability period may be confirmed without a read of the task history, which shows
+	// an exit and a restart that the watch has missed.
+	maxConfirmationDelay = 500 * time.Millisecond
 	// Progress is evaluated when it changes, but at most every minObservationInterval and at least every
 	// maxObservationInterval.
 	minObservationInterval = 5 * time.Millisecond

@@ -74,10 +74,12 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 	var isOwnRevision bool
 	var job jobs.Tracker
 	job.SetRequestedCount(requestedCount)
-	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true})
-	return func(ctx context.Context) (observation, error) {
+	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true}
+	readNext := watchQuery(conn, query)
+	readFresh := func(ctx context.Context) (*api.QueryResult, error) { return conn.Read(ctx, query) }
+	observeResult := func(ctx context.Context, readResult func(context.Context) (*api.QueryResult, error)) (observation, error) {
 		var service *api.ServiceInfo
-		result, err := readNext(ctx)
+		result, err := readResult(ctx)
 		if err == nil {
 			service, err = app.GetOnlyItem(result.Services, "service", name)
 		}
@@ -108,6 +110,12 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 		completedCount, err := countCompletedTasks(ctx, conn, service)
 		return describeProgress(service, goal, completedCount, earlierFailure), err
 	}
+	check := &stabilityCheck{
+		conn: conn, serviceName: name,
+		observeWatch: func(ctx context.Context) (observation, error) { return observeResult(ctx, readNext) },
+		observeFresh: func(ctx context.Context) (observation, error) { return observeResult(ctx, readFresh) },
+	}
+	return check.observeProgress
 }
 
 func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount uint32, earlierFailure string) observation {

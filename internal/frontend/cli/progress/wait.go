@@ -43,6 +43,8 @@ type observation struct {
 	done      bool
 	// stabilityPeriod is how long done must hold.
 	stabilityPeriod time.Duration
+	// isUnconfirmed says that no fresh read has shown yet that done held for stabilityPeriod.
+	isUnconfirmed bool
 	// cause is the cluster's explanation of what the goal waits for.
 	cause string
 	// warning is what success does not cover. It is printed when the goal is reached, also with --quiet.
@@ -89,7 +91,10 @@ func (t *tracker) update(now time.Time, current observation, progressTimeout tim
 		t.progressAt = now
 	}
 	if current.done {
-		return now.Sub(t.steadyAt) >= current.stabilityPeriod, nil
+		if current.isUnconfirmed && now.Sub(t.steadyAt)-current.stabilityPeriod >= max(blockedTimeout, progressTimeout) {
+			return false, fmt.Errorf("%s (the managers have not confirmed that the tasks stayed up for %v)", current, current.stabilityPeriod)
+		}
+		return !current.isUnconfirmed && now.Sub(t.steadyAt) >= current.stabilityPeriod, nil
 	}
 	t.steadyAt = now
 	if !current.isBlocked {

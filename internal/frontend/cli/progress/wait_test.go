@@ -35,6 +35,13 @@ func TestWaitEnds(t *testing.T) {
 			expectedAfter: DefaultProgressTimeout, expectedError: "no progress",
 		},
 		{
+			name: "at the progress timeout if the stability period is never confirmed",
+			observe: func(time.Duration) observation {
+				return observation{done: true, stabilityPeriod: time.Second, isUnconfirmed: true}
+			},
+			expectedAfter: DefaultProgressTimeout + time.Second, expectedError: "have not confirmed",
+		},
+		{
 			name: "only at the goal while there is progress",
 			observe: func(elapsed time.Duration) observation {
 				return observation{remaining: uint64(10 - elapsed/time.Minute), done: elapsed >= 10*time.Minute}
