@@ -24,6 +24,7 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 		total:       job.DesiredTasks,
 		remaining:   uint64(job.DesiredTasks - min(job.CompletedTasks, job.DesiredTasks)),
 		done:        state == jobs.StateComplete,
+		warning:     appendLostTaskWarning("", job.Spec.GetName(), job.LostTasks),
 		isJobActive: state == jobs.StateRunning && job.Spec.GetTask().IsContainer(),
 		hasDeadline: job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING,
 	}

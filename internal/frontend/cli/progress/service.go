@@ -168,7 +168,19 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	case !isRolling && running < desired && service.LastFailure != "":
 		current.cause, current.isBlocked = service.LastFailure, service.LastFailure != earlierFailure
 	}
+	current.warning = appendLostTaskWarning(current.warning, service.Spec.GetName(), service.LostTasks)
 	return current
+}
+
+// appendLostTaskWarning extends warning, which may be empty, if lostCount tasks of the service or worker name are on down workers.
+func appendLostTaskWarning(warning, name string, lostCount uint32) string {
+	if lostCount == 0 {
+		return warning
+	}
+	if warning != "" {
+		warning += "; "
+	}
+	return fmt.Sprintf("%s%s: %d tasks are on down workers, and may run until those reconnect", warning, name, lostCount)
 }
 
 // ObserveRemoval follows the tasks of the removed service name until they have stopped.
@@ -200,13 +212,9 @@ func describeStoppingTasks(name string, tasks []*api.TaskInfo, highestCount *uin
 
 // describeRemainingTasks is describeStoppingTasks for taskCount live tasks and lostCount on down workers.
 func describeRemainingTasks(name string, taskCount, lostCount uint32, highestCount *uint32) observation {
-	warning := ""
-	if lostCount > 0 {
-		warning = fmt.Sprintf("%s: %d tasks are on down workers, and may run until those reconnect", name, lostCount)
-	}
 	*highestCount = max(*highestCount, taskCount)
 	return observation{
-		warning:     warning,
+		warning:     appendLostTaskWarning("", name, lostCount),
 		description: fmt.Sprintf("%s: %d tasks remain", name, taskCount),
 		completed:   *highestCount - taskCount,
 		total:       *highestCount,

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/frontend/jobs"
 )
 
 func TestContainerThatIsNeverRestartedIsWatchedForItsExit(t *testing.T) {
@@ -28,4 +29,20 @@ func TestContainerThatIsNeverRestartedIsWatchedForItsExit(t *testing.T) {
 	completed := describeProgress(service, goalDeploy, 1, "")
 	require.True(t, isReachedAt(1, completed))
 	require.Empty(t, completed.warning)
+}
+
+func TestWaitWarnsOfTasksOnDownWorkers(t *testing.T) {
+	const expected = "web: 1 tasks are on down workers, and may run until those reconnect"
+	service := &api.ServiceInfo{LostTasks: 1, Spec: &api.ServiceSpec{Name: "web"}}
+	for _, goal := range []serviceGoal{goalDeploy, goalRollback, goalScale, goalRebalance} {
+		current := describeProgress(service, goal, 0, "")
+		require.True(t, current.done)
+		require.Equal(t, expected, current.warning)
+	}
+	job, err := describeJob(&jobs.Tracker{}, service)
+	require.NoError(t, err)
+	require.Equal(t, expected, job.warning)
+
+	service.Spec.Global = true
+	require.Regexp(t, "has no task.*; "+expected, describeProgress(service, goalDeploy, 0, "").warning)
 }
