@@ -329,7 +329,9 @@ type Preconditions struct {
 	Operators []*ObjectDigest `protobuf:"bytes,3,rep,name=operators,proto3" json:"operators,omitempty"`
 	Workers   []*ObjectDigest `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
 	// These stacks have no service and no secret, within the signer's prefix, besides those listed above.
-	Stacks        []string `protobuf:"bytes,5,rep,name=stacks,proto3" json:"stacks,omitempty"`
+	Stacks []string `protobuf:"bytes,5,rep,name=stacks,proto3" json:"stacks,omitempty"`
+	// If not 0, the epoch of the manager set.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +399,13 @@ func (x *Preconditions) GetStacks() []string {
 		return x.Stacks
 	}
 	return nil
+}
+
+func (x *Preconditions) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // ServiceRevision identifies one spec of a service, as ServiceInfo.id and revision do.
@@ -3314,13 +3323,14 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
 	"operations\x12?\n" +
-	"\rpreconditions\x18\t \x01(\v2\x19.quorate.v1.PreconditionsR\rpreconditions\"\x80\x02\n" +
+	"\rpreconditions\x18\t \x01(\v2\x19.quorate.v1.PreconditionsR\rpreconditions\"\x96\x02\n" +
 	"\rPreconditions\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.quorate.v1.ServiceRevisionR\bservices\x122\n" +
 	"\asecrets\x18\x02 \x03(\v2\x18.quorate.v1.ObjectDigestR\asecrets\x126\n" +
 	"\toperators\x18\x03 \x03(\v2\x18.quorate.v1.ObjectDigestR\toperators\x122\n" +
 	"\aworkers\x18\x04 \x03(\v2\x18.quorate.v1.ObjectDigestR\aworkers\x12\x16\n" +
-	"\x06stacks\x18\x05 \x03(\tR\x06stacks\"\xa0\x01\n" +
+	"\x06stacks\x18\x05 \x03(\tR\x06stacks\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"\xa0\x01\n" +
 	"\x0fServiceRevision\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +

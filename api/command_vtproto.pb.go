@@ -93,6 +93,7 @@ func (m *Preconditions) CloneVT() *Preconditions {
 		return (*Preconditions)(nil)
 	}
 	r := new(Preconditions)
+	r.Epoch = m.Epoch
 	if rhs := m.Services; rhs != nil {
 		tmpContainer := make([]*ServiceRevision, len(rhs))
 		for k, v := range rhs {
@@ -1537,6 +1538,9 @@ func (this *Preconditions) EqualVT(that *Preconditions) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Epoch != that.Epoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3877,6 +3881,11 @@ func (m *Preconditions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Stacks) > 0 {
 		for iNdEx := len(m.Stacks) - 1; iNdEx >= 0; iNdEx-- {
@@ -6909,6 +6918,9 @@ func (m *Preconditions) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8800,6 +8812,25 @@ func (m *Preconditions) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Stacks = append(m.Stacks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

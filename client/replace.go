@@ -128,17 +128,20 @@ func (r *replacement) commitReconfiguration(ctx context.Context, cluster *api.Cl
 func retryConflict(ctx context.Context, step func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := step()
-		if GetResultCode(err) != api.ResultCode_RESULT_CODE_CONFLICT || attemptCount == maxAttempts || wait.Sleep(ctx, conflictDelay) != nil {
+		isTransient := GetResultCode(err) == api.ResultCode_RESULT_CODE_CONFLICT && !IsPreconditionFailure(err)
+		if !isTransient || attemptCount == maxAttempts || wait.Sleep(ctx, conflictDelay) != nil {
 			return err
 		}
 	}
 }
 
+var errOtherReplacementCompleted = errors.New("another replacement has just completed: check the manager set and try again")
+
 // begin checks what can be checked before anything changes, and records the replacement unless cluster has it.
 func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error {
 	c, managers := r.client, r.epoch.trust.Current()
 	if cluster.Managers.GetEpoch() != managers.Epoch() {
-		return errors.New("another replacement has just completed: check the manager set and try again")
+		return errOtherReplacementCompleted
 	}
 	r.index = slices.IndexFunc(managers.Set().Managers, func(manager *api.Manager) bool { return manager.Name == r.OldName })
 	if r.index < 0 {
@@ -164,11 +167,35 @@ func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error
 		return nil
 	}
 	begin := &api.Operation{Kind: &api.Operation_BeginReplacement{BeginReplacement: &api.BeginReplacement{Index: uint32(r.index), Newcomer: r.Newcomer}}}
-	if err := retryConflict(ctx, func() error { return c.ExecuteOrPropose(ctx, begin).Err }); err != nil {
+	// In a later epoch, the index can be that of another manager.
+	preconditions := (&api.Preconditions{Epoch: managers.Epoch()}).RestrictToCluster(cluster)
+	if err := retryConflict(ctx, func() error { return c.ExecuteOrProposeIf(ctx, preconditions, begin).Err }); err != nil {
 		return fmt.Errorf("begin the replacement: %w", err)
+	}
+	if preconditions == nil {
+		current, err := c.GetCluster(ctx)
+		if err != nil {
+			r.Progress(fmt.Sprintf("began a replacement by %q", r.Newcomer.Name))
+			return fmt.Errorf("check which manager is being replaced: %w", err)
+		}
+		if err := r.checkBegunEpoch(current, managers.Epoch()); err != nil {
+			return err
+		}
 	}
 	r.Progress(fmt.Sprintf("began the replacement of %q by %q", r.OldName, r.Newcomer.Name))
 	return nil
+}
+
+// checkBegunEpoch fails if cluster has left expectedEpoch, in which r.index was resolved. Below feature level 4, no precondition checks that.
+func (r *replacement) checkBegunEpoch(cluster *api.ClusterInfo, expectedEpoch uint64) error {
+	if cluster.Managers.GetEpoch() == expectedEpoch {
+		return nil
+	}
+	if begun := cluster.Replacement; begun.GetNewcomer().EqualVT(r.Newcomer) {
+		return fmt.Errorf("another replacement has completed since this one of %q was requested, and %q is now being replaced by %q: "+
+			"cancel that replacement unless it is intended", r.OldName, cluster.Managers.Managers[begun.Index].Name, r.Newcomer.Name)
+	}
+	return errOtherReplacementCompleted
 }
 
 // waitForSurvivors waits, for at most the ready timeout, until the three other managers are ready.

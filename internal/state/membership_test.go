@@ -186,3 +186,16 @@ func TestStateRecordsWhichManagerWasReplacedInPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacementDelayedPastTheReconfigurationIsRejected(t *testing.T) {
+	c := newCluster(t)
+	staged := c.stageReplacement(0, "m4")
+	c.applyOperations(c.buildComplete())
+	c.state = c.state.EnterEpoch(staged)
+	begin := buildBegin(0, deriveManager("m5", 3))
+	result := c.executeIf("root", &api.Preconditions{Epoch: 1}, begin)
+	require.Equal(t, codeConflict, result.Code)
+	require.True(t, result.PreconditionFailed, result.Message)
+	require.Nil(t, c.state.Replacement())
+	require.False(t, c.executeIf("root", &api.Preconditions{Epoch: 2}, begin).PreconditionFailed)
+}

@@ -62,6 +62,9 @@ func (s *State) authorizePreconditions(signer signer, expected *api.Precondition
 
 // findChangedObject returns the first listed object that differs, or an empty kind.
 func (s *State) findChangedObject(request *request, expected *api.Preconditions) (kind, name string) {
+	if expected.Epoch != 0 && expected.Epoch != s.managers.Epoch() {
+		return "the manager set of epoch", formatNumber(expected.Epoch)
+	}
 	for _, service := range expected.Services {
 		if current := s.getServiceRevision(service.GetName()); current.Id != service.GetId() || current.Revision != service.GetRevision() {
 			return "service", service.GetName()
