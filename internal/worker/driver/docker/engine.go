@@ -15,6 +15,7 @@ import (
 
 	"github.com/moby/moby/api/types/system"
 	"github.com/moby/moby/client"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorate/quorate/internal/async/wait"
@@ -154,6 +155,22 @@ func (d *Driver) identifyEngine(ctx context.Context) (instance string, _ error) 
 		instance = fmt.Sprint(stat.PID, "/", stat.Starttime)
 	}
 	return instance, nil
+}
+
+// readEngineStartTime returns when instance, a result of identifyEngine, has started. It is up to 1 s early, because the kernel
+// truncates the boot time.
+func (d *Driver) readEngineStartTime(instance string) (time.Time, error) {
+	const tickDuration = 10 * time.Millisecond // USER_HZ is 100.
+	var pid, tickCount int64
+	if _, err := fmt.Sscanf(instance, "%d/%d", &pid, &tickCount); err != nil {
+		return time.Time{}, err
+	}
+	proc, err := procfs.NewFS(d.config.procDirectory)
+	if err != nil {
+		return time.Time{}, err
+	}
+	stat, err := proc.Stat()
+	return time.Unix(int64(stat.BootTime), 0).Add(time.Duration(tickCount) * tickDuration), err
 }
 
 // isOtherInstance reports whether two results of identifyEngine are known to differ.

@@ -10,12 +10,20 @@ import (
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/events"
 	"github.com/moby/moby/client"
+	"github.com/moby/moby/client/pkg/versions"
 
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 const unobservedExitMessage = "the container exited while the engine was unavailable"
+
+const (
+	// reliableExitCodeVersion is the earliest engine that is known to store 255 for a lost exit code.
+	reliableExitCodeVersion = "28.3.3"
+	// maxEngineStartupDuration is the assumed limit from the start of an engine's process until it has loaded its containers.
+	maxEngineStartupDuration = 2 * time.Minute
+)
 
 // observation is what the driver knows of a container at one moment.
 type observation struct {
@@ -62,6 +70,9 @@ func (d *Driver) classifyExit(ctx context.Context, t *task, state *container.Sta
 	if d.hasMarker(t, markerInterrupted) {
 		return observation{state: seen.state, failure: externalStopMessage}, nil
 	}
+	if d.hasMarker(t, markerExitCodeLost) {
+		return observation{state: seen.state, failure: unobservedExitMessage}, nil
+	}
 	history := d.listExitEvents(ctx, t)
 	if ctx.Err() != nil {
 		return observation{}, ctx.Err()
@@ -79,6 +90,14 @@ func (d *Driver) classifyExit(ctx context.Context, t *task, state *container.Sta
 	}
 	if seen.failure, err = d.findInterruption(ctx, t, engineInstance); err != nil || seen.failure != "" {
 		return seen, err
+	}
+	if findExitEvent(history) == nil {
+		if isLost, err := d.mayHaveLostExitCode(ctx, t, seen.state); err != nil {
+			return observation{}, err
+		} else if isLost {
+			d.writeMarker(t, markerExitCodeLost)
+			return observation{state: seen.state, failure: unobservedExitMessage}, nil
+		}
 	}
 	d.mutex.Lock()
 	isOwnStop := t.isStopping
@@ -105,6 +124,25 @@ func (d *Driver) findInterruption(ctx context.Context, t *task, engineInstance s
 		return "", err
 	}
 	return "interrupted by a restart of the engine", nil
+}
+
+// mayHaveLostExitCode reports whether the exit code 0 in state, for which the engine has no event, may be false. If an engine stops
+// after it has deleted a container from containerd and before it has stored the exit, the next one stores 0 and the time at
+// which it loads that container.
+func (d *Driver) mayHaveLostExitCode(ctx context.Context, t *task, state *container.State) (bool, error) {
+	// The engine may have restarted between the caller's identifyEngine and its inspection.
+	instance, err := d.identifyEngine(ctx)
+	if err != nil || !isOtherInstance(t.EngineInstance, instance) {
+		return false, err
+	}
+	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
+	if err != nil || !versions.LessThan(engine.Info.ServerVersion, reliableExitCodeVersion) {
+		return false, err
+	}
+	exitedAt, parseErr := time.Parse(time.RFC3339Nano, state.FinishedAt)
+	startedAt, startErr := d.readEngineStartTime(instance)
+	isDuringStartup := startErr != nil || (!exitedAt.Before(startedAt) && exitedAt.Sub(startedAt) <= maxEngineStartupDuration)
+	return parseErr == nil && isDuringStartup, nil
 }
 
 // listExitEvents returns the signals and exits of t among the engine's recent events, oldest first. An error ends the list.

@@ -129,3 +129,11 @@ func TestStartIsRepeatedInASecondOutageOfContainerd(t *testing.T) {
 		knownissue.ExpectFailure(t, "TASK-23", lo.Validate(d.trackRuntimeOutage(startErr), "the second outage has the start time of the first"))
 	})
 }
+
+func TestLostExitCodeIsDetectedAfterTwoRestartsOfTheEngine(t *testing.T) {
+	e := exitAroundEngineRestart(t, "20.10.24", 200*time.Millisecond, false)
+	e.setStartTime(9000)
+	e.restartAgent()
+	status := e.waitForExit(1)
+	knownissue.ExpectFailure(t, "TASK-75", lo.Validate(status.ExitCode != 0, "the job with a lost exit code has the status %+v", status))
+}

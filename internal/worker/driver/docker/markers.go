@@ -28,6 +28,8 @@ const (
 	markerInterrupted markerKind = ".interrupted"
 	// markerExitRequested is empty too. It precedes the signal of requestExitCode, after which the engine's exit code 0 may be false.
 	markerExitRequested markerKind = ".exit-requested"
+	// markerExitCodeLost is empty too. It keeps the result of mayHaveLostExitCode across further restarts of the engine.
+	markerExitCodeLost markerKind = ".exit-code-lost"
 )
 
 func (d *Driver) getMarkerDirectory() string { return filepath.Join(d.config.Directory, "markers") }
@@ -88,7 +90,7 @@ func (d *Driver) readRecords() (map[string]record, error) {
 }
 
 func (d *Driver) removeMarkers(t *task) {
-	for _, kind := range []markerKind{markerStarted, markerHealthy, markerCompleted, markerInterrupted, markerExitRequested} {
+	for _, kind := range []markerKind{markerStarted, markerHealthy, markerCompleted, markerInterrupted, markerExitRequested, markerExitCodeLost} {
 		if err := os.Remove(d.getMarkerPath(t.containerID, kind)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			d.config.Logger.Error("cannot remove the stored state of a task", "task", t.ID, "error", err)
 		}
