@@ -199,7 +199,8 @@ func (e *fakeEngine) addRoutes() {
 			key, _ := lo.FindKeyBy(e.images, func(_ string, cached image.InspectResponse) bool { return cached.ID == name })
 			return findObject(e.images, cmp.Or(key, name))
 		},
-		"GET /volumes/{name}": func(request *http.Request) (int, any) { return findObject(e.volumes, request.PathValue("name")) },
+		"GET /volumes/{name}":    func(request *http.Request) (int, any) { return findObject(e.volumes, request.PathValue("name")) },
+		"DELETE /volumes/{name}": func(*http.Request) (int, any) { return http.StatusNotImplemented, "unexpected removal" },
 		"POST /volumes/create": func(request *http.Request) (int, any) {
 			var created volume.Volume
 			lo.Must0(json.NewDecoder(request.Body).Decode(&created))
