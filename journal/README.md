@@ -333,6 +333,10 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-70-move-counts-as-takeover](task-70-move-counts-as-takeover.md): a move beside a paused update counts as a takeover (partly fixed).
 - [task-71-further-reader-misses-data](task-71-further-reader-misses-data.md): the second replica of a backup service reads an empty volume (open).
 - [task-72-raise-requires-unused-volume](task-72-raise-requires-unused-volume.md): after the raise, a replica requires a volume that never existed (partly fixed).
+- [task-75-engine-restart-loses-exit-code](task-75-engine-restart-loses-exit-code.md): a job that fails during a restart of the engine counts as complete (partly fixed).
+- [task-76-new-shared-volume-is-refused](task-76-new-shared-volume-is-refused.md): a second worker refuses a plugin's new shared volume (open).
+- [task-77-plugin-error-drops-volume-label](task-77-plugin-error-drops-volume-label.md): a worker refuses its own volume after one error of the plugin (open).
+- [task-78-engine-crash-leaves-incomplete-volume](task-78-engine-crash-leaves-incomplete-volume.md): a crash of the engine during the creation of a volume blocks its slot (partly fixed).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.
