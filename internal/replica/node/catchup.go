@@ -20,6 +20,10 @@ type syncSource struct {
 	// request is nil unless a response is due. It was last sent, or its response continued, at requestedAt.
 	request     *peerpb.SyncRequest
 	requestedAt time.Time
+	// resumableRequest is the last request sent, until a response queues blocks. lateResponseBudget is the number of
+	// responses that may still resume it.
+	resumableRequest   *peerpb.SyncRequest
+	lateResponseBudget int
 	// waitingSince is requestedAt without the repetitions. timeout is 0 until a response has been slow.
 	waitingSince time.Time
 	timeout      time.Duration
@@ -47,6 +51,11 @@ func (s *syncSource) getTimeout() time.Duration {
 	return min(max(s.timeout, syncTimeout), maxSyncTimeout)
 }
 
+// allowLateResponse follows a stream change or a timeout, after which the peer may respond twice.
+func (s *syncSource) allowLateResponse() {
+	s.lateResponseBudget = min(s.lateResponseBudget+1, maxLateResponses)
+}
+
 // countCatchUpSources returns the number of connected peers that claim a height above the committed one.
 func (n *Node) countCatchUpSources() (count int) {
 	for peer := range certificate.ManagerCount {
@@ -61,6 +70,7 @@ func (n *Node) countCatchUpSources() (count int) {
 func (n *Node) SetSyncConnected(peer int, isConnected bool) {
 	source := &n.peers[peer].source
 	source.isConnected, source.request, source.reader.batch, source.timeout = isConnected, nil, nil, 0
+	source.allowLateResponse()
 	n.peers[peer].client.lastRequest = nil
 }
 
@@ -95,7 +105,9 @@ func (n *Node) requestSync() {
 			source.waitingSince = n.now
 		} else {
 			source.timeout = 2 * source.getTimeout()
+			source.allowLateResponse()
 		}
+		source.resumableRequest = request
 		source.request, source.requestedAt = request, n.now
 		n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncRequest: request})
 	}
@@ -135,9 +147,25 @@ func (n *Node) buildSyncRequest(source *syncSource) *peerpb.SyncRequest {
 	return request
 }
 
+// resumeRequest restores the last request of source for a response that arrives after its end, and reports whether it did.
+// Responses do not identify their request, so a duplicate of an earlier one can end it, as a stream change does. The
+// peer would repeat a discarded response only after its transfer time at minTransferBytesPerSecond.
+func (n *Node) resumeRequest(source *syncSource) bool {
+	if source.resumableRequest == nil || source.lateResponseBudget == 0 || n.catchUp.isFull() {
+		return false
+	}
+	source.lateResponseBudget--
+	source.request = source.resumableRequest
+	source.reader.rangeHeight, source.reader.isUnlimited = source.request.RangeStart, false
+	return true
+}
+
 func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peerpb.SyncResponse) {
 	source := &n.peers[peer].source
 	isContinuation := len(response.Entries) > 0 && response.Entries[0].GetCommit() == nil
+	// A resumed request ends with this message, because the next one may have been lost with its stream. The peer repeats
+	// a continued response without delay.
+	isResumed := source.request == nil && !isContinuation && !response.Continued && n.resumeRequest(source)
 	isExpected := source.request != nil && (!isContinuation || source.reader.batch != nil)
 	if !isExpected || len(response.Entries) > maxResponseEntries+1 {
 		return
@@ -150,7 +178,7 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peer
 		isUseful = n.receiveChunk(source.download, response)
 		if !isUseful {
 			source.offers = nil
-		} else if response.ChunkIndex != source.request.ChunkIndex && source.download.lacksChunk(source.request) {
+		} else if !isResumed && response.ChunkIndex != source.request.ChunkIndex && source.download.lacksChunk(source.request) {
 			// This responds to a repetition, so the requested chunk is still in transit.
 			return
 		}
@@ -161,6 +189,9 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peer
 			source.offers = n.verifyOffers(peer, n.selectFasterOffers(response.Offers))
 		}
 		progress := n.readEntries(source, response)
+		if progress.entryCount > 0 {
+			source.resumableRequest = nil
+		}
 		if progress.isHalfFull() {
 			n.postponeHeavyBatches()
 		}

@@ -94,6 +94,9 @@ const (
 	// a peer's responses are slow.
 	syncTimeout    = 5 * time.Second
 	maxSyncTimeout = 40 * time.Second
+	// maxLateResponses caps the responses that a peer may send after the end of a request. Each stream change and each
+	// timeout allows one.
+	maxLateResponses = 4
 	// Requests pause while maxQueuedBlocks, or blocks with maxQueuedPayloadBytes, wait for the core.
 	maxQueuedBlocks       = 4096
 	maxQueuedPayloadBytes = 32 << 20
