@@ -24,7 +24,31 @@ func (c *workerController) beginRestoreRecovery() {
 		}
 	}
 	if !c.store.IsBelowLevel4() {
+		c.retainProvisionalClaims()
 		c.stopUnstartedWriters()
+	}
+}
+
+// retainProvisionalClaims keeps the claims of each task that had not started at the time of the backup from being withdrawn,
+// because the old cluster may have run it. They stay unconfirmed, because the volumes may not exist.
+func (c *workerController) retainProvisionalClaims() {
+	var unstarted []*store.Task
+	for _, w := range c.store.Workers.Ascend(0) {
+		for _, t := range w.Tasks {
+			if len(t.Template.Data.Mounts) > 0 && !t.Started && !t.IsStopping() {
+				unstarted = append(unstarted, t)
+			}
+		}
+	}
+	for _, t := range unstarted {
+		for _, claim := range c.tasks.listTaskClaims(t) {
+			if claim.ProvisionalTaskId == t.ID {
+				next := claim.Clone()
+				next.ProvisionalTaskId = 0
+				c.store.WriteClaim(next)
+				c.tasks.relocateReaders(t, t.Template.Data.FindMount(claim.Volume, t.Slot))
+			}
+		}
 	}
 }
 
