@@ -180,7 +180,8 @@ func (c witnessController) settleClaims(taskID uint64, stored, claims *taskClaim
 		// The claims stay stored, so that managers do not repeat them in every report.
 		confirmed.Started, confirmed.Healthy, confirmed.Failing = progress.Started, progress.Healthy, progress.Failing
 	}
-	exit := confirmExit(claims, progress.Stopping)
+	comparesStart := !confirmed.Started && !progress.IgnoresStart && !c.IsBelowLevel4()
+	exit := confirmExit(claims, progress.Stopping, comparesStart)
 	if confirmed != progress || exit.exited {
 		c.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
 			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
@@ -199,8 +200,9 @@ func (c witnessController) settleClaims(taskID uint64, stored, claims *taskClaim
 }
 
 // confirmExit returns the exit that claims establish, or the zero claim. No part of the outcome ever depends on one
-// manager's claim.
-func confirmExit(claims *taskClaims, isStopping bool) claim {
+// manager's claim. With comparesStart, two claims of a negative exit code must also agree on whether the task has started,
+// because such an exit without a start withdraws the task's volume claims.
+func confirmExit(claims *taskClaims, isStopping, comparesStart bool) claim {
 	exitCount := 0
 	for index, first := range claims {
 		if !first.exited {
@@ -208,7 +210,8 @@ func confirmExit(claims *taskClaims, isStopping bool) claim {
 		}
 		exitCount++
 		for _, second := range claims[index+1:] {
-			if second.exited && second.exitCode == first.exitCode && second.message == first.message {
+			isStartDisputed := comparesStart && first.exitCode < 0 && second.started != first.started
+			if second.exited && second.exitCode == first.exitCode && second.message == first.message && !isStartDisputed {
 				return first
 			}
 		}
