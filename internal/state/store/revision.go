@@ -138,7 +138,11 @@ func (s *Service) GetSlotRevision(sl *Slot) *ParsedRevision {
 
 // GetNewSlotRevision returns the revision of the next slot that the service adds. While an update is paused or has
 // slots left to visit, that is the stable revision, except for the replicas that the update itself asked for.
+// From feature level 4, a job gets its current revision, because a run of a superseded one cannot be undone.
 func (s *Service) GetNewSlotRevision(st *Store) *ParsedRevision {
+	if s.Config.Spec.GetJob() && !st.IsBelowLevel4() {
+		return s.Config.ParsedRevision
+	}
 	r, stable := &s.Rollout, s.Config.GetStableRevision()
 	if r.IsPaused() && stable == nil {
 		// No revision has succeeded, but one that still runs is a better choice than one that has failed.
