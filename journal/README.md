@@ -337,6 +337,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-71-further-reader-misses-data](task-71-further-reader-misses-data.md): the second replica of a backup service reads an empty volume (open).
 - [task-72-raise-requires-unused-volume](task-72-raise-requires-unused-volume.md): after the raise, a replica requires a volume that never existed (partly fixed).
 - [task-73-job-runs-superseded-revision](task-73-job-runs-superseded-revision.md): new replicas of a job ran its superseded revision.
+- [task-74-rollback-undoes-scale](task-74-rollback-undoes-scale.md): a rollback undid an acknowledged scale.
 - [task-75-engine-restart-loses-exit-code](task-75-engine-restart-loses-exit-code.md): a job that fails during a restart of the engine counts as complete (partly fixed).
 - [task-76-new-shared-volume-is-refused](task-76-new-shared-volume-is-refused.md): a second worker refuses a plugin's new shared volume (open).
 - [task-77-plugin-error-drops-volume-label](task-77-plugin-error-drops-volume-label.md): a worker refuses its own volume after one error of the plugin (open).

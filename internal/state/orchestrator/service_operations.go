@@ -178,6 +178,11 @@ func (o *Orchestrator) ScaleService(commandID certificate.Hash, operation *api.S
 		o.revisions.setReplicas(s, operation.GetReplicas(), cause)
 		o.revisions.incrementVersion(s)
 		o.work.scheduleService(s, cause)
+	} else if s.FallbackReplicas != nil && !o.store.IsBelowLevel4() {
+		// The count no longer belongs to the unfinished update, so a rollback keeps it.
+		s = o.store.EditService(s.GetIndex())
+		s.FallbackReplicas = nil
+		o.store.UpdateFootprint(s, false)
 	}
 	return s.Version, nil
 }
