@@ -233,8 +233,8 @@ func (sc *Scheduler) followsClaim(r *store.ParsedRevision, mount *store.VolumeMo
 	case !claim.Attracts(r.Template) || (claim.IsShared() && sc.store.FindClaimedWorker(claim) == nil):
 		return false
 	case mount.IsBind && sc.store.KeepsVolume(claim) && sc.store.FindService(claim.ServiceId).GetSlot(claim.Slot) == nil:
-		// A service that only has fewer slots than before passes no host path on.
-		return false
+		// A service that only has fewer slots than before passes no host path on, except from a lower slot to its own first one.
+		return claim.ServiceId == r.Template.ServiceID && sc.store.FindService(claim.ServiceId).FindSlotBelow(claim.Slot) == 0
 	case sc.store.IsIdle(claim):
 		return true
 	case mount.IsBind:

@@ -368,6 +368,10 @@ func (st *Store) ListCounterparts(template *Template, number uint32, mount *Volu
 			if isFirst && !template.Global && first.ServiceId > same.ServiceId && !same.IsCurrent() {
 				// An earlier service of that name has left same, and the later one has used other slot numbers.
 				counterparts = append(counterparts, first)
+			} else if isFirst {
+				if successor := st.findRenumberedClaim(same); successor != nil {
+					counterparts = append(counterparts, successor)
+				}
 			}
 		case !isFirst || (first.Owner.IsGlobal && template.Global):
 		case !first.Owner.IsGlobal:
@@ -465,6 +469,9 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 		var eligible, inherited []*Claim
 		for other := range listFirstClaims(index, mount.patternID) {
 			c := seekClaim(index, prefix+other.Owner.makeKey(), prefix+other.Owner.makeSlotKey(first))
+			if c != nil && !c.Attracts(template) {
+				c = st.findRenumberedClaim(c)
+			}
 			if c == nil || !c.mayNumberSlots(template, &mount) {
 				continue
 			}
@@ -473,6 +480,9 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 			if mount.IsPerSlot {
 				isInherited = isInherited || (c.IsWriter && !hasCurrentData)
 			} else if own != nil {
+				if st.wasPendingFor(r, own.Slot, c) {
+					resumed = append(resumed, c)
+				}
 				isInherited = (isInherited || c.HasProgramOf(template)) && !keepsNumber && (own.IsSuperseded() || st.hasPassedOn(c.Owner, own))
 			}
 			if isInherited {

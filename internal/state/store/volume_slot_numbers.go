@@ -21,7 +21,7 @@ func (s *Service) FindSlotBelow(limit uint32) (number uint32) {
 // recordLowerSlots sets LowestSlot and PrecedingSlot in the draft c.
 func (st *Store) recordLowerSlots(c *Claim) {
 	c.LowestSlot, c.PrecedingSlot = 0, 0
-	if s := st.FindService(c.ServiceId); s != nil && len(c.PatternHash) > 0 {
+	if s := st.FindService(c.ServiceId); s != nil && (len(c.PatternHash) > 0 || (!c.IsShared() && !c.Owner.IsGlobal)) {
 		if index, sl := s.Slots.Seek(0); sl != nil && index+1 < c.Slot {
 			c.LowestSlot, c.PrecedingSlot = index+1, s.FindSlotBelow(c.Slot)
 		}
@@ -108,6 +108,32 @@ func (st *Store) listResumedClaims(r *ParsedRevision, claims, origins []*Claim) 
 	return slices.DeleteFunc(claims, func(c *Claim) bool {
 		return !c.IsWriter || !slices.ContainsFunc(origins, func(origin *Claim) bool { return origin.spansLowerSlot(c.Slot) }) || !st.mayMountCopy(r, c)
 	})
+}
+
+// wasPendingFor reports whether the service of r had the slot number of c, an idle writer's claim of another service, when its
+// slot with ownSlot last claimed that volume. The service has no claim under the number of c, so that slot had not started.
+func (st *Store) wasPendingFor(r *ParsedRevision, ownSlot uint32, c *Claim) bool {
+	own := st.FindClaim(c.Volume, r.Template.GetOwner(), ownSlot)
+	return own != nil && own.IsCurrent() && own.spansLowerSlot(c.Slot) && c.IsWriter && st.IsIdle(c) && st.mayMountCopy(r, c)
+}
+
+// findRenumberedClaim returns the claim with which a later service of the same name has continued the local copy of c in a higher
+// slot, or nil. That is the lowest claim of such a service, if it names the worker of c.
+func (st *Store) findRenumberedClaim(c *Claim) *Claim {
+	if c.IsCurrent() || c.IsShared() || c.Owner.IsGlobal {
+		return nil
+	}
+	volume, next := string(c.Volume), c
+	for range maxPredecessorCandidates {
+		next = seekClaim(&st.Volumes.claims.byVolume, volume+c.Owner.makeKey(), volume+c.Owner.makeSlotKey(next.Slot+1))
+		if next == nil || next.ServiceId > c.ServiceId {
+			break
+		}
+	}
+	if next == nil || next.ServiceId <= c.ServiceId || string(next.WorkerKey) != string(c.WorkerKey) || next.LowestSlot != 0 {
+		return nil
+	}
+	return next
 }
 
 // FindAlternativeFirstSlot returns a slot number above first at which the data of the new service of r may begin instead, or 0.
