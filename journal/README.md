@@ -227,6 +227,9 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-58-restart-after-takeover-in-higher-slot](loss-58-restart-after-takeover-in-higher-slot.md): a restart returned to a volume that a higher slot had taken over.
 - [loss-61-global-writer-on-excluded-worker](loss-61-global-writer-on-excluded-worker.md): a global task wrote a shared volume beside a task on an excluded worker.
 - [loss-62-update-receives-idle-host-path](loss-62-update-receives-idle-host-path.md): an update that receives an idle host path starts on an empty one (partly fixed).
+- [loss-63-scale-up-forgets-pending-slot](loss-63-scale-up-forgets-pending-slot.md): a scale-up forgot the slot that was pending for an inherited volume.
+- [loss-65-rename-ignores-higher-slot](loss-65-rename-ignores-higher-slot.md): a rename ignored the higher slot that had taken over the volume.
+- [loss-66-scale-up-returns-to-outdated-copy](loss-66-scale-up-returns-to-outdated-copy.md): a replica whose slot number has changed returns to an outdated copy (partly fixed).
 - [loss-60-further-replicas-ignore-global-copies](loss-60-further-replicas-ignore-global-copies.md): after a change from global to replicated, the replicas after the first started empty (partly fixed).
 - [loss-64-restore-withdraws-claim](loss-64-restore-withdraws-claim.md): a database that was starting at the backup restarted empty after the restore.
 - [loss-67-manager-omits-start](loss-67-manager-omits-start.md): one manager that omitted a start made a database restart empty.

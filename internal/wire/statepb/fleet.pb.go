@@ -1062,8 +1062,8 @@ type VolumeClaimRecord struct {
 	ProgramHash []byte `protobuf:"bytes,16,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
 	// The block time at which the slot released the claim, or 0.
 	ReleasedAtMs int64 `protobuf:"varint,17,opt,name=released_at_ms,json=releasedAtMs,proto3" json:"released_at_ms,omitempty"`
-	// With a pattern_hash, the lowest and the highest of the lower slot numbers that the service had at the slot's last
-	// task, or 0.
+	// With a pattern_hash or a local volume of a replica, the lowest and the highest of the lower slot numbers
+	// that the service had at the slot's last task, or 0.
 	LowestSlot    uint32 `protobuf:"varint,18,opt,name=lowest_slot,json=lowestSlot,proto3" json:"lowest_slot,omitempty"`
 	PrecedingSlot uint32 `protobuf:"varint,19,opt,name=preceding_slot,json=precedingSlot,proto3" json:"preceding_slot,omitempty"`
 	// The service whose first replica was moved to another copy of this global service while further replicas had none, or 0.

@@ -1,0 +1,25 @@
+# LOSS-66: a replica whose slot number has changed returns to an outdated copy (partly fixed)
+
+**Found by** an independent tester of the operator's tools (a model), on the real programs.
+
+**How it showed.** A database lost its mount, was scaled to 2 and 1, which kept slot 2, and got the mount back. It was moved, and scaled to 0 and 1. It then ran
+as slot 1 on its first worker, without the writes since the move.
+
+**Cause.** The move left the claim of slot 1 on that worker, and a scale-up begins with the lowest claim.
+
+**Fix,** from feature level 4. A move of the lowest slot also moves the first claim of its name, if that is taken over and names the same copy. With a host path, slot 2
+did not even return to the copy of slot 1, as the tester saw in a simulation. An only replica now follows a lower slot of its service there too.
+
+**Tests.** `TestScaleUpFollowsTheMoveOfAHigherSlotThatHasTakenOverTheVolume` and `TestHigherSlotReturnsToTheHostPathOfItsService` fail without the fix.
+
+**Cost.** Such a replica is pinned to the worker of its host path.
+
+**What remains.** Scaling without the mount can also leave a slot that has used the volume before. That slot returns to its own copy, although another slot has newer
+data. `TestReturnToAHigherSlotFollowsTheMoveOfALowerOne` is expected to fail. With a host path, the replica can also start empty if its slot is lower than the one with the data,
+or if the service has had several replicas with the mount.
+
+Of 5,000 generated histories with renames, moves and such scaling, 524 ended on a wrong worker before the fixes of LOSS-63, LOSS-65 and this one, and 203 after them.
+None failed only after them.
+
+**Rejected without a trial.** Deleting the claim that was taken over would let slot 1 start empty when the mount returns to two replicas. Moving the claims of higher slots
+would separate stopped replicas from their copies.
