@@ -27,6 +27,10 @@ also with `--init`. Those that ignored the stop, or got SIGHUP, completed once.
 
 `TestDispositionAtTheStopSignalDecides` and `TestStopSignalCountsAfterTheEngineHasDroppedItsEvent` fail without these changes.
 
+**Third fix.** An independent tester of exits (a model) found that an interrupted job counted as complete if it exited while an engine with live-restore restarted
+(3 of 3 runs), or while containerd was stopped and the agent restarted (2 of 2). The check used the time of the engine's `die` event, which is then missing or late.
+It now uses the container's own exit time. `TestExternalStopCountsIfTheExitEventIsLateOrMissing` fails without that, and both of the tester's cases pass.
+
 **Cost.** One request to the engine each second and at each exit with 0, and a few reads in `/proc` each second for each container.
 
 **What remains.** A job that catches the signal and still finishes its work within the grace period runs again, since nothing distinguishes it from an interrupted one. That includes

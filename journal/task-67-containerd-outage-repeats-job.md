@@ -31,6 +31,8 @@ The request alone would count failed jobs as complete, so the driver has three c
 
 **Cost.** The timeout starts again when the engine accepts the request, so a dead replica can hold its slot for about 60 s instead of 30 s. After the outage of 27 s, the replacements ran 44 s after the exits,
 against 38 s without the fix after one of 18 s. An engine whose exit events are late by more than 10 s plus the grace period may process an exit twice and lose its code, so that a job runs again. No run showed that.
+A completed job also runs again if the agent restarts between the request and the late exit event: in 4 of 4 runs of an independent tester of exits (a model), against 0 of 3 without the fix.
+The marker lacks the time of the request. Without the fix, an interrupted job counted as complete in that case.
 
 **Still open.** The job runs again if the outage lasts 30 s beyond its exit, its agent restarts, or its grace period is 30 s or more. Without the timeout, a dead replica would hold its slot indefinitely.
 

@@ -80,24 +80,25 @@ func (d *Driver) classifyExit(ctx context.Context, t *task, state *container.Sta
 	if exit := findExitEvent(history); state == nil && (exit == nil || exit.Actor.Attributes["exitCode"] != "0") {
 		return observation{}, nil
 	}
-	if d.hasMarker(t, markerExitRequested) {
-		exitedAt, err := time.Parse(time.RFC3339Nano, seen.state.FinishedAt)
-		if isConfirmed := err == nil && t.precedesExitRequest(exitedAt); !isConfirmed {
-			return observation{state: seen.state, failure: unobservedExitMessage}, nil
-		}
-		// The engine's own event is late, and may be outside the grace period of a stop signal.
-		history = append(history, events.Message{Action: events.ActionDie, TimeNano: exitedAt.UnixNano()})
+	exitedAt, parseErr := time.Parse(time.RFC3339Nano, seen.state.FinishedAt)
+	hasExitTime, isExitRequested := parseErr == nil && !exitedAt.IsZero(), d.hasMarker(t, markerExitRequested)
+	if isExitRequested && (!hasExitTime || !t.precedesExitRequest(exitedAt)) {
+		return observation{state: seen.state, failure: unobservedExitMessage}, nil
 	}
 	if seen.failure, err = d.findInterruption(ctx, t, engineInstance); err != nil || seen.failure != "" {
 		return seen, err
 	}
-	if findExitEvent(history) == nil {
+	if !isExitRequested && findExitEvent(history) == nil {
 		if isLost, err := d.mayHaveLostExitCode(ctx, t, seen.state); err != nil {
 			return observation{}, err
 		} else if isLost {
 			d.writeMarker(t, markerExitCodeLost)
 			return observation{state: seen.state, failure: unobservedExitMessage}, nil
 		}
+	}
+	if hasExitTime {
+		// The engine's own event is late after an outage of containerd, and missing after a restart of the engine.
+		history = append(history, events.Message{Action: events.ActionDie, TimeNano: exitedAt.UnixNano()})
 	}
 	d.mutex.Lock()
 	isOwnStop := t.isStopping

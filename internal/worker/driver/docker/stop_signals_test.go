@@ -48,6 +48,33 @@ func TestExitCodeZeroAfterAnExternalStopIsNoCompletion(t *testing.T) {
 	}
 }
 
+func TestExternalStopCountsIfTheExitEventIsLateOrMissing(t *testing.T) {
+	lateExit := []events.Message{{Action: events.ActionDie, TimeNano: pastExitTime.Add(time.Minute).UnixNano()}}
+	for name, test := range map[string]struct {
+		delay           time.Duration
+		exitEvents      []events.Message
+		expectedMessage string
+	}{
+		"late event":                  {time.Second, lateExit, externalStopMessage},
+		"missing event":               {time.Second, nil, externalStopMessage},
+		"exit after the grace period": {time.Minute, nil, "exit status 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newFakeEngine(t)
+			c := e.launchTask(createTask(1))
+			signal := createStopEvent(c.id)
+			signal.TimeNano = pastExitTime.Add(-test.delay).UnixNano()
+			history := append([]events.Message{signal}, test.exitEvents...)
+			e.configure(func() {
+				e.routes["GET /events"] = func(*http.Request) (int, any) { return http.StatusOK, history }
+				e.exitContainer(c, 0)
+				c.state.FinishedAt = pastExitTime.Format(time.RFC3339Nano)
+			})
+			require.Equal(t, test.expectedMessage, e.waitForExit(1).Message)
+		})
+	}
+}
+
 func TestWatcherRecordsAnExternalStop(t *testing.T) {
 	e, c, watcher := launchWatchedTask(t)
 	e.exitAfterSignal(c, "15", 0)
