@@ -18,6 +18,8 @@ A marker file keeps the result.
 
 **Cost.** A job that really completes between 1 s before the engine's start and the loading of its container looks the same, and runs again. With exits aimed at the loading,
 1 of 80 completed tasks counted as failed. So does a job that completes in those 2 minutes without an agent or watcher, if the engine then drops its event.
+An independent tester of the driver (a model) aimed the exits at an immediate restart: 235 of 280 completed tasks ran again, against 0 of 40 without the fix and in 0.3.0.
+The fix stays, because a false completion is worse.
 
 **Still open.** The false code counts if the engine restarts a second time before the driver inspects the container, needs over 2 minutes to load it, or runs where the agent cannot see
 its process. A step of the clock can have that effect too. More often the engine stores 255 for a lost code, so that a completed job runs again: 44 of 80 tasks whose exits were aimed at the engine's stop.

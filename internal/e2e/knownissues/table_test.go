@@ -65,7 +65,7 @@ var knownIssues = []knownIssue{
 	{id: "TASK-70", test: "internal/state/orchestrator/volume_known_issues_test.go:TestMoveWithoutAWriterBesideAPausedUpdatePermitsItsRollback"},
 	{id: "TASK-77", test: "internal/worker/driver/docker/volume_test.go:TestPluginVolumeOutlastsAFailedLookup"},
 	{id: "TASK-76", test: "internal/worker/driver/docker/volume_test.go:TestSecondWorkerAcceptsANewSharedVolume"},
-	{id: "TASK-78", test: "internal/worker/driver/docker/volume_test.go:TestIncompleteVolumeIsCreatedAgainAfterAnAgentRestart"},
+	{id: "TASK-78", test: "internal/worker/driver/docker/volume_test.go:TestIncompleteVolumeIsUsableAfterAnEngineCrash"},
 	{id: "TASK-69", test: "internal/state/orchestrator/volume_raise_test.go:TestServiceThatSharedAVolumeScalesUpAfterTheRaise"},
 	{id: "TASK-68", test: "internal/worker/driver/docker/known_issues_test.go:TestMissedExitIsDetectedWithoutARecordOfTheProcess"},
 	{id: "TASK-67", test: "internal/worker/driver/docker/known_issues_test.go:TestMissedExitCodeOutlastsARestartOfTheAgent"},

@@ -75,8 +75,6 @@ type Driver struct {
 	clock        clockMonitor
 	// exportedOrigins maps an image ID to its imageOrigin.
 	exportedOrigins sync.Map
-	// failedVolumeCreations maps the name of a volume whose creation has failed to the *sync.Mutex that serializes the retries.
-	failedVolumeCreations sync.Map
 
 	// routerError, if set, is why no container can be attached. It is set if router is nil.
 	routerError error

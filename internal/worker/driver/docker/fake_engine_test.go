@@ -199,8 +199,7 @@ func (e *fakeEngine) addRoutes() {
 			key, _ := lo.FindKeyBy(e.images, func(_ string, cached image.InspectResponse) bool { return cached.ID == name })
 			return findObject(e.images, cmp.Or(key, name))
 		},
-		"GET /volumes/{name}":    func(request *http.Request) (int, any) { return findObject(e.volumes, request.PathValue("name")) },
-		"DELETE /volumes/{name}": func(*http.Request) (int, any) { return http.StatusNotImplemented, "unexpected removal" },
+		"GET /volumes/{name}": func(request *http.Request) (int, any) { return findObject(e.volumes, request.PathValue("name")) },
 		"POST /volumes/create": func(request *http.Request) (int, any) {
 			var created volume.Volume
 			lo.Must0(json.NewDecoder(request.Body).Decode(&created))

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"regexp"
 	"strings"
-	"sync"
 
 	"github.com/containerd/errdefs"
 	"github.com/moby/moby/client"
@@ -49,16 +48,6 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 	if !volumeNamePattern.MatchString(mount.Source) {
 		return errors.New("the name must start with a letter or digit, and hold only those and _.-")
 	}
-	if entry, hasFailed := d.failedVolumeCreations.Load(mount.Source); hasFailed {
-		retryMutex := entry.(*sync.Mutex)
-		retryMutex.Lock()
-		defer retryMutex.Unlock()
-		if !mount.External && !isRequired && !isAdopted {
-			if err := d.removeIncompleteVolume(ctx, mount.Source); err != nil {
-				return err
-			}
-		}
-	}
 	inspected, err := d.getEngine().VolumeInspect(ctx, mount.Source, client.VolumeInspectOptions{})
 	if mount.External {
 		return err
@@ -78,9 +67,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 		created, err = d.getEngine().VolumeCreate(ctx, client.VolumeCreateOptions{
 			Name: mount.Source, Driver: volumeDriver, DriverOpts: options, Labels: map[string]string{ownerLabel: d.owner},
 		})
-		if volume = created.Volume; err != nil && volumeDriver == "local" {
-			d.failedVolumeCreations.LoadOrStore(mount.Source, new(sync.Mutex))
-		}
+		volume = created.Volume
 	}
 	if volumeDriver == "local" {
 		isUnlimitedSize := func(key, value string) bool { return key == sizeOption && value == unlimitedSize }
@@ -98,22 +85,5 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 	case strings.TrimSuffix(volume.Driver, ":latest") != strings.TrimSuffix(volumeDriver, ":latest") || hasOtherOptions:
 		return errors.New("it exists with another driver or other options; mark it as external to use its data, or use another name")
 	}
-	d.failedVolumeCreations.Delete(mount.Source)
 	return nil
-}
-
-// removeIncompleteVolume removes what an engine leaves if it crashes after it has created the directory of the volume with name,
-// and before it has stored the labels. It keeps a volume that has a label, a file, a container or an option other than sizeOption.
-func (d *Driver) removeIncompleteVolume(ctx context.Context, name string) error {
-	inspected, err := d.getEngine().VolumeInspect(ctx, name, client.VolumeInspectOptions{})
-	volume := inspected.Volume
-	if volume.Options[sizeOption] == unlimitedSize {
-		delete(volume.Options, sizeOption)
-	}
-	if err == nil && volume.Driver == "local" && len(volume.Labels)+len(volume.Options) == 0 && isEmptyDirectory(volume.Mountpoint) {
-		if _, err = d.getEngine().VolumeRemove(ctx, name, client.VolumeRemoveOptions{}); errdefs.IsConflict(err) {
-			return nil
-		}
-	}
-	return ignoreNotFound(err)
 }

@@ -2,8 +2,6 @@ package docker
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/moby/moby/api/types/volume"
@@ -58,62 +56,17 @@ func TestVolumeWithoutTheLabelNeedsAdoption(t *testing.T) {
 	}
 }
 
-// failVolumeCreation makes the next creation of the volume "data" fail and leave remainder. A removal gets removalStatus.
-func (e *fakeEngine) failVolumeCreation(remainder volume.Volume, removalStatus int) {
+func TestIncompleteVolumeIsUsableAfterAnEngineCrash(t *testing.T) {
+	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data"})
+	remainder := volume.Volume{Driver: "local", Mountpoint: t.TempDir()}
 	e.configure(func() {
 		createVolume := e.routes["POST /volumes/create"]
 		e.routes["POST /volumes/create"] = func(*http.Request) (int, any) {
 			e.volumes["data"], e.routes["POST /volumes/create"] = remainder, createVolume
 			return http.StatusInternalServerError, "interrupted"
 		}
-		e.routes["DELETE /volumes/{name}"] = func(*http.Request) (int, any) {
-			if removalStatus == http.StatusOK {
-				delete(e.volumes, "data")
-			}
-			return removalStatus, http.StatusText(removalStatus)
-		}
 	})
-}
-
-func TestIncompleteVolumeIsCreatedAgainAfterAnEngineCrash(t *testing.T) {
-	emptyDirectory, dataDirectory := t.TempDir(), t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "records"), nil, 0o600))
-	for name, test := range map[string]struct {
-		remainder     volume.Volume
-		removalStatus int
-		isReplaced    bool
-	}{
-		"empty":         {volume.Volume{Driver: "local", Mountpoint: emptyDirectory}, http.StatusOK, true},
-		"size option":   {volume.Volume{Driver: "local", Mountpoint: emptyDirectory, Options: map[string]string{"size": "0"}}, http.StatusOK, true},
-		"in use":        {volume.Volume{Driver: "local", Mountpoint: emptyDirectory}, http.StatusConflict, false},
-		"with data":     {volume.Volume{Driver: "local", Mountpoint: dataDirectory}, http.StatusOK, false},
-		"unreadable":    {volume.Volume{Driver: "local", Mountpoint: emptyDirectory + "/missing"}, http.StatusOK, false},
-		"plugin":        {volume.Volume{Driver: "nfs", Mountpoint: emptyDirectory}, http.StatusOK, false},
-		"other label":   {volume.Volume{Driver: "local", Mountpoint: emptyDirectory, Labels: map[string]string{"app": "x"}}, http.StatusOK, false},
-		"other options": {volume.Volume{Driver: "local", Mountpoint: emptyDirectory, Options: map[string]string{"device": "/"}}, http.StatusOK, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			e := newFakeEngine(t)
-			e.failVolumeCreation(test.remainder, test.removalStatus)
-			e.interceptRequests("/volumes/create", func(*http.Request) { e.setStartTime(2) })
-			if err := e.Prepare(t.Context(), createTask(1, &api.Mount{Source: "data"})); !test.isReplaced {
-				require.ErrorContains(t, err, "not created by a worker")
-				e.configure(func() { require.Equal(t, test.remainder, e.volumes["data"]) })
-			} else {
-				require.NoError(t, err)
-				// Without a failed creation, the same volume belongs to another application.
-				e.configure(func() { e.volumes["data"] = test.remainder })
-				require.ErrorContains(t, e.Prepare(t.Context(), createTask(2, &api.Mount{Source: "data"})), "not created by a worker")
-			}
-		})
-	}
-}
-
-func TestIncompleteVolumeIsCreatedAgainAfterAnAgentRestart(t *testing.T) {
-	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data"})
-	e.failVolumeCreation(volume.Volume{Driver: "local", Mountpoint: t.TempDir()}, http.StatusOK)
 	require.ErrorContains(t, e.Prepare(t.Context(), request), "interrupted")
-	e.restartAgent()
 	knownissue.ExpectFailure(t, "TASK-78", e.Prepare(t.Context(), request))
 }
 
