@@ -345,6 +345,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [task-76-new-shared-volume-is-refused](task-76-new-shared-volume-is-refused.md): a second worker refuses a plugin's new shared volume (open).
 - [task-77-plugin-error-drops-volume-label](task-77-plugin-error-drops-volume-label.md): a worker refuses its own volume after one error of the plugin (open).
 - [task-78-engine-crash-leaves-incomplete-volume](task-78-engine-crash-leaves-incomplete-volume.md): a crash of the engine during the creation of a volume blocks its slot (open).
+- [task-79-unsynced-volume-options](task-79-unsynced-volume-options.md): a power loss after the creation of a volume keeps the engine from starting (partly fixed).
 - [net-1-rollback-takes-port](net-1-rollback-takes-port.md): an automatic rollback took the ingress port of another service.
 - [net-2-host-port-without-task](net-2-host-port-without-task.md): an ingress port captured the host port of a service without a task.
 - [net-3-outdated-endpoints](net-3-outdated-endpoints.md): an outdated endpoint led to another tenant's task.

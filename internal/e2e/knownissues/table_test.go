@@ -63,6 +63,7 @@ var knownIssues = []knownIssue{
 	{id: "TASK-71", test: "internal/state/orchestrator/volume_known_issues_test.go:TestSecondReplicaOfABackupFindsItsDatabase"},
 	{id: "TASK-72", test: "internal/state/orchestrator/volume_raise_test.go:TestTwoRaisesRequireNoVolumeThatWasAddedAfterAScaleDown"},
 	{id: "TASK-70", test: "internal/state/orchestrator/volume_known_issues_test.go:TestMoveWithoutAWriterBesideAPausedUpdatePermitsItsRollback"},
+	{id: "TASK-79", test: "internal/worker/driver/docker/volume_sync_test.go:TestOptionsOfANewVolumeAreSyncedOnAnInaccessibleFileSystem"},
 	{id: "TASK-77", test: "internal/worker/driver/docker/volume_test.go:TestPluginVolumeOutlastsAFailedLookup"},
 	{id: "TASK-76", test: "internal/worker/driver/docker/volume_test.go:TestSecondWorkerAcceptsANewSharedVolume"},
 	{id: "TASK-78", test: "internal/worker/driver/docker/volume_test.go:TestIncompleteVolumeIsUsableAfterAnEngineCrash"},

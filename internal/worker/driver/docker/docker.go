@@ -57,6 +57,8 @@ type Config struct {
 	runtimeCheckTimeout time.Duration
 	// exitRequestDelay, unless 0, replaces the constant in a test.
 	exitRequestDelay time.Duration
+	// syncPath, unless nil, replaces the function in a test.
+	syncPath func(path string, includesFileSystem bool) error
 }
 
 // Driver implements driver.Driver.

@@ -68,6 +68,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request driver.Task, index in
 			Name: mount.Source, Driver: volumeDriver, DriverOpts: options, Labels: map[string]string{ownerLabel: d.owner},
 		})
 		volume = created.Volume
+		d.syncVolumeOptions(volume)
 	}
 	if volumeDriver == "local" {
 		isUnlimitedSize := func(key, value string) bool { return key == sizeOption && value == unlimitedSize }

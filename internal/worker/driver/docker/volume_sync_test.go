@@ -1,0 +1,51 @@
+package docker
+
+import (
+	"errors"
+	"io/fs"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+)
+
+// checkVolumeOptionsAreSynced creates a volume below /var/lib/docker, which is on the file system at mountPoint.
+func checkVolumeOptionsAreSynced(t *testing.T, isRoot bool, mountPoint string) error {
+	e, violation := newFakeEngine(t), errors.New("the volume's opts.json was not synced")
+	e.config.syncPath = func(path string, includesFileSystem bool) error {
+		if !isRoot && strings.HasPrefix(path, "/var/lib/docker") {
+			return fs.ErrPermission
+		}
+		if path == "/var/lib/docker/volumes/data/opts.json" || includesFileSystem && strings.HasPrefix(path, mountPoint) {
+			violation = nil
+		}
+		return nil
+	}
+	e.restartAgent()
+	e.configure(func() {
+		createVolume := e.routes["POST /volumes/create"]
+		e.routes["POST /volumes/create"] = func(request *http.Request) (int, any) {
+			status, _ := createVolume(request)
+			created := e.volumes["data"]
+			created.Mountpoint, created.Options = "/var/lib/docker/volumes/data/_data", map[string]string{sizeOption: unlimitedSize}
+			return status, created
+		}
+	})
+	request := createTask(1, &api.Mount{Source: "data"})
+	request.FeatureLevel = sizeOptionFeatureLevel
+	e.prepareTask(request)
+	return violation
+}
+
+func TestOptionsOfANewVolumeAreSynced(t *testing.T) {
+	require.NoError(t, checkVolumeOptionsAreSynced(t, true, "/var/lib/docker"), "an agent that runs as root")
+	require.NoError(t, checkVolumeOptionsAreSynced(t, false, "/var"), "an agent without access to the engine's directory")
+}
+
+func TestOptionsOfANewVolumeAreSyncedOnAnInaccessibleFileSystem(t *testing.T) {
+	knownissue.ExpectFailure(t, "TASK-79", checkVolumeOptionsAreSynced(t, false, "/var/lib/docker"))
+}
