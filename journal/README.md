@@ -268,6 +268,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [halt-33-false-second-source](halt-33-false-second-source.md): a faulty manager kept a lagging survivor from catching up.
 - [halt-34-scans-for-new-deployers](halt-34-scans-for-new-deployers.md): one command that added many deployers executed for 54 s.
 - [halt-35-discarded-catch-up-response](halt-35-discarded-catch-up-response.md): catch-up paused for up to 30 s after a discarded response.
+- [halt-36-duplicate-catch-up-blocks](halt-36-duplicate-catch-up-blocks.md): catch-up fetches a short gap from several peers (open).
 - [task-1-rolled-back-secret](task-1-rolled-back-secret.md): an update deployed a secret version that was rolled back.
 - [task-2-added-replicas](task-2-added-replicas.md): replicas that a deploy added ran the old spec.
 - [task-3-interrupted-task-completes](task-3-interrupted-task-completes.md): a reboot made an interrupted task complete.

@@ -53,6 +53,7 @@ var knownIssues = []knownIssue{
 	{id: "HALT-14", test: "internal/consensus/leadership/known_issues_test.go:TestOneRetransmissionCausesNoComplaint"},
 	{id: "HALT-23", test: "internal/manager/pool/known_issues_test.go:TestLeaderProposesAForwardedCommandWhoseRivalExpires"},
 	{id: "HALT-17", test: "internal/manager/slow_uplink_test.go:TestBlockThatOutlastsTheViewTimeoutCommits"},
+	{id: "HALT-36", test: "internal/replica/node/known_issues_test.go:TestShortGapIsFetchedOnce"},
 	{id: "CLIENT-34", test: "internal/frontend/cli/commands/workload/retained_services_test.go:TestSecondStackFileMayUseAHostPathOnAnyWorker"},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
 	{id: "TOOL-25", test: "internal/state/level2_charge_test.go:TestFirstBlockAfterAReplacementKeepsTheChargeAtLevel2"},
