@@ -11,9 +11,8 @@ const (
 	stabilityPeriod = time.Second
 	// oneShotStabilityPeriod replaces it for containers that are never restarted. Their completion ends the wait sooner.
 	oneShotStabilityPeriod = 10 * time.Second
-	// maxConfirmationDelay is how late a stability period may be confirmed without a read of the task history, which shows
-	// an exit and a restart that the watch has missed.
-	maxConfirmationDelay = 500 * time.Millisecond
+	// maxConfirmationReads is the most services whose stability period is confirmed at once, so that a slow link times no read out.
+	maxConfirmationReads = 16
 	// Progress is evaluated when it changes, but at most every minObservationInterval and at least every
 	// maxObservationInterval.
 	minObservationInterval = 5 * time.Millisecond

@@ -145,6 +145,7 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	}
 
 	if completedCount > 0 {
+		current.hasCompletedTasks = true
 		current.description += fmt.Sprintf(", %d complete", completedCount)
 	}
 	if isRolling {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 )
 
@@ -30,45 +32,55 @@ func (s *stabilityCheck) observeProgress(ctx context.Context) (observation, erro
 		s.baseline = nil
 		return current, err
 	}
-	isConfirmed, err := s.confirmPeriod(ctx, current.stabilityPeriod)
+	current.isUnconfirmed = true
+	confirmed, err := s.confirmPeriod(ctx, current)
+	if client.IsTransient(err) {
+		// The tracker ends the retries after the progress timeout.
+		current.cause = err.Error()
+		return current, wait.Sleep(ctx, maxObservationInterval)
+	}
+	return confirmed, err
+}
+
+// confirmPeriod returns a fresh observation if no task has ended during the whole period, and otherwise unconfirmed.
+// It starts a period if none has started.
+func (s *stabilityCheck) confirmPeriod(ctx context.Context, unconfirmed observation) (observation, error) {
+	if s.baseline == nil {
+		s.startedAt = time.Now()
+	} else if time.Since(s.startedAt) < unconfirmed.stabilityPeriod {
+		return unconfirmed, nil
+	}
+	reads := getSharedReads(ctx)
+	cluster, err := reads.getCluster(ctx, s.conn.GetCluster)
 	if err != nil {
 		return observation{}, fmt.Errorf("the progress of service %s cannot be read: %w", s.serviceName, err)
 	}
-	if !isConfirmed {
-		current.isUnconfirmed = true
-		return current, nil
-	}
-	if current, err = s.observeFresh(ctx); !current.done {
-		s.baseline = nil
-	}
-	return current, err
-}
-
-// confirmPeriod reports whether the committed state holds the task exits of the whole period. It starts one if none has started.
-func (s *stabilityCheck) confirmPeriod(ctx context.Context, period time.Duration) (bool, error) {
 	if s.baseline == nil {
-		s.startedAt = time.Now()
-	} else if time.Since(s.startedAt) < period {
-		return false, nil
-	}
-	cluster, err := s.conn.GetCluster(ctx)
-	if err != nil || s.baseline == nil {
 		s.baseline = cluster
-		return false, err
 	}
-	if countLaterReports(s.baseline, cluster, period) < certificate.Quorum {
-		return false, nil
+	if countLaterReports(s.baseline, cluster, unconfirmed.stabilityPeriod) < certificate.Quorum {
+		return unconfirmed, nil
 	}
-	// Feature level 1 has no task history.
-	if time.Since(s.startedAt) < period+maxConfirmationDelay || cluster.FeatureLevel < 2 {
-		return true, nil
+	reads.confirmationSemaphore <- struct{}{}
+	defer func() { <-reads.confirmationSemaphore }()
+	// The history shows an exit and a restart that the watch has missed. Feature level 1 has none.
+	if cluster.FeatureLevel > 1 {
+		history, err := s.conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: s.serviceName, Limit: 1})
+		if err != nil {
+			return observation{}, fmt.Errorf("the task history of service %s cannot be read: %w", s.serviceName, err)
+		}
+		if slices.ContainsFunc(history.Tasks, func(task *api.TaskInfo) bool {
+			return task.UpdatedAtMs > s.baseline.TimeMs && (task.State != api.TaskState_TASK_STATE_COMPLETE || !unconfirmed.hasCompletedTasks)
+		}) {
+			s.baseline = nil
+			return unconfirmed, nil
+		}
 	}
-	history, err := s.conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: s.serviceName, Limit: 1})
-	if err != nil || slices.ContainsFunc(history.Tasks, func(task *api.TaskInfo) bool { return task.UpdatedAtMs > s.baseline.TimeMs }) {
+	fresh, err := s.observeFresh(ctx)
+	if err == nil && !fresh.done {
 		s.baseline = nil
-		return false, err
 	}
-	return true, nil
+	return fresh, err
 }
 
 // countLaterReports counts the managers whose report in current was signed at least period after that in baseline, each by

@@ -45,6 +45,8 @@ type observation struct {
 	stabilityPeriod time.Duration
 	// isUnconfirmed says that no fresh read has shown yet that done held for stabilityPeriod.
 	isUnconfirmed bool
+	// hasCompletedTasks says that completed tasks count toward the goal, so a completion does not restart stabilityPeriod.
+	hasCompletedTasks bool
 	// cause is the cluster's explanation of what the goal waits for.
 	cause string
 	// warning is what success does not cover. It is printed when the goal is reached, also with --quiet.
@@ -157,7 +159,7 @@ func (g *goal) poll(progressTimeout time.Duration) {
 // so that their round trips and stability periods overlap.
 func followGoals(ctx context.Context, observers []Observer, display *progressDisplay, progressTimeout time.Duration) error {
 	defer display.finish()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, sharedReadsKey{}, newSharedReads()))
 	defer cancel()
 	goals := lists.Map(observers, func(observe Observer) *goal {
 		added := &goal{observe: observe}
