@@ -170,6 +170,9 @@ func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error
 	// In a later epoch, the index can be that of another manager.
 	preconditions := (&api.Preconditions{Epoch: managers.Epoch()}).RestrictToCluster(cluster)
 	if err := retryConflict(ctx, func() error { return c.ExecuteOrProposeIf(ctx, preconditions, begin).Err }); err != nil {
+		if proposed, isProposed := errors.AsType[*ProposedError](err); isProposed && preconditions == nil {
+			err = r.withdrawStaleProposal(ctx, proposed, managers.Epoch())
+		}
 		return fmt.Errorf("begin the replacement: %w", err)
 	}
 	if preconditions == nil {
@@ -184,6 +187,22 @@ func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error
 	}
 	r.Progress(fmt.Sprintf("began the replacement of %q by %q", r.OldName, r.Newcomer.Name))
 	return nil
+}
+
+// withdrawStaleProposal returns proposed if the cluster is still in expectedEpoch. Otherwise the proposal can name another
+// manager than r.OldName, so it is withdrawn.
+func (r *replacement) withdrawStaleProposal(ctx context.Context, proposed *ProposedError, expectedEpoch uint64) error {
+	cluster, err := r.client.GetCluster(ctx)
+	if err != nil {
+		return fmt.Errorf("%w; check that it replaces %q, because the cluster cannot be read: %w", proposed, r.OldName, err)
+	}
+	if cluster.Managers.GetEpoch() == expectedEpoch {
+		return proposed
+	}
+	if err := r.client.WithdrawProposal(ctx, proposed.ID).Err; err != nil {
+		return fmt.Errorf("proposal %s may replace another manager than %q, and its withdrawal failed: %w", proposed.ID, r.OldName, err)
+	}
+	return errOtherReplacementCompleted
 }
 
 // checkBegunEpoch fails if cluster has left expectedEpoch, in which r.index was resolved. Below feature level 4, no precondition checks that.

@@ -414,7 +414,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [client-33-reset-in-a-list](client-33-reset-in-a-list.md): `!reset` did not remove a key from a list.
 - [client-34-second-stack-file-refused](client-34-second-stack-file-refused.md): the check for renames refuses an unrelated service (partly fixed).
 - [client-35-port-variable-without-interpolation](client-35-port-variable-without-interpolation.md): `stack config --skip-interpolation` did not name a port that it could not parse.
-- [client-36-wait-succeeds-on-stale-status](client-36-wait-succeeds-on-stale-status.md): a wait succeeded on a status from before an outage.
+- [client-36-wait-succeeds-on-stale-status](client-36-wait-succeeds-on-stale-status.md): a wait succeeded on a status from before an outage (partly fixed).
 - [client-37-no-warning-of-down-workers](client-37-no-warning-of-down-workers.md): only removals and drains warned of tasks on down workers.
 - [client-38-kept-connection-closed](client-38-kept-connection-closed.md): a client closed connections that it should have kept through a replacement.
 - [tool-1-token-undoes-succession](tool-1-token-undoes-succession.md): a used token moved a worker back to its old cluster.
@@ -443,7 +443,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [tool-24-join-during-raise](tool-24-join-during-raise.md): a worker that joined during the raise to level 4 was told to upgrade.
 - [tool-25-return-to-the-third-release](tool-25-return-to-the-third-release.md): at level 2, one rejected command kept a manager from returning to 0.3.0 (partly fixed).
 - [tool-26-restore-onto-older-managers](tool-26-restore-onto-older-managers.md): two releases computed different first states in a restore.
-- [tool-27-delayed-replacement](tool-27-delayed-replacement.md): a delayed `manager replace` began to replace the wrong manager.
+- [tool-27-delayed-replacement](tool-27-delayed-replacement.md): a delayed `manager replace` began to replace the wrong manager (partly fixed).
 - [sec-1-key-prefix](sec-1-key-prefix.md): a join token cut a worker off from its networks.
 - [sec-2-read-only-root-bind](sec-2-read-only-root-bind.md): a read-only bind mount could write into other containers (partly fixed).
 - [sec-3-cached-private-image](sec-3-cached-private-image.md): a team without credentials ran another's cached private image.

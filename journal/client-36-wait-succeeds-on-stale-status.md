@@ -1,4 +1,4 @@
-# CLIENT-36: a wait succeeded on a status from before an outage
+# CLIENT-36: a wait succeeded on a status from before an outage (partly fixed)
 
 Found by an independent tester of the clients (a model). Release 0.3.0 has it too.
 
@@ -9,8 +9,8 @@ during the outage. Without the pause it exited with 6.
 changes, but also if nothing commits or the client is disconnected.
 
 **Fix.** `stabilityCheck` reads the managers' reported clocks at the start of the period. The wait succeeds once three managers have committed a
-report that is one period later, each by its own clock, and a fresh read of the service then still shows the goal. If that confirmation is over
-0.5 s late, the task history is read too, and a task that has ended meanwhile restarts the period.
+report that is one period later, each by its own clock, and a fresh read of the service then still shows the goal. The
+task history is read too, and a task that has ended meanwhile restarts the period.
 
 A fresh read alone was considered, but not built: it can be served during a short commit gap, or after the outage but before the exit commits.
 Drains, removals and jobs have no stability period, so a repeated result cannot make them succeed.
@@ -18,6 +18,24 @@ Drains, removals and jobs have no stability period, so a repeated result cannot 
 **Tests.** `TestWaitFailsIfItsTaskExitsDuringAnOutage` fails without the fix. `TestStabilityPeriodRestartsAfterAnExitThatTheWatchHasMissed` and
 `TestWaitSucceedsWhileOneManagerIsDown` cover the history and the quorum.
 
-**Cost.** A wait for tasks with a real command takes at least three more reads per service. It lasts until the managers' next reports, which are
-250 ms apart, and the next poll, after at most 100 ms. An outage that makes one of those reads fail ends it with exit code 6, even if the tasks are up.
+**Cost.** A wait for tasks with a real command takes at least two more reads per service, and two of the cluster. It lasts until the managers' next reports, which are
+250 ms apart, and the next poll, after at most 100 ms. An outage that outlasts the progress timeout ends it with exit code 6, even if the tasks are up.
 Feature level 1 has no task history, so an exit and a restart during one disconnection of the client can go unnoticed there.
+
+## Later finds
+
+An independent tester of waits (a model) found these three.
+
+**A regression, fixed.** A wait for 128 healthy services exited with 6 at 32 kB/s to each manager. Each service read the cluster and its history,
+all at once, and one refused read ended the wait. The services now share the cluster reads, at most 16 are confirmed at once, and a refused read is
+retried until the progress timeout. `TestWaitForManyServicesBoundsItsConcurrentReads` and `TestWaitRetriesARefusedConfirmationUntilItsTimeout` fail
+without that, and `TestGoalsShareAClusterReadThatStartsAfterTheirCalls` covers the sharing. The tester's wait took 5.8 s in one run, against 2.0 s
+without any confirmation.
+
+**A fast restart, fixed from level 2.** With `--restart-delay 100ms` and a client that stalled for 0.8 s, the wait exited with 0, because the history
+was read only if the confirmation was over 0.5 s late. It is now always read, which costs one read per service. A completion that counts toward the
+goal restarts no period. `TestStabilityPeriodRestartsAfterAnImmediateRestart` fails without the fix.
+
+**A disconnected worker, open.** If the managers report after an outage before the task's worker has reconnected, the exit has not committed, and the
+wait exits with 0. That happened in 4 of 43 outages. The managers' clocks prove nothing about a worker, so a fix needs evidence that each task's worker
+has reported after the period. There was no time to build it. `TestWaitFailsIfItsTaskExitsOnADisconnectedWorker` is expected to fail.

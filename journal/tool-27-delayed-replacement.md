@@ -1,4 +1,4 @@
-# TOOL-27: a delayed `manager replace` began to replace the wrong manager
+# TOOL-27: a delayed `manager replace` began to replace the wrong manager (partly fixed)
 
 Found by an independent tester of the clients (a model). Release 0.3.0 has it too.
 
@@ -19,3 +19,10 @@ manager that is being replaced, and advises a cancellation. A client of 0.3.0 ha
 the state machine, and `TestReplacementThatBeganInALaterEpochNamesItsActualTarget` the check below level 4.
 
 **Cost.** One field in the schema of level 4, and one more read below that level.
+
+**Proposals.** An independent tester of waits (a model) found that the check below level 4 was skipped if the command became a proposal. At level 3
+with a threshold of 2, the delayed command exited with 7, and its proposal read `replace manager m6 by m5`. The client now checks the epoch there too,
+withdraws the proposal and fails, at the cost of one read. `TestDelayedProposalOfAReplacementIsWithdrawn` fails without that.
+
+**What remains.** Below level 4, and with a client of 0.3.0, the command still applies: the wrong replacement begins, or its proposal is open until
+it is withdrawn. `TestDelayedReplacementWithoutAnEpochIsRejected` is expected to fail.

@@ -56,6 +56,8 @@ var knownIssues = []knownIssue{
 	{id: "HALT-36", test: "internal/replica/node/known_issues_test.go:TestShortGapIsFetchedOnce"},
 	{id: "CLIENT-34", test: "internal/frontend/cli/commands/workload/retained_services_test.go:TestSecondStackFileMayUseAHostPathOnAnyWorker"},
 	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
+	{id: "CLIENT-36", test: "internal/frontend/cli/progress/stability_reads_test.go:TestWaitFailsIfItsTaskExitsOnADisconnectedWorker"},
+	{id: "TOOL-27", test: "client/delayed_replacement_test.go:TestDelayedReplacementWithoutAnEpochIsRejected"},
 	{id: "TOOL-25", test: "internal/state/level2_charge_test.go:TestFirstBlockAfterAReplacementKeepsTheChargeAtLevel2"},
 	{id: "TOOL-15", test: "internal/state/foreign_names_test.go:TestRaiseToLevel3ReportsANetworkThatLeavesAPrefix"},
 	{id: "TOOL-9", test: "internal/state/rollout_test.go:TestTwoRestoresOfOneLevel3BackupUseOtherTaskIDs"},
