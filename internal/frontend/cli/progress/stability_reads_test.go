@@ -99,10 +99,10 @@ func TestGoalsShareAClusterReadThatStartsAfterTheirCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reads := newSharedReads()
 		var readCount, staleCount atomic.Uint32
-		readCluster := func(context.Context) (*api.ClusterInfo, error) {
+		readCluster := func(ctx context.Context) (*api.ClusterInfo, error) {
 			cluster := &api.ClusterInfo{FeatureLevel: readCount.Add(1)}
 			time.Sleep(time.Second)
-			return cluster, nil
+			return cluster, ctx.Err()
 		}
 		var calls sync.WaitGroup
 		for range maxPolledGoals {
