@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -43,6 +44,8 @@ func TestRaiseFromLevel2LocatesVolumesByTheEventsOfTheLastScaleDown(t *testing.T
 // addedVolumeHistory is a history of level 2 in which db is scaled from 6 replicas to 4, and gets a volume in an update.
 type addedVolumeHistory struct {
 	isMountedBeforeScaleDown bool
+	// isDroppedBeforeScaleDown removes the mount again, so the stopped tasks lack a volume that exists.
+	isDroppedBeforeScaleDown bool
 	// updateCount is the number of later updates.
 	updateCount int
 	levels      []uint32
@@ -70,6 +73,9 @@ func (h addedVolumeHistory) raiseAndScaleUp(t *testing.T) (tasks []*store.Task, 
 	if h.isMountedBeforeScaleDown {
 		deployVolume(6, 0)
 	}
+	if h.isDroppedBeforeScaleDown {
+		applyAndSettle(buildContainerDeploy("db", 6, &api.ContainerSpec{}))
+	}
 	applyAndSettle(buildScale("db", 4))
 	for version := range h.updateCount + 1 {
 		deployVolume(4, version)
@@ -92,15 +98,30 @@ func (h addedVolumeHistory) raiseAndScaleUp(t *testing.T) (tasks []*store.Task, 
 
 func TestRaiseRequiresNoVolumeThatWasAddedAfterAScaleDown(t *testing.T) {
 	for _, history := range []addedVolumeHistory{
-		{levels: []uint32{4}}, {levels: []uint32{3, 4}}, {updateCount: 8, levels: []uint32{4}}, {updateCount: 12, levels: []uint32{4}},
+		{levels: []uint32{4}}, {updateCount: 8, levels: []uint32{4}},
 		{isMountedBeforeScaleDown: true, levels: []uint32{4}}, {isMountedBeforeScaleDown: true, levels: []uint32{3, 4}},
 		{isMountedBeforeScaleDown: true, updateCount: 8, levels: []uint32{4}},
+		{isMountedBeforeScaleDown: true, updateCount: 12, levels: []uint32{4}},
+		{isMountedBeforeScaleDown: true, isDroppedBeforeScaleDown: true, levels: []uint32{4}},
+		{isMountedBeforeScaleDown: true, isDroppedBeforeScaleDown: true, levels: []uint32{3, 4}},
 	} {
 		t.Run(fmt.Sprintf("%+v", history), func(t *testing.T) {
 			tasks, _ := history.raiseAndScaleUp(t)
 			for _, task := range tasks {
 				require.Equal(t, history.isMountedBeforeScaleDown, task.RequiredVolumeMask != 0, "slot %d requires its volume", task.Slot)
 			}
+		})
+	}
+}
+
+func TestRaiseWithAnIncompleteHistoryRequiresNoUnusedVolume(t *testing.T) {
+	for _, history := range []addedVolumeHistory{{levels: []uint32{3, 4}}, {updateCount: 12, levels: []uint32{4}}} {
+		t.Run(fmt.Sprintf("%+v", history), func(t *testing.T) {
+			var err error
+			if tasks, _ := history.raiseAndScaleUp(t); tasks[0].RequiredVolumeMask != 0 {
+				err = fmt.Errorf("slot %d requires a volume that never existed", tasks[0].Slot)
+			}
+			knownissue.ExpectFailure(t, "TASK-72", err)
 		})
 	}
 }

@@ -266,7 +266,9 @@ func (s *State) raiseFeatureLevel(request *request, level uint32) {
 		s.fitQuotasToUsage()
 	}
 	if wasBelowLevel4 && !s.IsBelowLevel4() {
-		s.getStore().UnconfirmRemovedSlots(s.history.ListUnsealedEvents(api.EventStream_EVENT_STREAM_SCALE_DOWNS), wasBelowLevel3)
+		if wasBelowLevel3 {
+			s.getStore().UnconfirmRemovedSlots(s.history.ListUnsealedEvents(api.EventStream_EVENT_STREAM_SCALE_DOWNS))
+		}
 		s.getAccess().disownEarlierEvents()
 		s.restoreTokenCreators()
 		for _, stored := range s.secrets.All() {

@@ -34,10 +34,10 @@ func (c *ServiceConfig) ListRevisionsBeforeMounts() (numbers []uint64) {
 	return numbers
 }
 
-// UnconfirmRemovedSlots clears IsConfirmed in the claims of removed slots whose last task did not mount the volume, so that a scale-up may
-// create it. It ends the raise to feature level 4. events are those of scale-downs, in ascending order. If the revision of that task is
-// unknown, a claim stays confirmed unless wasBelowLevel3 is set and the service may have had a revision without the volume.
-func (st *Store) UnconfirmRemovedSlots(events []*api.Event, wasBelowLevel3 bool) {
+// UnconfirmRemovedSlots clears IsConfirmed in the claims of removed slots that never mounted the volume, so that a scale-up may create it.
+// It ends a raise from below feature level 3 to 4. events are those of scale-downs, in ascending order. A claim stays confirmed unless
+// all revisions up to that of the slot's last task are kept and lack the volume.
+func (st *Store) UnconfirmRemovedSlots(events []*api.Event) {
 	lastRevisions := map[string]uint64{}
 	for _, event := range events {
 		if s := st.LookUpService(event.GetTarget()); s != nil && event.GetTimeMs() >= s.CreatedAtMs {
@@ -54,16 +54,14 @@ func (st *Store) UnconfirmRemovedSlots(events []*api.Event, wasBelowLevel3 bool)
 			if mount == nil || mount.IsBind || mount.IsShared {
 				continue
 			}
-			lacksVolume := func(revision *api.Revision) bool {
-				return !hasMountSource(revision, template.Spec.GetContainer().GetMounts()[mount.Index].GetSource())
+			hasVolume := func(revision *api.Revision) bool {
+				return hasMountSource(revision, template.Spec.GetContainer().GetMounts()[mount.Index].GetSource())
 			}
-			next := c.Clone()
-			if index := s.Config.findRevisionIndex(lastRevisions[makeSlotPrefix(s.GetName(), c.Slot)]); index >= 0 {
-				next.IsConfirmed = !lacksVolume(revisions[index])
-			} else if wasBelowLevel3 {
-				next.IsConfirmed = uint64(len(revisions)) == s.Config.Number && !slices.ContainsFunc(revisions, lacksVolume)
-			}
-			if !next.IsConfirmed {
+			number := lastRevisions[makeSlotPrefix(s.GetName(), c.Slot)]
+			earlier := revisions[:s.Config.findRevisionIndex(number)+1]
+			if number != 0 && uint64(len(earlier)) == number && !slices.ContainsFunc(earlier, hasVolume) {
+				next := c.Clone()
+				next.IsConfirmed = false
 				st.WriteClaim(next)
 			}
 		}
