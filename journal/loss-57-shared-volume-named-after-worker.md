@@ -22,6 +22,7 @@ so an update that adds the first can move it.
 
 **Cost.** A new service with such a mount needs a scope, unlike in 0.3.0. An existing one stays on a draining worker, and waits for a removed or full one, until it has the scope `shared`.
 That includes a directory of logs. It has no reservation between two tasks, and its scale-down prefers neither unready replicas nor crowded workers.
+An independent tester of claims (a model) showed that it can thus stop the only running replica while a lower slot waits for a removed worker. Local volumes have the same rule.
 
 **Tests.** `TestSharedVolumeThatIsNamedAfterItsWorkerNeedsAScope`, `TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker` and `TestScopeReleasesAVolumeOfLevel3ThatIsNamedAfterItsWorker`
 fail without the fixes. `TestStoppedReplicaOfLevel3ReturnsToTheVolumeOfItsWorker` is expected to fail.

@@ -188,7 +188,7 @@ func (o *Orchestrator) moveClaims(s *store.Service, number uint32, target *store
 			}
 			if mount.IsWritable {
 				o.moveOtherClaims(r, number, mount, target)
-				o.moveSupersededFirstClaim(s, number, mount, target)
+				o.moveSupersededFirstClaim(s, number, mount, target, adoptsVolumes)
 			}
 			// The operator accepts the volume as it is on target, or its absence. A reader cannot do that for a writer.
 			for _, claim := range slices.Collect(o.store.ListConfirmedClaims(mount.GetID(number), target)) {
@@ -208,12 +208,13 @@ func (o *Orchestrator) moveClaims(s *store.Service, number uint32, target *store
 
 // moveSupersededFirstClaim points the first claim of the name of s at target, if the slot with number is the lowest of s and has
 // taken that copy over. A scale-up from 0 replicas or a rename begins with that claim, which must not lead to the outdated copy.
-func (o *Orchestrator) moveSupersededFirstClaim(s *store.Service, number uint32, mount *store.VolumeMount, target *store.Worker) {
+func (o *Orchestrator) moveSupersededFirstClaim(s *store.Service, number uint32, mount *store.VolumeMount, target *store.Worker, adoptsVolumes bool) {
 	volume, owner := mount.GetID(number), s.Config.Template.GetOwner()
 	own, first := o.store.FindClaim(volume, owner, number), o.store.FindFirstClaim(volume, owner)
 	if own != nil && first.Slot < number && first.TakeoverSequence != 0 && string(first.WorkerKey) == string(own.WorkerKey) && s.FindSlotBelow(number) == 0 {
 		next := first.Clone()
 		next.SetWorker(target)
+		next.IsAdopted = next.IsAdopted || (adoptsVolumes && !mount.IsBind)
 		o.store.WriteClaim(next)
 	}
 }

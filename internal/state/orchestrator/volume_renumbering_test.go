@@ -104,3 +104,64 @@ func TestReturnToAHigherSlotFollowsTheMoveOfALowerOne(t *testing.T) {
 	s.requireOnlySlot("db", 2)
 	knownissue.ExpectFailure(t, "LOSS-66", s.checkTasks(s.listAssignedTasks("db")[0].GetWorker() == "worker-1", "a task of db on worker-1"))
 }
+
+func TestScaleUpKeepsARenumberedSlotWaitingForItsVolume(t *testing.T) {
+	for _, mount := range []*api.Mount{localMount, bindMount} {
+		t.Run(mount.Source, func(t *testing.T) {
+			s := newDatabaseSimulation(t, mount)
+			s.deployAndSettle(makeRenamedSpec("db"))
+			s.scaleInSteps("db", 2, 1)
+			s.setAvailability("worker-0", drain)
+			s.deployAndSettle(makeRenamedSpec("db", mount))
+			s.scaleInSteps("db", 2, 1)
+			s.setAvailability("worker-0", active)
+			s.runUntilSettled()
+			s.requireOnlySlot("db", 2)
+			s.requireWorker("db", "worker-0")
+		})
+	}
+}
+
+// newContestedHostPathSimulation returns a database in slot 3 with data on worker-0. A removed service has used its host path on worker-2.
+func newContestedHostPathSimulation(t *testing.T) *simulation {
+	hostPath := bindMount.CloneVT()
+	hostPath.Target = "/host"
+	s := newDatabaseSimulation(t, localMount, hostPath)
+	renumberSlot := func(replicas uint32) {
+		s.deployAndSettle(makeRenamedSpec("db"))
+		s.scaleInSteps("db", replicas, 1)
+		s.deployAndSettle(makeRenamedSpec("db", localMount, hostPath))
+	}
+	renumberSlot(2)
+	tool := makeDatabaseSpec("tool", 1, bindMount)
+	tool.Name = "tool"
+	s.deployAndSettle(constrainSpec(tool, "worker-2"))
+	s.removeServiceAndSettle("tool")
+	renumberSlot(3)
+	return s
+}
+
+func TestRenumberedSlotIgnoresTheHostPathOfAnotherImage(t *testing.T) {
+	s := newContestedHostPathSimulation(t)
+	knownissue.ExpectFailure(t, "LOSS-66", s.checkTasks(s.getService("db").GetPendingReason() == "", "no pending update of db"))
+}
+
+func TestScaleUpKeepsARenumberedSlotWaitingForAContestedHostPath(t *testing.T) {
+	s := newContestedHostPathSimulation(t)
+	s.scaleInSteps("db", 2, 1)
+	s.requireContains(s.getService("db").GetPendingReason(), "different copies")
+	s.moveDatabaseSlot(3, "worker-0")
+	s.requireWorker("db", "worker-0")
+}
+
+func TestScaleUpAdoptsTheVolumeThatAMovedHigherSlotHasAdopted(t *testing.T) {
+	s := newRenumberedSimulation(t, localMount, false)
+	s.runBlock(func(o *Orchestrator) {
+		s.requireNoError(o.MoveTaskAndAdoptVolumes(s.nextCommandID(), &api.MoveTask{Service: "db", Slot: 2, Worker: "worker-1"}))
+	})
+	s.runUntilSettled()
+	s.scaleInSteps("db", 0, 1)
+	st := s.fleet.store
+	task := st.FindTask(st.LookUpService("db").GetSlot(1).TaskID)
+	s.require(task.AdoptedVolumeMask == 1, "slot 1 has AdoptedVolumeMask %d, expected 1", task.AdoptedVolumeMask)
+}

@@ -361,8 +361,10 @@ func (st *Store) ListCounterparts(template *Template, number uint32, mount *Volu
 	isFirst := template.Global || mount.IsPerSlot || lowest == nil || number <= lowestIndex+1
 	for first := range listFirstClaims(claims, volume) {
 		same := st.FindClaim(volume, first.Owner, number)
+		// A scale-up must not release a slot that waits for the copy of a lower slot of its service.
+		isRenumbered := first.ServiceId == s.ID && first.Slot < number && !template.Global && !mount.IsPerSlot && !mount.IsShared
 		switch {
-		case first.Owner == template.GetOwner() && (same != nil || s.Replicas != 1):
+		case first.Owner == template.GetOwner() && (same != nil || (s.Replicas != 1 && !isRenumbered)):
 		case first.Owner.IsGlobal == template.Global && same != nil:
 			counterparts = append(counterparts, same)
 			if isFirst && !template.Global && first.ServiceId > same.ServiceId && !same.IsCurrent() {
