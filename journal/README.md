@@ -231,7 +231,7 @@ Each entry records one bug: who found it, how it showed, its cause, its fix and 
 - [loss-65-rename-ignores-higher-slot](loss-65-rename-ignores-higher-slot.md): a rename ignored the higher slot that had taken over the volume.
 - [loss-66-scale-up-returns-to-outdated-copy](loss-66-scale-up-returns-to-outdated-copy.md): a replica whose slot number has changed returns to an outdated copy (partly fixed).
 - [loss-60-further-replicas-ignore-global-copies](loss-60-further-replicas-ignore-global-copies.md): after a change from global to replicated, the replicas after the first started empty (partly fixed).
-- [loss-64-restore-withdraws-claim](loss-64-restore-withdraws-claim.md): a database that was starting at the backup restarted empty after the restore.
+- [loss-64-restore-withdraws-claim](loss-64-restore-withdraws-claim.md): a database that was starting at the backup restarted empty after the restore (partly fixed).
 - [loss-67-manager-omits-start](loss-67-manager-omits-start.md): one manager that omitted a start made a database restart empty.
 - [halt-1-unknown-field-in-report](halt-1-unknown-field-in-report.md): One unknown field from one worker stopped all commits.
 - [halt-2-trickled-votes](halt-2-trickled-votes.md): a leader stopped all commands by releasing its votes slowly.

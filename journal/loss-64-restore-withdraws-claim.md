@@ -1,4 +1,4 @@
-# LOSS-64: a database that was starting at the backup restarted empty after the restore
+# LOSS-64: a database that was starting at the backup restarted empty after the restore (partly fixed)
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -16,3 +16,10 @@ the volumes. Readers that preceded the task move to its worker then, as they wou
 Both variants of the tester's script pass with it.
 
 **Cost.** A slot whose task never ran is pinned too. If it cannot start on that worker, it needs `service move`.
+
+**Still open.** An independent tester of restores (a model) showed both cases in 2 of 2 runs. No fix was tried for either.
+
+- The backup's task fails, and the old cluster runs its successor on another worker. The restored cluster pins the slot to the first worker, where it starts empty.
+  Without the fix and in 0.3.0 it reached its data, because that was on the only other worker. The backup does not say where the data is, and this case has no test.
+- The backup is taken during the update that adds the volume. The held successor has no claim yet, so nothing keeps its slot on that worker.
+  `TestRestoreKeepsTheWorkerOfATaskThatWasHeldAtTheBackup` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -41,6 +42,33 @@ func TestRestoreKeepsTheClaimOfATaskThatWasStartingAtTheBackup(t *testing.T) {
 			c.requireRestartOnWorker(t, taskID, 0)
 		})
 	}
+}
+
+func TestRestoreKeepsTheWorkerOfATaskThatWasHeldAtTheBackup(t *testing.T) {
+	c := newClusterAtLevel(t, FeatureLevel)
+	c.applyOperations(buildAddContainerWorker("w0"), buildContainerDeploy("db", 1, &api.ContainerSpec{}))
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: c.listTaskIDs(0)[0], Started: true, Healthy: true}, 0, 1)
+	c.advanceTime(1000)
+	deploy := buildContainerDeploy("db", 1, &api.ContainerSpec{Mounts: []*api.Mount{{Source: "data", Target: "/data"}}})
+	deploy.GetDeployService().Spec.Task.Image = pinnedImage[:len(pinnedImage)-4] + "1234"
+	c.applyOperations(deploy)
+	require.Len(t, c.listTaskIDs(0), 2, "the running task and its held successor, which the old cluster then runs")
+	c.applyOperations(buildAddContainerWorker("w1"), &api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{
+		Name: "w0", Availability: api.Availability_AVAILABILITY_PAUSE.Enum(),
+	}}})
+	c.restoreWithGenesisLevel(t, FeatureLevel)
+	c.advanceTime(500)
+	for _, taskID := range c.listTaskIDs(0) {
+		c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: -1}, 0, 1)
+	}
+	c.applyOperations(deploy)
+	var violation error
+	for range 8 {
+		if c.advanceTime(1000); len(c.listTaskIDs(1)) > 0 {
+			violation = fmt.Errorf("w1 has the tasks %v, although the data is on w0", c.listTaskIDs(1))
+		}
+	}
+	knownissue.ExpectFailure(t, "LOSS-64", violation)
 }
 
 func TestManagerThatOmitsAStartWithdrawsNoVolumeClaim(t *testing.T) {

@@ -42,6 +42,7 @@ var knownIssues = []knownIssue{
 	{id: "LOSS-31", test: "internal/state/orchestrator/volume_known_issues_test.go:TestBackupWithASecondVolumeThatPrecedesItsDatabase"},
 	{id: "LOSS-62", test: "internal/state/orchestrator/volume_added_host_path_test.go:TestUpdateWaitsForTheHostPathOfAServiceWithoutReplicas"},
 	{id: "LOSS-60", test: "internal/state/orchestrator/volume_global_copies_test.go:TestScaleUpAfterAChangeOfModeWaitsForTheRemainingCopy"},
+	{id: "LOSS-64", test: "internal/state/provisional_claims_test.go:TestRestoreKeepsTheWorkerOfATaskThatWasHeldAtTheBackup"},
 	{id: "LOSS-66", test: "internal/state/orchestrator/volume_renumbering_test.go:TestReturnToAHigherSlotFollowsTheMoveOfALowerOne"},
 	{id: "LOSS-53", test: "internal/manager/witness/removed_worker_test.go:TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop"},
 	{id: "LOSS-21", test: "internal/worker/copy_test.go:TestAgentThatACopyHasDisplacedLeavesNoTaskRunning"},
