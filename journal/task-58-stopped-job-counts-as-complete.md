@@ -30,6 +30,8 @@ also with `--init`. Those that ignored the stop, or got SIGHUP, completed once.
 **Third fix.** An independent tester of exits (a model) found that an interrupted job counted as complete if it exited while an engine with live-restore restarted
 (3 of 3 runs), or while containerd was stopped and the agent restarted (2 of 2). The check used the time of the engine's `die` event, which is then missing or late.
 It now uses the container's own exit time. `TestExternalStopCountsIfTheExitEventIsLateOrMissing` fails without that, and both of the tester's cases pass.
+Another tester (a model) found two completed jobs that run again after an outage of containerd. Neither has a test of its own, and no fix was tried.
+One ignores `docker stop`, and its agent restarts, which loses `ignoredSignalMask`: before this fix that needed a shorter outage. The other gets `docker stop` after its exit.
 
 **Cost.** One request to the engine each second and at each exit with 0, and a few reads in `/proc` each second for each container.
 

@@ -8,13 +8,13 @@ Found by an independent tester of the driver (a model), in 3 of 3 runs with Dock
 
 **Cause.** The engine does not sync that file. It exists only for a volume with options, and from level 4 the driver adds `size=0`, which protects a volume from a prune (LOSS-13).
 
-**Fix.** The driver syncs the file after the creation. An agent that may not open it, such as that of the packaged unit, syncs the file system of the nearest directory that it may open.
+**Fix.** The driver syncs the file after the creation. An agent that may not open it, for lack of `CAP_DAC_OVERRIDE`, syncs the file system of the nearest directory that it may open.
 
 **Rejected.** `sync(2)` would also cover a separate file system, but an unresponsive network mount could block it indefinitely.
 
-**Result.** The tester's script, whose agent runs as root, passed 3 of 3 runs.
+**Result.** The tester's script, whose agent runs as root, passed 3 of 3 runs. For another tester it passed once with the packaged unit's capabilities, and once through the fallback.
 
-**Cost.** One sync for each new volume. Without root, the first start waits for all pending writes of that file system.
+**Cost.** One sync for each new volume. In the fallback, the first start waits for all pending writes of that file system.
 
 **Still open.** The file is not synced if the engine's data directory is on a file system of which the agent may open no directory. A crash of the engine or machine during the creation itself
 can also leave it empty. Deleting the empty file lets the engine start.

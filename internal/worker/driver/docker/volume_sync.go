@@ -22,7 +22,7 @@ func (d *Driver) syncVolumeOptions(created volume.Volume) {
 	}
 	path := filepath.Join(filepath.Dir(created.Mountpoint), "opts.json")
 	err := syncToDisk(path, false)
-	// Only root may open the engine's data directory.
+	// The engine's data directory needs root or CAP_DAC_OVERRIDE.
 	for errors.Is(err, fs.ErrPermission) && path != "/" {
 		path = filepath.Dir(path)
 		err = syncToDisk(path, true)
