@@ -118,8 +118,11 @@ func TestRaiseWithAnIncompleteHistoryRequiresNoUnusedVolume(t *testing.T) {
 	for _, history := range []addedVolumeHistory{{levels: []uint32{3, 4}}, {updateCount: 12, levels: []uint32{4}}} {
 		t.Run(fmt.Sprintf("%+v", history), func(t *testing.T) {
 			var err error
-			if tasks, _ := history.raiseAndScaleUp(t); tasks[0].RequiredVolumeMask != 0 {
-				err = fmt.Errorf("slot %d requires a volume that never existed", tasks[0].Slot)
+			tasks, _ := history.raiseAndScaleUp(t)
+			for _, task := range tasks {
+				if task.RequiredVolumeMask != 0 {
+					err = fmt.Errorf("slot %d requires a volume that never existed", task.Slot)
+				}
 			}
 			knownissue.ExpectFailure(t, "TASK-72", err)
 		})
@@ -129,4 +132,36 @@ func TestRaiseWithAnIncompleteHistoryRequiresNoUnusedVolume(t *testing.T) {
 func TestRaisePinsNoSlotByAnEventThatPrecedesItsVolume(t *testing.T) {
 	_, claimCount := addedVolumeHistory{updateCount: 8, levels: []uint32{4}}.raiseAndScaleUp(t)
 	require.Equal(t, 4, claimCount)
+}
+
+func TestRaiseRequiresTheVolumeOfASlotThatAPausedUpdateHasReverted(t *testing.T) {
+	c := newClusterAtLevel(t, 2)
+	c.applyOperations(buildAddContainerWorker("w0"), buildContainerDeploy("db", 6, &api.ContainerSpec{}))
+	c.settleTasks()
+	operation := buildContainerDeploy("db", 6, &api.ContainerSpec{Mounts: []*api.Mount{{Source: "data-{{.Task.Slot}}", Target: "/data"}}})
+	operation.GetDeployService().Spec.Update = &api.UpdatePolicy{Parallelism: new(uint32(0)), MonitorMs: new(uint32(60_000))}
+	oldTaskIDs := c.listTaskIDs(0)
+	c.applyOperations(operation)
+	for _, taskID := range oldTaskIDs {
+		c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}, 0, 1)
+	}
+	newTaskIDs := c.listTaskIDs(0)
+	require.Len(t, newTaskIDs, 6)
+	for _, taskID := range newTaskIDs {
+		c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Healthy: true}, 0, 1)
+	}
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: newTaskIDs[0], Started: true, Exited: true, ExitCode: 1}, 0, 1)
+	for _, replicas := range []uint32{1, 6, 0} {
+		c.applyOperations(buildScale("db", replicas))
+		c.settleTasks()
+	}
+	c.executeReports(&statepb.Report{FeatureLevel: 4}, 0, 1, 2, 3)
+	c.applyOperations(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 4}}})
+	operation.GetDeployService().Spec.Task.Env = []string{"VERSION=2"}
+	c.applyOperations(operation)
+	require.Len(t, c.listTaskIDs(0), 6)
+	for _, taskID := range c.listTaskIDs(0) {
+		task := c.state.getStore().FindTask(taskID)
+		require.NotZero(t, task.RequiredVolumeMask, "slot %d requires its volume", task.Slot)
+	}
 }

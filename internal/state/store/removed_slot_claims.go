@@ -36,12 +36,12 @@ func (c *ServiceConfig) ListRevisionsBeforeMounts() (numbers []uint64) {
 
 // UnconfirmRemovedSlots clears IsConfirmed in the claims of removed slots that never mounted the volume, so that a scale-up may create it.
 // It ends a raise from below feature level 3 to 4. events are those of scale-downs, in ascending order. A claim stays confirmed unless
-// all revisions up to that of the slot's last task are kept and lack the volume.
+// all revisions up to that of the slot's last task are kept, and none that preceded the scale-down has the volume.
 func (st *Store) UnconfirmRemovedSlots(events []*api.Event) {
-	lastRevisions := map[string]uint64{}
+	lastEvents := map[string]*api.Event{}
 	for _, event := range events {
 		if s := st.LookUpService(event.GetTarget()); s != nil && event.GetTimeMs() >= s.CreatedAtMs {
-			lastRevisions[makeSlotPrefix(s.GetName(), event.GetTask().GetSlot())] = event.GetTask().GetRevision()
+			lastEvents[makeSlotPrefix(s.GetName(), event.GetTask().GetSlot())] = event
 		}
 	}
 	for _, s := range st.Services.Ascend(0) {
@@ -54,12 +54,14 @@ func (st *Store) UnconfirmRemovedSlots(events []*api.Event) {
 			if mount == nil || mount.IsBind || mount.IsShared {
 				continue
 			}
+			event := lastEvents[makeSlotPrefix(s.GetName(), c.Slot)]
 			hasVolume := func(revision *api.Revision) bool {
-				return hasMountSource(revision, template.Spec.GetContainer().GetMounts()[mount.Index].GetSource())
+				return revision.GetCreatedAtMs() <= event.GetTimeMs() &&
+					hasMountSource(revision, template.Spec.GetContainer().GetMounts()[mount.Index].GetSource())
 			}
-			number := lastRevisions[makeSlotPrefix(s.GetName(), c.Slot)]
+			number := event.GetTask().GetRevision()
 			earlier := revisions[:s.Config.findRevisionIndex(number)+1]
-			if number != 0 && uint64(len(earlier)) == number && !slices.ContainsFunc(earlier, hasVolume) {
+			if number != 0 && uint64(len(earlier)) == number && !slices.ContainsFunc(revisions, hasVolume) {
 				next := c.Clone()
 				next.IsConfirmed = false
 				st.WriteClaim(next)
