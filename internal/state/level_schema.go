@@ -11,6 +11,9 @@ func (c *clusterContext) IsBelowLevel3() bool { return c.membership.FeatureLevel
 // IsBelowLevel4 reports whether the cluster is at a feature level that lacks the behavior of level 4.
 func (c *clusterContext) IsBelowLevel4() bool { return c.membership.FeatureLevel < 4 }
 
+// IsBelowLevel5 reports whether the cluster is at a feature level that lacks the behavior of level 5.
+func (c *clusterContext) IsBelowLevel5() bool { return c.membership.FeatureLevel < 5 }
+
 // typeByLevel holds the pinned schema of one message type at each feature level. Index 0 is unused.
 type typeByLevel [FeatureLevel + 1]*schema.Message
 

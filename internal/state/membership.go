@@ -250,6 +250,10 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 
 // raiseFeatureLevel activates level, and migrates the state.
 func (s *State) raiseFeatureLevel(request *request, level uint32) {
+	if level >= 5 && s.IsBelowLevel4() {
+		// The migration to level 5 starts from the records of level 4.
+		s.raiseFeatureLevel(request, 4)
+	}
 	wasLevel1, wasBelowLevel3, wasBelowLevel4 := s.IsLevel1(), s.IsBelowLevel3(), s.IsBelowLevel4()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level

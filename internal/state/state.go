@@ -26,7 +26,7 @@ import (
 )
 
 // FeatureLevel is the newest state machine behavior that this release implements.
-const FeatureLevel = 4
+const FeatureLevel = 5
 
 // State is the cluster state after one block. It is safe for concurrent use. Callers must not modify the
 // messages that its methods return.

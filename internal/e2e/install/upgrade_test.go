@@ -22,7 +22,7 @@ import (
 // runForEachRollingRelease runs test on a cluster of each release from which a rolling upgrade can start.
 func runForEachRollingRelease(t *testing.T, test func(t *testing.T, c *processCluster)) {
 	t.Parallel()
-	for name, commit := range map[string]string{"0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit} {
+	for name, commit := range map[string]string{"0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit, "0.4.0": release.Level4Commit} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, startRelease(t, commit))
@@ -129,7 +129,7 @@ func (c *processCluster) raiseFeatureLevel() {
 // No manager of the old release is left to catch up from, so each data directory must open by itself.
 func TestDataBackupAndReceiptsOfEveryKilledReleaseOpen(t *testing.T) {
 	t.Parallel()
-	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit} {
+	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit, "0.4.0": release.Level4Commit} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startRelease(t, commit)

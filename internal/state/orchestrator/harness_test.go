@@ -45,7 +45,7 @@ type simulation struct {
 
 var regions = []string{"north", "east", "south", "west"}
 
-const newestFeatureLevel = 4
+const newestFeatureLevel = 5
 
 // level1Reporter makes the simulations that it is passed to start at feature level 1.
 type level1Reporter struct{ reporter }
@@ -56,6 +56,9 @@ type level2Reporter struct{ reporter }
 // level3Reporter does the same for feature level 3.
 type level3Reporter struct{ reporter }
 
+// level4Reporter does the same for feature level 4.
+type level4Reporter struct{ reporter }
+
 func getFeatureLevel(t reporter) uint32 {
 	switch t.(type) {
 	case level1Reporter:
@@ -64,6 +67,8 @@ func getFeatureLevel(t reporter) uint32 {
 		return 2
 	case level3Reporter:
 		return 3
+	case level4Reporter:
+		return 4
 	}
 	return newestFeatureLevel
 }

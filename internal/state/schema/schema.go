@@ -18,7 +18,7 @@ import (
 )
 
 // NewestReleasedLevel is the highest level whose schema and golden hashes are final. A release raises it.
-const NewestReleasedLevel = 3
+const NewestReleasedLevel = 4
 
 var (
 	//go:embed level1.txt
@@ -29,8 +29,10 @@ var (
 	level3Additions string
 	//go:embed level4.txt
 	level4Additions string
+	//go:embed level5.txt
+	level5Additions string
 
-	additionsByLevel = []string{1: level1Additions, 2: level2Additions, 3: level3Additions, 4: level4Additions}
+	additionsByLevel = []string{1: level1Additions, 2: level2Additions, 3: level3Additions, 4: level4Additions, 5: level5Additions}
 )
 
 // Message is a message type at one feature level.
