@@ -46,11 +46,11 @@ func TestJournalAgreesWithTheTable(t *testing.T) {
 	for _, issue := range knownIssues {
 		assert.False(t, isListed[issue.id], "%s is listed twice", issue.id)
 		isListed[issue.id] = true
-		paths, err := fs.Glob(repositoryFiles, "journal/"+strings.ToLower(issue.id)+"-*.md")
+		paths, err := fs.Glob(repositoryFiles, "journal/bugs/"+strings.ToLower(issue.id)+"-*.md")
 		require.NoError(t, err)
 		assert.NotEmpty(t, paths, "%s has no journal entry", issue.id)
 	}
-	paths, err := fs.Glob(repositoryFiles, "journal/*.md")
+	paths, err := fs.Glob(repositoryFiles, "journal/bugs/*.md")
 	require.NoError(t, err)
 	for _, path := range paths {
 		entry, err := fs.ReadFile(repositoryFiles, path)

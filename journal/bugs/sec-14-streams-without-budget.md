@@ -6,7 +6,7 @@ Found by a developer (a model).
 
 **Effect.** They displace the history of three streams in less than a day.
 
-**Cause.** The streams of the cluster's own events have no budget: see [event-history.md](event-history.md).
+**Cause.** The streams of the cluster's own events have no budget: see [event-history.md](../event-history.md).
 
 **Why it stays.** The supported peak load alone fills `tasks` in 5 hours, so a budget that lasts a day would reject it. Crashing tasks also cause events
 without any command to reject. A fix needs a retention for each team, which changes the format of the history, and was not attempted.

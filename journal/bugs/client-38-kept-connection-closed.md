@@ -2,7 +2,7 @@
 
 **Found by** one run of CI, through [a test on wall time](test-3-rebinding-on-wall-time.md).
 
-**How it showed.** A client reconnected to a surviving manager, although [it should keep that connection](../docs/internals/protocol.md). On a busy machine, 18 of 360
+**How it showed.** A client reconnected to a surviving manager, although [it should keep that connection](../../docs/internals/protocol.md). On a busy machine, 18 of 360
 streams ended in the way that allows this. No command failed.
 
 **Cause.** The first `EpochEnd` cancels the context of the other three streams. The link then marked them as ending on a new goroutine. The client's receive loop

@@ -7,7 +7,7 @@ Found by a developer (a model), and reproduced by an independent tester (a model
 **Effect.** The worker is `ready`, and gets tasks that it cannot start.
 
 **Cause.** The witnesses count only the managers that report. The obvious fix lets a faulty manager steer placement: see
-[rare-failures.md](rare-failures.md).
+[rare-failures.md](../rare-failures.md).
 
 **Why it stays.** While one manager is down, a broken path to a second and a second that withholds its replies from chosen workers give the two others the
 same heartbeats and reports. A rule that excludes the worker in the first case lets one manager choose placements in the second, which P6 forbids. That rule

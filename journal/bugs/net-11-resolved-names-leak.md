@@ -6,7 +6,7 @@ Found by an independent tester of the service networks (a model).
 
 **Effect.** No further name of a large network resolves, or others' endpoints are stale.
 
-**Cause.** The requests for names of small networks are never removed, and the resolver stops at 2,048. [key-shares.md](key-shares.md) describes the
+**Cause.** The requests for names of small networks are never removed, and the resolver stops at 2,048. [key-shares.md](../key-shares.md) describes the
 stale endpoints.
 
 **Fix.** The agent removes the request for a name that a small network no longer has, and the oldest others once fewer than 256 of the 2,048 are free. Large networks share the

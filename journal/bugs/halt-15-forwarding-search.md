@@ -1,6 +1,6 @@
 # HALT-15: the search for commands to forward scanned the whole backlog
 
-**Found** in [a run at ten times the fleet](separate-machines-at-mtu-1500.md#forwarding-starved-execution), where nothing committed for 19 s. An independent
+**Found** in [a run at ten times the fleet](../separate-machines-at-mtu-1500.md#forwarding-starved-execution), where nothing committed for 19 s. An independent
 reviewer (a model) showed that the earlier change had only put one execution between two searches.
 
 **Cause.** Once a millisecond, on the event loop, a follower visited every command that it had already forwarded, to find the oldest time and the first

@@ -9,7 +9,7 @@ block was served again after 200 ms, votes were repeated every 500 ms, and pings
 also ran without `panics.Recover`.
 
 **Fix.** Followers forward the ID of a large command (level 4). The probes that measure round trips now also show which bytes have arrived, and
-[repetitions wait for them](../docs/internals/network.md#bulk-data). All of that only delays messages, so it cannot affect safety. A panic in a parallel
+[repetitions wait for them](../../docs/internals/network.md#bulk-data). All of that only delays messages, so it cannot affect safety. A panic in a parallel
 verification reaches the stream that caused it.
 
 These are the seconds for three rounds of secrets on real processes, with `tbf` on each uplink. Each is one run.
@@ -32,7 +32,7 @@ of their longest outages was 8.8 s before (7 to 19 s) and 10.7 s after (5 to 21 
 **Tried.** Timeouts of 4 s while two links are congested helped at 12 KiB/s in virtual time, but not at 8 or 16 KiB/s, and were not kept.
 
 **What remains.** An idle manager sends about 600 kbit/s if it can. On links that are slower, or on which a block takes longer than 4 s, commits can still
-pause for over 10 s. Nothing was tried for [30% loss](catch-up-under-attack-and-loss.md), which has no test, or for one [gap of 3.3 s](order-pacing.md).
+pause for over 10 s. Nothing was tried for [30% loss](../catch-up-under-attack-and-loss.md), which has no test, or for one [gap of 3.3 s](../order-pacing.md).
 A sudden rise of the round trip by about 500 ms counts as congestion for 32 probes. Above 1 s no probe returns in time, so the link stays congested:
 `TestCongestionEndsAfterARiseAboveTheProbeTimeout` is expected to fail.
 

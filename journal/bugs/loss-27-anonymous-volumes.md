@@ -7,7 +7,7 @@
 **Cause:** The engine creates an anonymous volume for the path, which belongs to one task. The managers cannot see the image's paths.
 
 **Fix:** The command line and the gateway read the paths when they resolve the image, and mount a named volume for each slot there.
-[unsafe-defaults.md](unsafe-defaults.md) compares the options. Paths in `/tmp`, `/run` and `/var/cache` get none, since stateless servers often declare
+[unsafe-defaults.md](../unsafe-defaults.md) compares the options. Paths in `/tmp`, `/run` and `/var/cache` get none, since stateless servers often declare
 them. An independent tester of containers (a model) found that a mount that stopped being disposable got no volume, and it now does.
 
 **Test:** `TestVolumesOfAnImageAreProtected`, and `TestDataAtAVolumePathOfTheImageOutlastsItsTask` on a real engine.

@@ -1,6 +1,6 @@
 # HALT-9: one equivocation during one rejoin stopped the cluster for good
 
-**Found by** [the first audit](rejoin-tie.md), and again by two independent testers (models), after the first fix had been removed.
+**Found by** [the first audit](../rejoin-tie.md), and again by two independent testers (models), after the first fix had been removed.
 
 **How it showed.** A follower lost its journal, and the leader gave the other two different blocks. Nothing committed afterwards, even when all four managers
 ran the unchanged program and had restarted.

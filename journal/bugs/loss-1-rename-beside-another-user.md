@@ -6,7 +6,7 @@ database then started on an empty volume, or beside its old task, and PostgreSQL
 **Cause.** Locations were keyed by service name and slot. A second location under the volume alone had one owner, the first service, and both the
 inherited pin and the wait for the old writer needed it.
 
-**Fix,** from feature level 4. Each slot has a claim on each volume, keyed by the volume's expanded name, and an index lists the tasks that may write it. [Volume claims](../docs/internals/volume-claims.md) has the rules.
+**Fix,** from feature level 4. Each slot has a claim on each volume, keyed by the volume's expanded name, and an index lists the tasks that may write it. [Volume claims](../../docs/internals/volume-claims.md) has the rules.
 
 | Option | Why not |
 | --- | --- |

@@ -9,7 +9,7 @@ cluster lacked acknowledged secrets, in 2 of 3 runs.
 last acknowledged blocks are only votes in the journals. A faulty manager, or one that lagged, could also make the second highest certificate old.
 
 **Fix.** Each manager reports its highest certificate and its voted headers. The client selects the highest voted block, and two managers fetch, check and
-execute it without voting ([the rules](../docs/internals/recovery.md#salvage)). A salvage that cannot obtain a block fails instead of omitting it.
+execute it without voting ([the rules](../../docs/internals/recovery.md#salvage)). A salvage that cannot obtain a block fails instead of omitting it.
 
 Not chosen: storing each certificate before its receipt costs a sync for each command, and a faulty manager would not do it. Relaying the blocks through the
 client would work between managers that cannot connect, but needs paging and a second verifier of justifications.

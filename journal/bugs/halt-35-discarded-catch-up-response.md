@@ -20,7 +20,7 @@ a chunk, and a response directly after a stream change. Each stream change or ti
 A full queue accepts none. Nor does a response in several messages resume a request: its rest may be lost with its stream, and the peer repeats it without delay.
 
 Serving and the protocol are unchanged, and so is the bound on what a faulty manager can fetch. Not built: request IDs, which change the protocol, and an immediate
-first repetition, which [doubles the bytes on a slow link](block-budgets.md).
+first repetition, which [doubles the bytes on a slow link](../block-budgets.md).
 
 **Elsewhere,** by reading: the backfill of events reads each response on the stream of its request, and the core's delay for a repeated block starts at 200 ms.
 

@@ -13,5 +13,5 @@ history differs from there on. At level 3 it still failed.
 
 **Test.** `TestTaskThatStopsBeforeItsWorkerReturnsWasNotServing` runs that seed at level 3.
 
-**The published runs.** The fault matrix has [run again](fault-matrix-at-level-4.md). So has [an hour at peak load](../docs/internals/faults.md#one-hour), with its verdict.
+**The published runs.** The fault matrix has [run again](../fault-matrix-at-level-4.md). So has [an hour at peak load](../../docs/internals/faults.md#one-hour), with its verdict.
 It ran on five cores of a machine that other tests were using, so its latencies (effect p50 104 ms, p99 363 ms) are no benchmark.

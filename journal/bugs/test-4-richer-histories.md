@@ -7,7 +7,7 @@
 **Cause.** The generator of `internal/state` changed no worker's runtime, and had no mounts, host names, ingress ports or operations of level 3.
 
 **Fix.** Seeds from 1,000 on have those, and each block also runs on a state that was loaded from a snapshot. Earlier seeds are unchanged. The
-[data histories](../docs/internals/volume-claims.md) have several services.
+[data histories](../../docs/internals/volume-claims.md) have several services.
 
 **Tests.** `TestRichHistoriesContinueFromSnapshots` raises levels 2 and 3 to 4, and `TestLevel3MatchesThePreviousRelease` compares rich histories with
 release 0.3.0. One longer run passed 120 and 60 seeds.

@@ -1,6 +1,6 @@
 # HALT-14: raised limits sheltered a slow leader (partly fixed)
 
-**Found** in the runs of [certified round trips](certified-round-trips.md), and listed by an independent reviewer (a model).
+**Found** in the runs of [certified round trips](../certified-round-trips.md), and listed by an independent reviewer (a model).
 
 **How it showed.** After several honest leaders were deposed, the limits stood at 4 s, and a manager that was slow on purpose led for whole terms.
 

@@ -1,0 +1,329 @@
+# Bugs
+
+Each entry records one bug: who found it, how it showed, its cause, its fix and its test. Its title ends with its status in
+parentheses, unless the bug is fixed. `scripts/generate` writes this page from the titles.
+
+## Open
+
+- [CLIENT-13: a command applied after an outage, past its deadline](client-13-late-command.md)
+- [CLIENT-21: an outcome can be `applied` without a receipt](client-21-applied-without-receipt.md)
+- [HALT-36: catch-up fetches a short gap from several peers](halt-36-duplicate-catch-up-blocks.md)
+- [NET-19: a blocked tunnel does not impair one of two workers](net-19-blocked-tunnel-of-two.md)
+- [SEC-14: a deployer can flush three event streams](sec-14-streams-without-budget.md)
+- [SEC-15: orders of a replaced manager set stay valid for one lease](sec-15-orders-of-a-replaced-set.md)
+- [TASK-25: a worker without a lease gets tasks while a manager is down](task-25-worker-without-lease.md)
+- [TASK-55: a rollback selects registry credentials that cannot pull](task-55-rollback-selects-unusable-credentials.md)
+- [TASK-56: a rename waits because of a removed sibling](task-56-rename-beside-removed-sibling.md)
+- [TASK-62: an update that adopts the host path of a removed canary waits](task-62-update-adopts-host-path-of-canary.md)
+- [TASK-69: a stopped service that shared a volume waits after the raise](task-69-stopped-sibling-waits-after-raise.md)
+- [TASK-71: the second replica of a backup service reads an empty volume](task-71-further-reader-misses-data.md)
+- [TASK-76: a second worker refuses a plugin's new shared volume](task-76-new-shared-volume-is-refused.md)
+- [TASK-77: a worker refuses its own volume after one error of the plugin](task-77-plugin-error-drops-volume-label.md)
+- [TASK-78: a crash of the engine during the creation of a volume blocks its slot](task-78-engine-crash-leaves-incomplete-volume.md)
+- [TEST-5: short stalls depose honest leaders](test-5-stalls-depose-leaders.md)
+
+## Partly fixed
+
+- [CLIENT-19: `events verify` accepted moved events](client-19-moved-events.md)
+- [CLIENT-34: the check for renames refuses an unrelated service](client-34-second-stack-file-refused.md)
+- [CLIENT-36: a wait succeeded on a status from before an outage](client-36-wait-succeeds-on-stale-status.md)
+- [HALT-14: raised limits sheltered a slow leader](halt-14-raised-limits.md)
+- [HALT-17: commits stall on very slow or lossy links](halt-17-slow-and-lossy-links.md)
+- [HALT-23: gaps in the judgment of a leader](halt-23-leader-policy-gaps.md)
+- [LOSS-13: a prune in the restart delay deleted a volume](loss-13-pruned-volume.md)
+- [LOSS-21: a copied directory displaced the real agent](loss-21-copy-displaces-agent.md)
+- [LOSS-25: a rename without `--prune` can start on an empty volume](loss-25-rename-without-prune.md)
+- [LOSS-27: the data in an image's `VOLUME` path is removed with its task](loss-27-anonymous-volumes.md)
+- [LOSS-31: nine gaps in the volume claims gave an empty volume or two writers](loss-31-gaps-in-volume-claims.md)
+- [LOSS-53: a join under a removed worker's name started a second writer](loss-53-join-ends-fence-without-confirmation.md)
+- [LOSS-57: a drain gives a replica an empty network volume that is named after the worker](loss-57-shared-volume-named-after-worker.md)
+- [LOSS-59: over 32 replicas that were stopped at level 2 do not all find their volumes](loss-59-many-stopped-replicas-at-level-2.md)
+- [LOSS-60: after a change from global to replicated, the replicas after the first started empty](loss-60-further-replicas-ignore-global-copies.md)
+- [LOSS-62: an update that receives an idle host path starts on an empty one](loss-62-update-receives-idle-host-path.md)
+- [LOSS-64: a database that was starting at the backup restarted empty after the restore](loss-64-restore-withdraws-claim.md)
+- [LOSS-66: a replica whose slot number has changed returns to an outdated copy](loss-66-scale-up-returns-to-outdated-copy.md)
+- [NET-32: undoing a change of the tunnel interrupts traffic](net-32-undone-tunnel-change.md)
+- [SEC-2: a read-only bind mount could write into other containers](sec-2-read-only-root-bind.md)
+- [SEC-7: rights outlasted a removed key](sec-7-rights-of-a-removed-key.md)
+- [TASK-7: workers that had long returned were evicted after an outage](task-7-eviction-after-outage.md)
+- [TASK-15: a job that completed while the agent was down ran again](task-15-completed-job-reruns.md)
+- [TASK-23: a task that never ran failed](task-23-interrupted-start.md)
+- [TASK-37: an exchange of volumes stalls with several replicas each](task-37-exchange-with-replicas.md)
+- [TASK-42: the rules of volume transfers blocked services that share a volume on purpose](task-42-transfer-rules-block-sharing.md)
+- [TASK-58: a job that `docker stop` interrupts counts as complete](task-58-stopped-job-counts-as-complete.md)
+- [TASK-64: a pending request of an earlier agent fails a task](task-64-pending-creation-of-an-earlier-agent.md)
+- [TASK-66: a worker whose containerd is stopped gets tasks](task-66-stopped-containerd-holds-tasks.md)
+- [TASK-67: a job that completes during an outage of containerd runs again](task-67-containerd-outage-repeats-job.md)
+- [TASK-68: a dead task stays running after a restart of its agent](task-68-adopted-dead-task-stays-running.md)
+- [TASK-70: a move beside a paused update counts as a takeover](task-70-move-counts-as-takeover.md)
+- [TASK-72: after the raise, a replica requires a volume that never existed](task-72-raise-requires-unused-volume.md)
+- [TASK-75: a job that fails during a restart of the engine counts as complete](task-75-engine-restart-loses-exit-code.md)
+- [TASK-79: a power loss after the creation of a volume keeps the engine from starting](task-79-unsynced-volume-options.md)
+- [TEST-6: some checks can pass without testing](test-6-vacuous-checks.md)
+- [TOOL-8: the raise from level 1 marked completed replicas as failed](tool-8-level-1-completions.md)
+- [TOOL-9: two restores of one backup used the same task IDs](tool-9-restored-task-ids.md)
+- [TOOL-15: the raise narrowed a prefix without an event](tool-15-raise-narrows-prefix.md)
+- [TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0](tool-25-return-to-the-third-release.md)
+- [TOOL-27: a delayed `manager replace` began to replace the wrong manager](tool-27-delayed-replacement.md)
+
+## Fixed
+
+- [CLIENT-1: monitoring succeeded without a quorum](client-1-reads-without-quorum.md)
+- [CLIENT-2: a read with `changed_since` missed an acknowledged command](client-2-stale-changed-since.md)
+- [CLIENT-3: concurrent stack deploys mixed their files](client-3-mixed-stack-files.md)
+- [CLIENT-4: concurrent `operator update` commands dropped a restriction](client-4-operator-bounds.md)
+- [CLIENT-5: `command status` called a proposal applied](client-5-proposal-status.md)
+- [CLIENT-6: waits miscounted completed replicas](client-6-completed-replicas.md)
+- [CLIENT-7: abandoned requests filled a stream's slots](client-7-abandoned-requests.md)
+- [CLIENT-8: one evicted result blocked a client](client-8-discarded-result.md)
+- [CLIENT-9: a superseded update exited with 0](client-9-superseded-update.md)
+- [CLIENT-10: `!reset` and `!override` were ignored in stack files](client-10-reset-tags.md)
+- [CLIENT-11: `data:/data:readonly` gave a writable mount](client-11-mount-options.md)
+- [CLIENT-12: `after_event=0` returned the newest events](client-12-after-event-zero.md)
+- [CLIENT-14: the cancel of an applied command exited with 0](client-14-cancel-unknown.md)
+- [CLIENT-15: a container's log lost short lines, and lines after a step of the clock](client-15-container-log-gaps.md)
+- [CLIENT-15: `service logs --follow` skipped and repeated tasks](client-15-followed-logs.md)
+- [CLIENT-16: a large listing was refused on a slow link](client-16-slow-link.md)
+- [CLIENT-17: eight small faults of the interfaces](client-17-small-faults.md)
+- [CLIENT-18: one manager made a log follower lose lines, and one worker withheld the others' logs](client-18-slow-log-relay-or-worker.md)
+- [CLIENT-20: `DryRun` and `Execute` disagreed](client-20-dry-run.md)
+- [CLIENT-22: `service rm` waited for whichever service had the name](client-22-removal-waits-by-name.md)
+- [CLIENT-25: `environment: !override` keeps the variables of an earlier `env_file`, as it should](client-25-override-keeps-env-file.md)
+- [CLIENT-26: simultaneous commands exhausted their attempts](client-26-preconditions-under-contention.md)
+- [CLIENT-27: a job that was stopped before it completed exited with 0](client-27-stopped-job-exits-zero.md)
+- [CLIENT-28: a superseded update of the placement exited with 0](client-28-superseded-placement.md)
+- [CLIENT-29: a global job whose task was stopped counted as complete](client-29-interrupted-global-job.md)
+- [CLIENT-30: a short clock jump blocked a gateway's commands](client-30-short-clock-jump.md)
+- [CLIENT-31: `service ps` showed a live task as `shutdown`](client-31-live-task-shown-as-shutdown.md)
+- [CLIENT-32: a global job's wait misses a drain](client-32-global-job-wait-misses-exchange.md)
+- [CLIENT-33: `!reset` did not remove a key from a list](client-33-reset-in-a-list.md)
+- [CLIENT-35: `stack config --skip-interpolation` did not name a port that it could not parse](client-35-port-variable-without-interpolation.md)
+- [CLIENT-37: only removals and drains warned of tasks on down workers](client-37-no-warning-of-down-workers.md)
+- [CLIENT-38: a client closed connections that it should have kept through a replacement](client-38-kept-connection-closed.md)
+- [`include` replaced volumes, networks and secrets](client-include-declarations.md)
+- [`service update` flags dropped restrictions](client-restated-network.md)
+- [Prometheus kept the targets of a removed service](client-targets-of-removed-service.md)
+- [HALT-1: One unknown field from one worker stopped all commits](halt-1-unknown-field-in-report.md)
+- [HALT-2: a leader stopped all commands by releasing its votes slowly](halt-2-trickled-votes.md)
+- [HALT-3: reconnections multiplied a peer's gossip queue](halt-3-gossip-reconnections.md)
+- [HALT-4: a replacement inherited the throttle of the faulty manager](halt-4-inherited-throttle.md)
+- [HALT-5: Dry runs of one deployer stopped all commits](halt-5-dry-runs-stall-commits.md)
+- [HALT-6: a scale with many host ports stopped all commands](halt-6-host-ports.md)
+- [HALT-7: No manager could restart from its snapshot after the raise to level 3](halt-7-snapshot-after-raise.md)
+- [HALT-8: Nothing connected by name while the first name server was down](halt-8-first-name-server-down.md)
+- [HALT-9: one equivocation during one rejoin stopped the cluster for good](halt-9-rejoin-tie.md)
+- [HALT-10: a manager with a rolled-back disk signed conflicting votes](halt-10-rolled-back-image.md)
+- [HALT-11: a manager behind a slow link filled it with duplicates](halt-11-slow-link.md)
+- [HALT-12: two clocks that were ahead stop the cluster](halt-12-clocks-ahead.md)
+- [HALT-13: offered keys that were enrolled as workers blocked replacements](halt-13-offered-keys.md)
+- [HALT-15: the search for commands to forward scanned the whole backlog](halt-15-forwarding-search.md)
+- [HALT-16: a closed or stalled log stopped a daemon](halt-16-closed-or-stalled-log.md)
+- [HALT-18: Two releases charged a command with fields of a later level differently](halt-18-charge-of-later-fields.md)
+- [HALT-19: A leader and its followers counted the fields of a block differently](halt-19-field-count-of-a-block.md)
+- [HALT-20: Large TLS certificates of unknown keys exhausted the managers' memory](halt-20-large-certificates.md)
+- [HALT-21: A fragment of one byte held a pooled buffer of 6 MiB](halt-21-pooled-buffers.md)
+- [HALT-22: a finished backup fills the managers' disks](halt-22-backup-fills-disks.md)
+- [HALT-24: some work of the transport was charged to nobody](halt-24-uncharged-transport-work.md)
+- [HALT-25: services that share volumes delay the restarts of other services](halt-25-shared-volumes-delay-restarts.md)
+- [HALT-26: two overlapping backups of one key stalled each other](halt-26-overlapping-backups.md)
+- [HALT-27: three managers with old data never caught up with the fourth](halt-27-displaced-manifests.md)
+- [HALT-28: one dry run of moves stopped all commits for 87 s](halt-28-uncharged-work-on-stored-state.md)
+- [HALT-29: preconditions on secrets stopped all commits for 22 s](halt-29-uncharged-preconditions.md)
+- [HALT-30: the cluster stopped for good after a hung data disk was replaced](halt-30-no-voucher-after-hung-disk.md)
+- [HALT-31: a faulty manager displaced the manifests that two others needed after a loss of data](halt-31-requested-snapshots-displaced-manifests.md)
+- [HALT-32: services that mount the same volumes stop all commits](halt-32-common-volumes-stop-commits.md)
+- [HALT-33: a faulty manager kept a lagging survivor from catching up](halt-33-false-second-source.md)
+- [HALT-34: one command that added many deployers executed for 54 s](halt-34-scans-for-new-deployers.md)
+- [HALT-35: catch-up paused for up to 30 s after a discarded response](halt-35-discarded-catch-up-response.md)
+- [LOSS-1: A rename loses its volume beside another user](loss-1-rename-beside-another-user.md)
+- [LOSS-2: A rename starts empty if the replica was not in slot 1](loss-2-rename-from-another-slot.md)
+- [LOSS-3: A rename to an earlier name returns to outdated data](loss-3-rename-to-earlier-name.md)
+- [LOSS-4: Global services have no protection of volumes](loss-4-global-services.md)
+- [LOSS-5: `node rm` releases a service that was created again](loss-5-node-rm-after-redeploy.md)
+- [LOSS-6: A scale-down keeps the empty shared volume](loss-6-scale-down-of-shared-slots.md)
+- [LOSS-7: A start that is reported with its exit pins nothing](loss-7-unconfirmed-start.md)
+- [LOSS-8: The ninth mount is not protected](loss-8-ninth-mount.md)
+- [LOSS-9: A volume template names the volume of another team](loss-9-volume-name-as-path.md)
+- [LOSS-10: A command cancels the wait after `node rm --force`](loss-10-forced-removal-wait.md)
+- [LOSS-11: A command cancels the grace period of a restore](loss-11-restore-grace.md)
+- [LOSS-12: an engine restart during a start left a second writer](loss-12-lost-container-process.md)
+- [LOSS-14: `stack rm` deleted an external secret](loss-14-external-secret.md)
+- [LOSS-15: `--with-registry-auth` overwrote an operator's secret](loss-15-registry-secret.md)
+- [LOSS-16: a delayed `stack deploy` took over and pruned services outside its stack](loss-16-preconditions.md)
+- [LOSS-17: a salvage lacked acknowledged commands](loss-17-salvage.md)
+- [LOSS-18: The restore of a backup from before an upgrade loses volumes](loss-18-restore-of-older-backup.md)
+- [LOSS-19: `backup create` replaced a private key](loss-19-backup-path.md)
+- [LOSS-20: a restarted agent overlooked its own container](loss-20-container-not-adopted.md)
+- [LOSS-22: a clone with the same boot ID held a lease beside the original](loss-22-clone-holds-lease.md)
+- [LOSS-23: Volume locations grow past their limit](loss-23-claim-limit.md)
+- [LOSS-24: the steps for a lost worker directory start a second writer](loss-24-lost-worker-directory.md)
+- [LOSS-26: a damaged event segment passes the check before a wipe](loss-26-damaged-event-segment.md)
+- [LOSS-28: a rollback during a volume's transfer gives an empty volume or two writers](loss-28-rollback-during-volume-transfer.md)
+- [LOSS-30: an automatic rollback during the transfer of a volume gives an empty volume or two writers](loss-30-rollback-during-volume-transfer.md)
+- [LOSS-32: the raise forgets a global service's volume on a drained worker](loss-32-raise-forgets-drained-global-volume.md)
+- [LOSS-33: a service with 0 replicas at the raise starts without its volume](loss-33-raise-leaves-stopped-volume-unconfirmed.md)
+- [LOSS-34: a rename abandoned the volume that was generated for an image](loss-34-rename-abandons-image-volume.md)
+- [LOSS-35: a generated mount could not be removed, and hid other files](loss-35-generated-mount-outlasts-image.md)
+- [LOSS-36: a manager without data passed the check before a wipe](loss-36-wipe-check-before-catch-up.md)
+- [LOSS-37: a new slot missed the number of its volume](loss-37-slot-number-after-transfer.md)
+- [LOSS-38: a removed service ends the wait of a rename](loss-38-removed-service-ends-rename-wait.md)
+- [LOSS-39: a rename leaves a host path's data behind if the image has a `VOLUME`](loss-39-rename-with-image-volume-loses-host-path.md)
+- [LOSS-40: a job between two scalings changes the slot number](loss-40-job-changes-slot-number.md)
+- [LOSS-41: a rename to an earlier name uses an outdated host path](loss-41-rename-back-uses-outdated-host-path.md)
+- [LOSS-42: two writers after a takeover by fewer replicas](loss-42-scale-up-after-takeover-by-fewer-replicas.md)
+- [LOSS-43: two writers after a takeover within one stack](loss-43-takeover-with-two-writers.md)
+- [LOSS-44: two writers if equal variables have another order](loss-44-takeover-with-two-writers.md)
+- [LOSS-45: an anonymous mount with a volume driver at a `VOLUME` path lost its data](loss-45-anonymous-plugin-volume.md)
+- [LOSS-46: after a restore or a new join, a renamed service wrote its volume beside its old container](loss-46-unassigned-writer.md)
+- [LOSS-47: `node rm --force` of a worker that cannot stop its tasks started a second writer](loss-47-forced-removal-without-a-stop.md)
+- [LOSS-48: a worker that joined after the backup remained a second writer](loss-48-unknown-worker-after-restore.md)
+- [LOSS-49: a rename with a new argument started on an empty host path](loss-49-rename-with-new-argument-leaves-host-path.md)
+- [LOSS-50: four renames to an earlier name got outdated or empty data](loss-50-rename-to-earlier-name.md)
+- [LOSS-51: a scale-up started a second writer beside a receiver without slot 1](loss-51-takeover-in-a-higher-slot.md)
+- [LOSS-52: a removed service of the same image lowered a slot number](loss-52-removed-service-lowers-slot-number.md)
+- [LOSS-54: a service that was removed before the raise and renamed after it missed its host path](loss-54-host-path-removed-before-raise.md)
+- [LOSS-55: the raise forgot a takeover, so a scale-up or a rollback started a second writer](loss-55-takeover-before-raise.md)
+- [LOSS-56: an outdated claim hid the data of a later service with its name](loss-56-outdated-claim-hides-newer-slot.md)
+- [LOSS-58: a restart returned to a volume that a higher slot had taken over](loss-58-restart-after-takeover-in-higher-slot.md)
+- [LOSS-61: a global task wrote a shared volume beside a task on an excluded worker](loss-61-global-writer-on-excluded-worker.md)
+- [LOSS-63: a scale-up forgot the slot that was pending for an inherited volume](loss-63-scale-up-forgets-pending-slot.md)
+- [LOSS-65: a rename ignored the higher slot that had taken over the volume](loss-65-rename-ignores-higher-slot.md)
+- [LOSS-67: one manager that omitted a start made a database restart empty](loss-67-manager-omits-start.md)
+- [NET-1: an automatic rollback took the ingress port of another service](net-1-rollback-takes-port.md)
+- [NET-2: an ingress port captured the host port of a service without a task](net-2-host-port-without-task.md)
+- [NET-3: an outdated endpoint led to another tenant's task](net-3-outdated-endpoints.md)
+- [NET-4: a partition erased the endpoints of the kernel's WireGuard](net-4-kernel-wireguard-endpoints.md)
+- [NET-5: a scale-up beyond 64 tasks refused connections](net-5-unready-tasks-displace-ready-ones.md)
+- [NET-6: a change of networks or ports applies to the old tasks at once](net-6-old-tasks-get-new-networks.md)
+- [NET-7: a new task could not resolve a service of its own deploy](net-7-new-task-misses-service.md)
+- [NET-8: an outage of the upstream DNS server made service names fail](net-8-upstream-outage.md)
+- [NET-9: the disk decided which endpoints a worker used](net-9-stored-endpoints.md)
+- [NET-10: task names and addresses fail on a large network](net-10-task-addresses-on-large-networks.md)
+- [NET-11: resolved names leak until no name of a large network resolves](net-11-resolved-names-leak.md)
+- [NET-12: a copied tunnel key gives a ready worker without a tunnel](net-12-copied-tunnel-key.md)
+- [NET-13: any host could inject VXLAN packets after a flush of the ruleset](net-13-vxlan-after-flush.md)
+- [NET-14: the hostname `tasks.db` hid the tasks of `db`](net-14-hostname-hides-names.md)
+- [NET-15: a deploy captures a port that a process has just closed](net-15-closed-listener.md)
+- [NET-16: a change of the address range is incomplete](net-16-address-range-change.md)
+- [NET-17: a VXLAN device keeps an old source address](net-17-vxlan-source-address.md)
+- [NET-18: a removed service's virtual address is reused at once](net-18-virtual-address-reuse.md)
+- [NET-20: VXLAN between two workers of one machine carried no traffic](net-20-vxlan-on-one-machine.md)
+- [NET-21: the runtime copy of the endpoints outlives a downgrade](net-21-runtime-copy-after-downgrade.md)
+- [NET-22: a TTL in the range of the tags is refused during an upgrade](net-22-ttl-during-upgrade.md)
+- [NET-23: an agent's restart refused or dropped connections](net-23-table-replacement.md)
+- [NET-24: the dead tasks of a stopped engine got traffic for 30 s](net-24-dead-task-keeps-traffic.md)
+- [NET-25: an update that added a network emptied `tasks.NAME`](net-25-tasks-on-several-networks.md)
+- [NET-27: a task on the host's network holds its port against its successor](net-27-hold-against-own-task.md)
+- [NET-28: an update loses the responses to accepted UDP requests](net-28-udp-responses.md)
+- [NET-29: a new task could lose its first packets](net-29-first-packet.md)
+- [NET-30: a continued update took the names and ports of running tasks away](net-30-continued-update.md)
+- [NET-31: tasks in a new address range cannot reach those of a stopped agent](net-31-new-range-and-stopped-agent.md)
+- [NET-33: helpers in an earlier mount namespace kept the tunnel down](net-33-helpers-in-earlier-mount-namespace.md)
+- [NET-34: the engine's closed listener held a host port](net-34-engine-listener-holds-host-port.md)
+- [Secrets of a process that never started stayed in memory](process-orphaned-secrets.md)
+- [A pull in the engine's queue timed out](pull-queue-message-lost.md)
+- [SEC-1: a join token cut a worker off from its networks](sec-1-key-prefix.md)
+- [SEC-3: a team without credentials ran another's cached private image](sec-3-cached-private-image.md)
+- [SEC-4: one worker key turned every update of a stand-in fleet into containers](sec-4-stated-runtime.md)
+- [SEC-5: a move, a rebalance or an automatic rollback left a key's constraints](sec-5-key-constraints.md)
+- [SEC-6: a key could exceed its quotas](sec-6-quota-gaps.md)
+- [SEC-8: an earlier token enrolled a removed worker again](sec-8-earlier-token.md)
+- [SEC-9: a rejection event holds no value of an environment variable](sec-9-rejection-hides-value.md)
+- [SEC-10: a new key read the events of a removed operator](sec-10-events-follow-name.md)
+- [SEC-11: rejections named other teams' services](sec-11-rejections-name-services.md)
+- [SEC-12: `--dns 0.0.0.0` reaches the worker's loopback](sec-12-unspecified-dns-address.md)
+- [SEC-13: an administrator without event budget could not approve a removal](sec-13-removal-needs-budget.md)
+- [SEC-16: a change of the update policy took second tasks out of the quota](sec-16-policy-change-escapes-quota.md)
+- [SEC-17: a paused update named a service outside the reader's prefix](sec-17-paused-update-names-another-service.md)
+- [TASK-1: an update deployed a secret version that was rolled back](task-1-rolled-back-secret.md)
+- [TASK-2: replicas that a deploy added ran the old spec](task-2-added-replicas.md)
+- [TASK-3: a reboot made an interrupted task complete](task-3-interrupted-task-completes.md)
+- [TASK-4: faults of the host failed health checks](task-4-probe-cannot-run.md)
+- [TASK-5: an update stopped containers whose successors fit nowhere](task-5-successor-without-room.md)
+- [TASK-6: an outdated report of a missing lease stopped running tasks](task-6-outdated-lease-report.md)
+- [TASK-8: An outage ends the wait for a stopping task](task-8-timeout-in-outage.md)
+- [TASK-9: an update during an eviction lost its monitoring and its rollback](task-9-update-during-eviction.md)
+- [TASK-10: a rollback to a revision that crashes early replaced all tasks](task-10-rollback-monitor.md)
+- [TASK-11: a revision that had worked counted as unproven](task-11-unproven-revision.md)
+- [TASK-12: new registry credentials resumed a failed update](task-12-rotation-resumes-update.md)
+- [TASK-13: registry credentials could not be rotated after 16 versions](task-13-credentials-limit.md)
+- [TASK-14: a completed global job ran again](task-14-global-job-runs-again.md)
+- [TASK-16: a global service got no task when it changed to containers](task-16-global-runtime.md)
+- [TASK-17: a lower maximum of replicas per worker never converged](task-17-replica-limit.md)
+- [TASK-18: a hung engine hid a dead container](task-18-hung-engine-hides-exit.md)
+- [TASK-19: a blocked mount blocked the whole worker](task-19-blocked-mount.md)
+- [TASK-20: a worker with a read-only disk attracted tasks](task-20-read-only-disk.md)
+- [TASK-22: a restarted agent forgot that a task was healthy](task-22-health-after-agent-restart.md)
+- [TASK-24: A pinned task loses its reservation in the restart delay](task-24-reservation-in-restart-delay.md)
+- [TASK-26: the task history named a false cause](task-26-false-causes.md)
+- [TASK-27: a hung disk of a process worker hid a task's exit](task-27-hung-disk-hides-exit.md)
+- [TASK-28: an update without tasks dropped the fallback](task-28-fallback-dropped.md)
+- [TASK-29: new registry credentials did not reach retained revisions](task-29-credentials-of-retained-revisions.md)
+- [TASK-30: a backup service stays with its copy when its database is moved](task-30-backup-service-stays-behind.md)
+- [TASK-31: a down worker of a global service blocks new writers of its shared volume](task-31-down-worker-blocks-shared-volume.md)
+- [TASK-32: two services that exchange their volumes deadlock](task-32-volume-exchange-deadlock.md)
+- [TASK-33: a removed service's host path blocks unrelated services](task-33-removed-service-blocks-host-path.md)
+- [TASK-34: an evicted worker shows tasks left to move for ever](task-34-tasks-left-to-move.md)
+- [TASK-35: a global task without restarts stays down after a long reboot](task-35-global-task-after-reboot.md)
+- [TASK-36: a hung containerd hid a container's exit](task-36-hung-containerd-hides-exit.md)
+- [TASK-38: a global or renamed database loses its memory to a pending replica](task-38-global-slot-reservation.md)
+- [TASK-39: a job ran twice after its worker's disk was frozen](task-39-moved-task-starts-after-recovery.md)
+- [TASK-40: a starting agent deleted the task records that it was writing](task-40-adoption-deletes-record.md)
+- [TASK-41: a volume name of one character was accepted](task-41-one-character-volume-name.md)
+- [TASK-43: a job on the host's network ran twice after containerd hung](task-43-host-network-job-runs-twice.md)
+- [TASK-44: the managers rejected the mount removal that the command line advised](task-44-advised-mount-removal-is-rejected.md)
+- [TASK-45: a service that shares a volume does not return](task-45-sharing-service-never-returns.md)
+- [TASK-46: a backup draws its database to a full worker](task-46-backup-draws-database-to-full-worker.md)
+- [TASK-47: a rollback to another registry cannot pull](task-47-rollback-of-completed-move-cannot-pull.md)
+- [TASK-48: a start that times out runs twice](task-48-pending-host-start-runs-twice.md)
+- [TASK-49: SIGTERM did not end the agent during a pending start](task-49-sigterm-during-a-start.md)
+- [TASK-50: a restarted agent forgot why a start had failed](task-50-cause-of-a-failed-start.md)
+- [TASK-51: an agent on a copied directory killed the original's containers](task-51-copy-killed-the-original-containers.md)
+- [TASK-52: a rotation of registry credentials replaced all tasks](task-52-credentials-reference-moves.md)
+- [TASK-53: the wait after a restore named an end that never came](task-53-restore-grace-message.md)
+- [TASK-54: five plain uses of a common volume stayed pending](task-54-stalls-of-sharing-services.md)
+- [TASK-57: a stopping task blocked other writers after a restart](task-57-stopping-task-blocks-after-restart.md)
+- [TASK-59: a new driver for a generated volume stopped the service](task-59-driver-change-of-generated-volume.md)
+- [TASK-60: host-network tasks fail in an agent's own mount namespace](task-60-gate-in-own-mount-namespace.md)
+- [TASK-61: after the raise, a service waited for another one of its own deploy](task-61-siblings-wait-after-raise.md)
+- [TASK-63: the gate refused a script without `#!` below `--init`](task-63-gate-refuses-script-below-init.md)
+- [TASK-65: the rollback of a stack deploy restored an expired registry token](task-65-rollback-restores-expired-token.md)
+- [TASK-73: new replicas of a job ran its superseded revision](task-73-job-runs-superseded-revision.md)
+- [TASK-74: a rollback undid an acknowledged scale](task-74-rollback-undoes-scale.md)
+- [TEST-1: a test of catch-up depended on the machine's speed](test-1-catch-up-on-wall-time.md)
+- [TEST-3: a test read from an engine that had not yet paused](test-3-engine-pause.md)
+- [TEST-3: the floods failed beside other packages' tests](test-3-floods-share-cores.md)
+- [TEST-3: a test of health checks could give two tasks one port](test-3-free-port-twice.md)
+- [TEST-3: property tests drew a new seed in each run of CI](test-3-random-seeds.md)
+- [TEST-3: the test of kept connections depended on the machine's load](test-3-rebinding-on-wall-time.md)
+- [TEST-3: the test of a deploy on slow links depended on the machine's load](test-3-slow-links-on-wall-time.md)
+- [TEST-4: The generated histories lacked what broke](test-4-richer-histories.md)
+- [TEST-5: a bound on allocations had been loosened, and a retry had no count](test-5-allocation-bound-and-retry.md)
+- [TEST-5: the check of "unready tasks first" had been loosened](test-5-unready-tasks-first.md)
+- [TEST-7: the operator histories raised a false alarm, and the fault matrix was old](test-7-returning-worker.md)
+- [TEST-7: the simulator's check of the window raised a false alarm](test-7-window-oracle.md)
+- [TEST-8: the takeover test's attacker equivocated by accident](test-8-forger-equivocates.md)
+- [TEST-9: a fake manager could relay a log before it had stored its stream](test-9-fake-manager-stream.md)
+- [TEST-10: the race detector crashed in a test of the client](test-10-race-detector-crash.md)
+- [TOOL-1: a used token moved a worker back to its old cluster](tool-1-token-undoes-succession.md)
+- [TOOL-2: workers accused honest managers of forging orders](tool-2-honest-manager-accused.md)
+- [TOOL-3: the upgrade from 0.2.0 takes a host-mode port down](tool-3-upgrade-host-port-outage.md)
+- [TOOL-4: after an upgrade, a service could not restart from its own image](tool-4-upgrade-forgets-pulls.md)
+- [TOOL-5: an agent's crash leaves a container without a network](tool-5-unconfigured-interface.md)
+- [TOOL-6: the procedure for a new recovery key took a service down](tool-6-two-unreadable-secrets.md)
+- [TOOL-7: `stack deploy` called an unreadable secret unchanged](tool-7-unreadable-secret.md)
+- [TOOL-10: a failed `manager init` can be repeated](tool-10-keys-bound-last.md)
+- [TOOL-11: no alert fired for a global service that was down](tool-11-missing-alerts.md)
+- [TOOL-12: a manager's replacement took down a worker with a full disk](tool-12-replacement-on-full-disk.md)
+- [TOOL-13: an interrupted join lost the enrolment](tool-13-interrupted-join.md)
+- [TOOL-14: a drained worker that returns to 0.2.0 starts no container](tool-14-downgrade-after-drain.md)
+- [TOOL-16: A manager with a hung disk stayed ready and `voting`](tool-16-hung-manager-disk.md)
+- [TOOL-17: a salvage was refused if one survivor had been offline](tool-17-salvage-with-lagging-survivor.md)
+- [TOOL-18: a restore that is killed between its files resumes](tool-18-restore-resumes.md)
+- [TOOL-19: a salvage failed before a new epoch had a certificate](tool-19-salvage-in-new-epoch.md)
+- [TOOL-20: a salvage fails if one survivor runs 0.3.0](tool-20-salvage-in-mixed-cluster.md)
+- [TOOL-21: a killed `quorate init` did not resume](tool-21-killed-init.md)
+- [TOOL-22: workers refused a succession without a message](tool-22-silent-refusal-of-succession.md)
+- [TOOL-23: a salvage was refused if only the client had stored a reconfiguration](tool-23-salvage-with-client-in-next-epoch.md)
+- [TOOL-24: a worker that joined during the raise to level 4 was told to upgrade](tool-24-join-during-raise.md)
+- [TOOL-26: two releases computed different first states in a restore](tool-26-restore-onto-older-managers.md)
