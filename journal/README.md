@@ -49,6 +49,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 
 - [fleet-state-layout](fleet-state-layout.md): the copy-on-write layout of services, tasks and workers.
 - [scheduler-index](scheduler-index.md): finding the best worker without a scan.
+- [wide-worker-indexes](wide-worker-indexes.md): task IDs, the tree and the subnets of more than 65,536 workers.
 - [rollouts-and-moves](rollouts-and-moves.md): rolling updates, drains and evictions.
 - [volume-affinity](volume-affinity.md): keeping a slot with its data and to one writer, and timeouts for silent workers.
 - [orchestrator-invariants](orchestrator-invariants.md): the invariants that exposed wrong decisions of the orchestrator.

@@ -54,7 +54,7 @@ func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleServ
 		}
 		return true
 	}
-	return len(operator.Bounds.GetConstraints()) == 0 && fitsQuota(operator.ServicePrefix, s.getQuota(operator)) && fitsQuota("", unreservedQuota)
+	return len(operator.Bounds.GetConstraints()) == 0 && fitsQuota(operator.ServicePrefix, s.getQuota(operator)) && fitsQuota("", s.getUnreservedQuota())
 }
 
 func checkReplicaRange(operator *api.Operator, scale *api.ScaleService) error {
@@ -150,8 +150,9 @@ func (s *State) measureUsage(prefix string, includeSecrets bool) (result usage) 
 }
 
 // scaleClusterQuota returns numerator/denominator of each quota of the cluster.
-func scaleClusterQuota(numerator, denominator int64) (quota usage) {
-	copy(quota[:], store.ClusterQuota[:])
+func (s *State) scaleClusterQuota(numerator, denominator int64) (quota usage) {
+	fleetQuota := s.getStore().GetClusterQuota()
+	copy(quota[:], fleetQuota[:])
 	quota[resourceSecrets], quota[resourceSecretBytes] = MaxSecrets, MaxTotalSecretBytes
 	for resource := range quota {
 		quota[resource] = quota[resource] * numerator / denominator
@@ -159,7 +160,10 @@ func scaleClusterQuota(numerator, denominator int64) (quota usage) {
 	return quota
 }
 
-var unreservedQuota, prefixShareQuota = scaleClusterQuota(reserveDivisor-1, reserveDivisor), scaleClusterQuota(1, prefixShareDivisor)
+// getUnreservedQuota returns the quota of the cluster without the administrators' reserve.
+func (s *State) getUnreservedQuota() usage {
+	return s.scaleClusterQuota(reserveDivisor-1, reserveDivisor)
+}
 
 // listQuotaFields returns the fields of bounds by the resource that each limits.
 func listQuotaFields(bounds *api.OperatorBounds) [resourceCount]*uint64 {
@@ -173,7 +177,7 @@ func listQuotaFields(bounds *api.OperatorBounds) [resourceCount]*uint64 {
 func (s *State) getQuota(operator *api.Operator) (quota usage) {
 	if operator.ServicePrefix != "" {
 		cpuMillis, memoryMiB := s.getStore().WorkerSets.GetCapacity()
-		quota = prefixShareQuota
+		quota = s.scaleClusterQuota(1, prefixShareDivisor)
 		quota[store.ResourceReplicas], quota[store.ResourceServices], quota[resourceSecrets] = defaultReplicaQuota, defaultServiceQuota, defaultSecretQuota
 		quota[store.ResourceCPUMillis], quota[store.ResourceMemoryMiB] = cpuMillis/defaultCapacityDivisor, memoryMiB/defaultCapacityDivisor
 		if s.getStore().Workers.Len() == 0 && !s.IsBelowLevel4() {
@@ -221,6 +225,7 @@ func checkQuotas(before, after *State, request *request) error {
 		return rejection.New(code, "the names that start with %q would have %d %s, and the quota of operator %q is %d%s",
 			operator.ServicePrefix, amount, resourceNames[resource], operator.Name, max(quota[resource], 0), after.explainQuota(resource, quota[resource]))
 	}
+	unreservedQuota := after.getUnreservedQuota()
 	if resource, amount := findExcess("", &unreservedQuota); amount > 0 {
 		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d",
 			amount, resourceNames[resource], unreservedQuota[resource])

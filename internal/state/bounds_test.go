@@ -55,8 +55,16 @@ func TestDefaultQuotasLeaveRoomForOthers(t *testing.T) {
 	c.expectResult("shop", codeApplied, "", buildScale("shop-a", 4000))
 	c.expectResult("shop", codeQuota, "5000 replicas", buildScale("shop-a", 4001))
 
+	for number := range 14 {
+		c.expectResult("any", codeApplied, "", buildDeploy(fmt.Sprint("s", number), 250_000))
+	}
+	c.expectResult("any", codeQuota, "only an administrator may exceed 3600000", buildDeploy("d", 100_000))
+	c.applyOperations(buildDeploy("d", 200_000))
+
+	c = newClusterAtLevel(t, 4)
+	c.applyOperations(buildAddOperator("any", roleDeployer, ""))
 	c.expectResult("any", codeApplied, "", buildDeploy("a", 250_000), buildDeploy("b", 250_000), buildDeploy("c", 250_000))
-	c.expectResult("any", codeQuota, "only an administrator may exceed 900000", buildDeploy("d", 150_000))
+	c.expectResult("any", codeQuota, "only an administrator may exceed 900000", buildDeploy("d", 150_001))
 	c.applyOperations(buildDeploy("d", 200_000))
 
 	c = newCluster(t)

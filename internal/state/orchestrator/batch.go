@@ -146,7 +146,7 @@ func (c *rolloutController) stopsReadyTask(s *store.Service, sl *store.Slot) boo
 // the failures that the policy has tolerated, or excusedCount further slots.
 func (c *rolloutController) canStopReadyTask(s *store.Service, excusedCount int) bool {
 	r, missing := &s.Rollout, int(s.GetMissingCount())
-	limit := int(min(spec.GetBatchSize(s.GetRolloutPolicy()), store.MaxTotalReplicas)+r.Failures) + excusedCount
+	limit := int(min(spec.GetBatchSize(s.GetRolloutPolicy()), uint32(c.store.GetFleetQuota().Replicas))+r.Failures) + excusedCount
 	unready := s.UnreadySlots.Len() + missing - int(s.PhaseCounts[store.PhaseFinished]+s.EvictedSlotCount)
 	if unready >= limit && missing > 0 && c.scheduler.FindWorker(s, s.GetNewSlotRevision(c.store), 0) == nil {
 		unready -= missing

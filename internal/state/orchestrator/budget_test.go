@@ -7,7 +7,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/store"
 )
 
 func TestCommandsInOneBlockShareTheChangesOfAService(t *testing.T) {
@@ -159,7 +158,7 @@ func TestRestoreKeepsAssignmentsAndSkipsTaskIDs(t *testing.T) {
 	s.requireChanges(s.runBlock((*Orchestrator).PrepareRestore).TaskChanges, 0, 0, byCommand)
 	_, after, _ := newReader(s.fleet).GetAssignment(0)
 	s.require(bytes.Equal(before, after), "the restore changed an assignment")
-	s.require(s.scaleService("web", 5).TaskChanges[0].TaskID > newestID+restoreSequenceStep<<store.WorkerIndexBits, "a task ID of the old cluster may be reused")
+	s.require(s.scaleService("web", 5).TaskChanges[0].TaskID > newestID+s.fleet.store.MakeTaskID(restoreSequenceStep, 0), "a task ID of the old cluster may be reused")
 }
 
 func TestIdleBlocksGrowWithTheFleet(t *testing.T) {

@@ -191,7 +191,7 @@ func (h *dataHistory) collectStatusUpdates(index uint32) (statusUpdates []*state
 			statusUpdate.Started, statusUpdate.Healthy = c.hasRun, c.hasRun && !strings.HasPrefix(c.image, "hang")
 			statusUpdate.Exited, statusUpdate.ExitCode = c.hasExited || (c.isOmitted && !c.hasRun), c.exitCode
 			// An unhealthy container goes on writing until it exits.
-			statusUpdate.Failing = c.hasRun && c.id>>store.WorkerIndexBits%2 == 0 && strings.HasPrefix(c.image, "crash")
+			statusUpdate.Failing = c.hasRun && store.GetTaskSequence(c.id)%2 == 0 && strings.HasPrefix(c.image, "crash")
 			statusUpdate.Prepared = c.isHeld && !strings.HasPrefix(c.image, "missing")
 		}
 		statusUpdates = append(statusUpdates, statusUpdate)
@@ -307,7 +307,7 @@ func (h *dataHistory) moveTask(o *Orchestrator, slot uint32, worker string) {
 	if worker != "" && !h.changesMounts {
 		h.checker.dataWorkers[slotVolume{slot, h.db.Task.Container.Mounts[0].GetSource()}] = worker
 	}
-	h.checker.movedBeforeID[slot] = (o.store.TaskSequence + 1) << store.WorkerIndexBits
+	h.checker.movedBeforeID[slot] = o.store.MakeTaskID(o.store.TaskSequence+1, 0)
 }
 
 func TestRandomHistoriesKeepTheDataInvariants(t *testing.T) {

@@ -78,13 +78,17 @@ func TestRejectedOperationsChangeNothing(t *testing.T) {
 }
 
 func TestTotalQuotasAreFreedByRemoval(t *testing.T) {
-	s := newSimulation(t)
+	checkTotalQuota(newSimulation(t), 4_000_000)
+	checkTotalQuota(newSimulation(level4Reporter{t}), 1_000_000)
+}
+
+func checkTotalQuota(s *simulation, quota int) {
 	s.runBlock(func(o *Orchestrator) {
-		for number := range store.MaxTotalReplicas / store.MaxServiceReplicas {
+		for number := range quota / store.MaxServiceReplicas {
 			s.submitDeploy(o, makeServiceSpec(fmt.Sprint(number), "v1", store.MaxServiceReplicas))
 		}
 		_, err := o.DeployService(s.nextCommandID(), &api.DeployService{Spec: makeServiceSpec("more", "v1", 1)}, s.resolveSecret)
-		s.requireRejection(err, api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "would have 1000001 replicas")
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, fmt.Sprintf("would have %d replicas", quota+1))
 		s.requireNoError(o.RemoveService(s.nextCommandID(), &api.RemoveService{Name: "0"}))
 		s.submitDeploy(o, makeServiceSpec("more", "v1", 1))
 	})

@@ -18,9 +18,9 @@ func (o *Orchestrator) checkReplicaQuota(name string, existing *store.Service, r
 }
 
 func (o *Orchestrator) checkTotalReplicas(added int) error {
-	if total := o.store.CountReplicas() + added; total > store.MaxTotalReplicas {
+	if total, quota := o.store.CountReplicas()+added, o.store.GetFleetQuota().Replicas; total > quota {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
-			"all services together would have %d replicas, the quota is %d", total, store.MaxTotalReplicas)
+			"all services together would have %d replicas, the quota is %d", total, quota)
 	}
 	return nil
 }

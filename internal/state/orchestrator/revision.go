@@ -234,7 +234,7 @@ func (c *revisionController) rollBack(s *store.Service, target *api.ServiceSpec,
 	c.addRevision(s, target, true, cause)
 	if replicas := s.FallbackReplicas; replicas != nil {
 		s.FallbackReplicas = nil
-		c.setReplicas(s, min(*replicas, s.Replicas+uint32(max(0, store.MaxTotalReplicas-c.store.CountReplicas()))), cause)
+		c.setReplicas(s, min(*replicas, s.Replicas+uint32(max(0, c.store.GetFleetQuota().Replicas-c.store.CountReplicas()))), cause)
 	}
 	c.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
 	c.work.scheduleService(s, cause)

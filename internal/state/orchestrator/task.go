@@ -111,7 +111,7 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 	c.store.TaskSequence++
 	r := s.GetSlotRevision(&next)
 	t := &store.Task{
-		ID: c.store.TaskSequence<<store.WorkerIndexBits | uint64(workerIndex), Template: r.Template, Cause: next.Cause,
+		ID: c.store.MakeTaskID(c.store.TaskSequence, workerIndex), Template: r.Template, Cause: next.Cause,
 		Revision: r.Number, UpdatedAtMs: c.store.TimeMs, Slot: number, Rollout: next.Rollout,
 		Address: c.store.AllocateAddress(workerIndex, r.Template.Spec),
 		Held:    c.holdsSuccessor(s, next.PredecessorID, r),

@@ -13,17 +13,27 @@ import (
 // is a task that may be using data, which no timeout makes safe to replace.
 //
 // A timer for each task would cost every scale command. Instead, the worker with index n is checked whenever the clock
-// passes n modulo store.MaxWorkers, which is once in 66 s.
+// passes n modulo timeoutPeriodMs.
+
+// timeoutPeriodMs is the time between two checks of a worker.
+const timeoutPeriodMs = 1 << 16
 
 func (c *workerController) checkTimeouts() {
 	if c.store.IsBelowLevel3() {
 		return
 	}
+	for offset := uint32(0); offset < c.store.CountWorkerIndexes(); offset += timeoutPeriodMs {
+		c.checkTimeoutsFrom(offset)
+	}
+}
+
+// checkTimeoutsFrom checks the workers that are due among the timeoutPeriodMs indexes from offset.
+func (c *workerController) checkTimeoutsFrom(offset uint32) {
 	for clockMs := c.work.previousClockMs; clockMs < c.store.ClockMs; {
-		first := uint32(clockMs % store.MaxWorkers)
+		first := offset + uint32(clockMs%timeoutPeriodMs)
 		index, w := c.store.Workers.Seek(first)
-		if w == nil {
-			index = store.MaxWorkers - 1
+		if last := offset + timeoutPeriodMs - 1; w == nil || index > last {
+			index, w = last, nil
 		}
 		clockMs += int64(index-first) + 1
 		// An eviction replaces the tasks of a down worker.

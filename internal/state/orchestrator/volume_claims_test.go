@@ -461,7 +461,7 @@ func TestOutageOfTheManagersDoesNotEndTheWaitForAStop(t *testing.T) {
 	s.setAvailability("worker-0", drain)
 	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.requireAssigned(1, "v1(held)"), Prepared: true})
 	s.timeMs += 3_600_000
-	for range 2 * store.MaxWorkers / 1000 {
+	for range 2 * timeoutPeriodMs / 1000 {
 		s.timeMs += 1000
 		s.runBlock(nil)
 	}

@@ -360,7 +360,7 @@ func (h *volumeHistory) moveDatabase(o *Orchestrator, slot uint32, worker string
 	hasVolume := slices.Contains(h.db.Task.Container.Mounts, h.mount)
 	if hasVolume && o.MoveTask(h.nextCommandID(), &api.MoveTask{Service: h.db.Name, Slot: slot, Worker: worker}) == nil {
 		h.logf("moved %d to %s", slot, worker)
-		h.oracle.copyVolume(expandDataVolume(h.mount, slot), worker, (o.store.TaskSequence+1)<<store.WorkerIndexBits)
+		h.oracle.copyVolume(expandDataVolume(h.mount, slot), worker, o.store.MakeTaskID(o.store.TaskSequence+1, 0))
 	}
 }
 

@@ -27,13 +27,13 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 	if err := o.store.CheckKeyPrefix(workerSpec); err != nil {
 		return 0, err
 	}
-	if o.store.Workers.Len() >= store.MaxWorkers {
-		return 0, rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has reached its quota of %d workers", store.MaxWorkers)
+	if err := o.store.CheckWorkerQuota(); err != nil {
+		return 0, err
 	}
 	if err := o.checkTotalReplicas(o.store.GlobalServices.Count()); err != nil {
 		return 0, err
 	}
-	index = o.store.Workers.FindFreeIndex()
+	index = o.store.AllocateWorkerIndex()
 	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
 	// The key of a removed worker can return once the cluster has forgotten its removal.

@@ -279,8 +279,8 @@ func (p *pageBuilder) addWorkerTasks(w *store.Worker) {
 
 // addNamedWorkers lists those of names that exist, in name order.
 func (p *pageBuilder) addNamedWorkers(names []string) error {
-	if len(names) > store.MaxWorkers {
-		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "the query names %d workers, limit %d", len(names), store.MaxWorkers)
+	if limit := p.store.GetFleetQuota().Workers; len(names) > limit {
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "the query names %d workers, limit %d", len(names), limit)
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		index, found := p.store.WorkersByName.Get(name)

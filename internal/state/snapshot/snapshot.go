@@ -161,8 +161,8 @@ func (l *loader) readWorker() error {
 	if err := spec.ValidateName("worker", record.GetSpec().GetName()); err != nil {
 		return err
 	}
-	if record.GetIndex() >= store.MaxWorkers || l.store.Workers.Get(record.GetIndex()) != nil {
-		return fmt.Errorf("worker index %d is repeated or not below %d", record.GetIndex(), store.MaxWorkers)
+	if record.GetIndex() >= l.store.CountWorkerIndexes() || l.store.Workers.Get(record.GetIndex()) != nil {
+		return fmt.Errorf("worker index %d is repeated or not below %d", record.GetIndex(), l.store.CountWorkerIndexes())
 	}
 	w := l.store.InsertWorker(record.GetIndex(), store.ParseWorkerRecord(&record))
 	w.ChangeCounter, w.AddressCursor = record.GetChangeCounter(), record.GetAddressCursor()
@@ -191,7 +191,7 @@ func (l *loader) loadTask(w *store.Worker, record *statepb.TaskRecord) error {
 	if t.Template = l.templates[key]; t.Template == nil {
 		return errors.New("its template is missing")
 	}
-	if count := len(w.Tasks); store.GetWorkerIndex(t.ID) != w.Index || t.ID>>store.WorkerIndexBits > l.store.TaskSequence ||
+	if count := len(w.Tasks); store.GetWorkerIndex(t.ID) != w.Index || store.GetTaskSequence(t.ID) > l.store.TaskSequence ||
 		count >= store.MaxWorkerTasks || count > 0 && w.Tasks[count-1].ID >= t.ID {
 		return errors.New("its ID is out of order or belongs to another worker")
 	}

@@ -156,7 +156,7 @@ func (st *Store) publishRoute(w *Worker, previous *WorkerStatus) {
 		return
 	}
 	if key := w.Spec.GetKey(); st.subnetOffset == 0 && len(key) >= 2 {
-		st.subnetOffset = MaxWorkers + uint32(binary.BigEndian.Uint16(key))
+		st.subnetOffset = MaxNarrowWorkers + uint32(binary.BigEndian.Uint16(key))
 	}
 	st.publishRouteGroup(w.Index / routesPerLeaf)
 }

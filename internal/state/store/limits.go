@@ -4,6 +4,8 @@ package store
 const (
 	// MaxWorkers is the largest number of workers. Every worker index is below it.
 	MaxWorkers = 1 << WorkerIndexBits
+	// MaxNarrowWorkers is the number of worker indexes that fit in the narrow layout of worker_index.go.
+	MaxNarrowWorkers = 1 << narrowIndexBits
 	// MaxRemovedWorkers is the number of removed workers whose keys stay revoked.
 	MaxRemovedWorkers = 1 << removalIndexBits
 	// MaxServices is the largest number of services, those whose removal is in progress included.
@@ -13,7 +15,7 @@ const (
 	// MaxServiceReplicas is the largest replica count of one service.
 	MaxServiceReplicas = 250_000
 	// MaxTotalReplicas is the largest sum of replica counts. A global service counts once for each worker.
-	MaxTotalReplicas = 1_000_000
+	MaxTotalReplicas = 4_000_000
 	// MaxWorkerTasks is the largest number of tasks on one worker, stopping ones included.
 	MaxWorkerTasks = 4096
 
@@ -55,7 +57,8 @@ const maxFingerprintedTasks = 32
 
 // Bit widths of the fields that are packed into IDs and index keys.
 const (
-	WorkerIndexBits  = 16
+	WorkerIndexBits  = 18
+	narrowIndexBits  = 16
 	removalIndexBits = 18
 	ServiceIndexBits = 17
 	SlotNumberBits   = 20

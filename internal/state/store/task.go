@@ -38,9 +38,6 @@ type Task struct {
 	DataDiscarded bool
 }
 
-// GetWorkerIndex returns the index of the worker of the task with taskID.
-func GetWorkerIndex(taskID uint64) uint32 { return uint32(taskID % MaxWorkers) }
-
 // IsStopping reports whether t has left its worker's assignment.
 func (t *Task) IsStopping() bool { return t.RemovedAt != 0 }
 

@@ -29,10 +29,13 @@ const (
 // Usage holds an amount of each Resource.
 type Usage [ResourceCount]int64
 
-// ClusterQuota is the Usage that all services together can have. Reservations have no quota.
-var ClusterQuota = Usage{
-	ResourceReplicas: MaxTotalReplicas, ResourceServices: MaxServices, ResourceGlobalServices: MaxGlobalServices,
-	ResourceSpecBytes: MaxTotalSpecBytes, ResourceIngressPorts: maxIngressPorts, ResourceStoppingTasks: MaxTotalReplicas,
+// GetClusterQuota returns the Usage that all services together can have. Reservations have no quota.
+func (st *Store) GetClusterQuota() Usage {
+	replicas := int64(st.GetFleetQuota().Replicas)
+	return Usage{
+		ResourceReplicas: replicas, ResourceServices: MaxServices, ResourceGlobalServices: MaxGlobalServices,
+		ResourceSpecBytes: MaxTotalSpecBytes, ResourceIngressPorts: maxIngressPorts, ResourceStoppingTasks: replicas,
+	}
 }
 
 // specFootprint is the part of a footprint that derives from a config. It has the maximum over the specs that the

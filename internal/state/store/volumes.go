@@ -15,7 +15,7 @@ import (
 )
 
 // NoWorker is the Slot.AwaitedWorker of a slot that only a command can release.
-const NoWorker = MaxWorkers
+const NoWorker = MaxNarrowWorkers
 
 // DataUse says what the mounts of a template demand of the orchestrator.
 type DataUse struct {

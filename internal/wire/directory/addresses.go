@@ -1,6 +1,10 @@
 package directory
 
-import "github.com/quorate/quorate/api"
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
 
 // An api.AddressRange starts with the virtual addresses of services, and continues with one subnet for each worker
 // index. A nil range stands for the layout of feature level 2, which also holds the subnets that a range has no room
@@ -20,6 +24,11 @@ const (
 	level2SubnetCount      = 1 << 16
 	level2ServiceRange     = 244 << 24
 	level2ServiceRangeBits = 8
+
+	// The workers from index level2SubnetCount have the subnets of 245.0.0.0 to 255.255.255.255, followed by those of
+	// level2ServiceRange.
+	wideSubnetCount          = 3 * level2SubnetCount
+	level2ServiceSubnetCount = 1 << (SubnetBits - level2ServiceRangeBits)
 )
 
 // CountSubnets returns the number of workers that addressRange has room for.
@@ -33,14 +42,26 @@ func CountSubnets(addressRange *api.AddressRange) uint32 {
 // GetSubnet returns the first address of the subnet of the worker with workerIndex. level2Offset is
 // statepb.FleetRecord.SubnetOffset.
 func GetSubnet(addressRange *api.AddressRange, workerIndex, level2Offset uint32) uint32 {
+	if workerIndex >= level2SubnetCount {
+		return level2ServiceRange + (workerIndex-level2SubnetCount+level2ServiceSubnetCount)%wideSubnetCount*SubnetSize
+	}
 	if workerIndex >= CountSubnets(addressRange) {
 		return level2TaskRange + (level2Offset+workerIndex)%level2SubnetCount*SubnetSize
 	}
 	return addressRange.Address + serviceRangeSize + workerIndex*SubnetSize
 }
 
+// HasSubnet reports whether the subnet of the worker with workerIndex lies outside the virtual addresses of settings.
+func HasSubnet(settings *api.NetworkSettings, workerIndex uint32) bool {
+	return workerIndex < level2SubnetCount+wideSubnetCount-level2ServiceSubnetCount || !slices.Contains(ListAddressRanges(settings), nil)
+}
+
 // FindWorkerIndex reverses GetSubnet for any address of a subnet in addressRange.
 func FindWorkerIndex(addressRange *api.AddressRange, address, level2Offset uint32) (workerIndex uint32, found bool) {
+	if address >= level2ServiceRange {
+		position := (address - level2ServiceRange) / SubnetSize
+		return level2SubnetCount + (position+wideSubnetCount-level2ServiceSubnetCount)%wideSubnetCount, true
+	}
 	workerIndex = (address - GetSubnet(addressRange, 0, level2Offset)) / SubnetSize % level2SubnetCount
 	return workerIndex, GetSubnet(addressRange, workerIndex, level2Offset) == address-address%SubnetSize
 }

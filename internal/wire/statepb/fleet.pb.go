@@ -48,6 +48,8 @@ type FleetRecord struct {
 	// Added to a worker's index to number its subnet. It derives from the key of the first container worker, so that
 	// clusters on one machine get different subnets. 0 until then.
 	SubnetOffset uint32 `protobuf:"varint,30,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
+	// Whether a worker has ever had an index of 65,536 or more. From feature level 5.
+	HasWideIndexes bool `protobuf:"varint,31,opt,name=has_wide_indexes,json=hasWideIndexes,proto3" json:"has_wide_indexes,omitempty"`
 	// The number of VolumeLocationRecords.
 	VolumeLocationCount uint64 `protobuf:"varint,50,opt,name=volume_location_count,json=volumeLocationCount,proto3" json:"volume_location_count,omitempty"`
 	// From feature level 3.
@@ -187,6 +189,13 @@ func (x *FleetRecord) GetSubnetOffset() uint32 {
 		return x.SubnetOffset
 	}
 	return 0
+}
+
+func (x *FleetRecord) GetHasWideIndexes() bool {
+	if x != nil {
+		return x.HasWideIndexes
+	}
+	return false
 }
 
 func (x *FleetRecord) GetVolumeLocationCount() uint64 {
@@ -2008,7 +2017,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xc9\x06\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xf3\x06\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2024,7 +2033,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
-	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x122\n" +
+	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x12(\n" +
+	"\x10has_wide_indexes\x18\x1f \x01(\bR\x0ehasWideIndexes\x122\n" +
 	"\x15volume_location_count\x182 \x01(\x04R\x13volumeLocationCount\x125\n" +
 	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x12,\n" +
 	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\x12,\n" +

@@ -40,6 +40,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.RecoveryGraceMs = m.RecoveryGraceMs
 	r.RemovalCount = m.RemovalCount
 	r.SubnetOffset = m.SubnetOffset
+	r.HasWideIndexes = m.HasWideIndexes
 	r.VolumeLocationCount = m.VolumeLocationCount
 	r.Network = m.Network.CloneVT()
 	r.VolumeClaimCount = m.VolumeClaimCount
@@ -576,6 +577,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if this.SubnetOffset != that.SubnetOffset {
+		return false
+	}
+	if this.HasWideIndexes != that.HasWideIndexes {
 		return false
 	}
 	if this.VolumeLocationCount != that.VolumeLocationCount {
@@ -1446,6 +1450,18 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.HasWideIndexes {
+		i--
+		if m.HasWideIndexes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.SubnetOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubnetOffset))
@@ -3221,6 +3237,9 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.SubnetOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SubnetOffset))
 	}
+	if m.HasWideIndexes {
+		n += 3
+	}
 	if m.VolumeLocationCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VolumeLocationCount))
 	}
@@ -4185,6 +4204,26 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWideIndexes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWideIndexes = bool(v != 0)
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VolumeLocationCount", wireType)
