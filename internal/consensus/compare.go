@@ -27,10 +27,17 @@ func (c *Core) mustCompareHeaders(view uint64) bool {
 	return c.self != peerpb.GetLeader(view) && unavailable&c.listOtherFollowers(view) != 0 && unavailable.Count() < certificate.Quorum
 }
 
+// mustRelayHeaders reports whether another follower may be waiting for this manager's headers. A follower that cannot reach
+// the leader gets them from the others, and may be the only one that a comparing follower can reach.
+func (c *Core) mustRelayHeaders() bool {
+	leader := peerpb.GetLeader(c.view)
+	return c.mustCompareHeaders(c.view) || c.self != leader && !c.policy.IsAvailable(c.now, leader)
+}
+
 // relayHeaders sends the other followers each header that has filled a slot of the current view.
 func (c *Core) relayHeaders() {
 	current := c.addRound(c.view)
-	if current.hasFaultyLeader || !c.mustCompareHeaders(c.view) {
+	if current.hasFaultyLeader || !c.mustRelayHeaders() {
 		return
 	}
 	for _, proposed := range current.slots {
