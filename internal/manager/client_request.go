@@ -114,6 +114,9 @@ func (m *Manager) offerKeys() (*api.KeyOffer, error) {
 	if status.Index < 0 || status.Index == int(replacement.Index) {
 		return nil, errors.New("this manager is not a survivor of the replacement")
 	}
+	if err := m.keys.EraseNextKeys(committed.IsCancelledKey); err != nil {
+		return nil, err
+	}
 	next, err := m.keys.GetNextKeys(managers.Epoch())
 	if err != nil {
 		return nil, err

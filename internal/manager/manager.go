@@ -257,6 +257,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			m.dispatcher.AdaptDirectoryRate()
 			m.states.Prune(now)
 			m.queries.Prune(now)
+			m.eraseCancelledKeys()
 			if committed, status := m.states.GetLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
 				m.forwardLargeCommands(now)
 				if timeMs := committed.State.TimeMs(); timeMs != clusterTimeMs {
@@ -272,6 +273,15 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			}
 		}
 		m.sendReadiness(m.clients.list()...)
+	}
+}
+
+// eraseCancelledKeys erases this manager's keys of a cancelled replacement, which can open a share of each secret in the log.
+func (m *Manager) eraseCancelledKeys() {
+	if committed := m.states.GetLatest(); committed != nil {
+		if err := m.keys.EraseNextKeys(committed.State.IsCancelledKey); err != nil {
+			m.config.Logger.Warn("cannot erase the keys of a cancelled replacement", "error", err)
+		}
 	}
 }
 

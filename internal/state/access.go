@@ -68,7 +68,9 @@ func (c accessController) describeKeyHolder(key certificate.PublicKey) string {
 	if c.Fleet().IsRemovedWorker(key) {
 		return "a worker that has been removed"
 	}
-	if retired, found := c.retiredKeys.Get(string(key[:])); found {
+	if retired, found := c.retiredKeys.Get(string(key[:])); retired.GetWasCancelled() {
+		return "a manager of a cancelled replacement; create new keys with `quorate manager keygen` in empty directories"
+	} else if found {
 		return fmt.Sprintf("a manager of epoch %d", retired.Epoch)
 	}
 	replacement := c.membership.Replacement

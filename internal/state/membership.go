@@ -208,8 +208,12 @@ func (s *State) cancelReplacement() error {
 	if s.membership.Replacement == nil {
 		return errNoReplacement
 	}
-	if s.membership.Replacement.StagedManagers != nil {
+	if staged := s.membership.Replacement.StagedManagers; staged != nil {
 		s.getSecrets().retainShares(s.managers.Hash())
+		if !s.IsBelowLevel5() {
+			// The log keeps the shares that were sealed to these keys, and the newcomer may have opened its own.
+			s.retireManagerKeys(staged, &statepb.RetiredKey{Epoch: s.managers.Epoch(), WasCancelled: true})
+		}
 	}
 	s.setReplacement(nil)
 	return nil
@@ -220,13 +224,18 @@ func (s *State) cancelReplacement() error {
 func (s *State) endEpoch() {
 	s.getSecrets().retainShares(certificate.HashManagerSet(s.NextManagers()))
 	s.witnesses.clearClaims()
-	s.retireManagerKeys()
+	s.retireManagerKeys(s.membership.Managers, &statepb.RetiredKey{Epoch: s.managers.Epoch()})
 	s.forgetRoundTrips(int(s.membership.Replacement.Index))
 }
 
-func (s *State) retireManagerKeys() {
-	retired := &statepb.RetiredKey{Epoch: s.managers.Epoch()}
-	for _, manager := range s.membership.Managers.Managers {
+// IsCancelledKey reports whether signingKey was staged by a replacement that has been cancelled. No manager set can have it.
+func (s *State) IsCancelledKey(signingKey []byte) bool {
+	retired, _ := s.retiredKeys.Get(string(signingKey))
+	return retired.GetWasCancelled()
+}
+
+func (s *State) retireManagerKeys(set *api.ManagerSet, retired *statepb.RetiredKey) {
+	for _, manager := range set.Managers {
 		s.retiredKeys.Set(string(manager.SigningKey), retired)
 		s.retiredKeys.Set(string(manager.SealingKey), retired)
 	}

@@ -138,7 +138,16 @@ func TestCancelDropsTheStagedShares(t *testing.T) {
 	c.expectResult("root", codeWrongEpoch, "", c.buildReshares(staged)...)
 	info := c.queryAs("root", &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Secret: "key"}).Secrets[0]
 	require.Equal(t, 1, len(info.Versions[0].ManagerSetHashes), "manager sets with shares")
-	c.replaceManager(1, "m5")
+
+	c.expectResult("root", codeConflict, "cancelled replacement", buildBegin(0, staged.Managers[0]))
+	c.applyOperations(buildBegin(1, deriveManager("m5", 2)))
+	c.expectResult("root", codeConflict, "cancelled replacement", c.buildStage())
+	stage := c.buildStage()
+	for position, index := range []int{0, 2, 3} {
+		stage.GetStageManagerSet().Offers[position] = c.signOffer(index, deriveManager(c.state.Managers().Managers[index].Name, 3))
+	}
+	c.applyOperations(stage)
+	c.applyOperations(append(c.buildReshares(c.state.Replacement().StagedManagers), c.buildComplete())...)
 }
 
 func TestFeatureLevelNeedsAllFourManagers(t *testing.T) {

@@ -155,7 +155,7 @@ func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	s.joinTokens, s.sessions, s.witnesses = keyring[*api.JoinToken]{}, sessionStore{}, witnessStore{}
 	s.proposals = table.Table[string, *api.Proposal]{}
 	s.getSecrets().retainShares(certificate.Hash{})
-	s.retireManagerKeys()
+	s.retireManagerKeys(s.membership.Managers, &statepb.RetiredKey{Epoch: s.managers.Epoch()})
 	for _, operator := range old.operators.byName.All() {
 		isSuperseded := slices.ContainsFunc(genesis.Administrators, func(administrator *api.Administrator) bool {
 			return administrator.Name == operator.Name || bytes.Equal(administrator.Key, operator.Key)

@@ -220,3 +220,15 @@ func (s *Store) EraseKeysBefore(current *Keys) error {
 	}
 	return s.saveKeys(slices.Clone(s.keys[index:]))
 }
+
+// EraseNextKeys durably removes the newest keys if GetNextKeys has generated them and isCancelled accepts their signing key.
+// GetNextKeys then generates others.
+func (s *Store) EraseNextKeys(isCancelled func(signingKey []byte) bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	newest := len(s.keys) - 1
+	if newest == 0 || !isCancelled(s.keys[newest].Identity.SigningKey) {
+		return nil
+	}
+	return s.saveKeys(slices.Clone(s.keys[:newest]))
+}

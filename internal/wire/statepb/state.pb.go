@@ -233,8 +233,10 @@ func (x *Membership) GetRoundTripsUs() []uint32 {
 
 // RetiredKey marks a signing or sealing key of an earlier epoch.
 type RetiredKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The key was only staged, by a replacement that was cancelled in epoch. From feature level 5.
+	WasCancelled  bool `protobuf:"varint,2,opt,name=was_cancelled,json=wasCancelled,proto3" json:"was_cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *RetiredKey) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *RetiredKey) GetWasCancelled() bool {
+	if x != nil {
+		return x.WasCancelled
+	}
+	return false
 }
 
 // Session is the progress of a client session.
@@ -861,10 +870,11 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"epochEnded\x12-\n" +
 	"\x12approval_threshold\x18\a \x01(\rR\x11approvalThreshold\x12)\n" +
 	"\x10replaced_indexes\x18\b \x03(\rR\x0freplacedIndexes\x12$\n" +
-	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\"\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"G\n" +
 	"\n" +
 	"RetiredKey\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"k\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
+	"\rwas_cancelled\x18\x02 \x01(\bR\fwasCancelled\"k\n" +
 	"\aSession\x12+\n" +
 	"\x11executed_sequence\x18\x01 \x01(\x04R\x10executedSequence\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\"2\n" +

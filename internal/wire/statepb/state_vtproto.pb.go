@@ -90,6 +90,7 @@ func (m *RetiredKey) CloneVT() *RetiredKey {
 	}
 	r := new(RetiredKey)
 	r.Epoch = m.Epoch
+	r.WasCancelled = m.WasCancelled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -417,6 +418,9 @@ func (this *RetiredKey) EqualVT(that *RetiredKey) bool {
 		return false
 	}
 	if this.Epoch != that.Epoch {
+		return false
+	}
+	if this.WasCancelled != that.WasCancelled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -970,6 +974,16 @@ func (m *RetiredKey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasCancelled {
+		i--
+		if m.WasCancelled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -1590,6 +1604,9 @@ func (m *RetiredKey) SizeVT() (n int) {
 	_ = l
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.WasCancelled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2440,6 +2457,26 @@ func (m *RetiredKey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasCancelled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasCancelled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
