@@ -40,7 +40,9 @@ type ClientRequest struct {
 	ReadHeight       bool              `protobuf:"varint,9,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
 	SecretComparison *SecretComparison `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
 	// The IDs of earlier requests that the client has abandoned. The manager ends them, and responds to each at once.
-	CanceledIds   []uint64 `protobuf:"varint,21,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
+	CanceledIds []uint64 `protobuf:"varint,21,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
+	// Asks for ClientResponse.raise_plan, from the manager's committed state. Administrators only.
+	RaisePlan     bool `protobuf:"varint,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *ClientRequest) GetCanceledIds() []uint64 {
 	return nil
 }
 
+func (x *ClientRequest) GetRaisePlan() bool {
+	if x != nil {
+		return x.RaisePlan
+	}
+	return false
+}
+
 // SecretComparison asks for a manager's part in the test whether a secret has a value. The operator must be allowed to
 // write the secret.
 type SecretComparison struct {
@@ -234,7 +243,8 @@ type ClientResponse struct {
 	// No block that the manager has helped to commit is higher. The highest of three such heights is therefore fresh.
 	ReadHeight uint64 `protobuf:"varint,11,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
 	// SecretComparison.blinded_value times the manager's share. Empty if the manager has no usable share.
-	SecretComparison []byte `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
+	SecretComparison []byte     `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
+	RaisePlan        *RaisePlan `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -349,6 +359,13 @@ func (x *ClientResponse) GetReadHeight() uint64 {
 func (x *ClientResponse) GetSecretComparison() []byte {
 	if x != nil {
 		return x.SecretComparison
+	}
+	return nil
+}
+
+func (x *ClientResponse) GetRaisePlan() *RaisePlan {
+	if x != nil {
+		return x.RaisePlan
 	}
 	return nil
 }
@@ -1262,7 +1279,7 @@ var File_api_client_proto protoreflect.FileDescriptor
 const file_api_client_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/client.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\"\xd9\x03\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x10api/volume.proto\"\xf8\x03\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12+\n" +
@@ -1275,11 +1292,13 @@ const file_api_client_proto_rawDesc = "" +
 	"\vread_height\x18\t \x01(\bR\n" +
 	"readHeight\x12I\n" +
 	"\x11secret_comparison\x18\x14 \x01(\v2\x1c.quorate.v1.SecretComparisonR\x10secretComparison\x12!\n" +
-	"\fcanceled_ids\x18\x15 \x03(\x04R\vcanceledIds\"e\n" +
+	"\fcanceled_ids\x18\x15 \x03(\x04R\vcanceledIds\x12\x1d\n" +
+	"\n" +
+	"raise_plan\x18d \x01(\bR\traisePlan\"e\n" +
 	"\x10SecretComparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\x8e\x04\n" +
+	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\xc4\x04\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
@@ -1294,7 +1313,9 @@ const file_api_client_proto_rawDesc = "" +
 	" \x03(\fR\x10executedCommands\x12\x1f\n" +
 	"\vread_height\x18\v \x01(\x04R\n" +
 	"readHeight\x12+\n" +
-	"\x11secret_comparison\x18\x14 \x01(\fR\x10secretComparison\"\x8f\x01\n" +
+	"\x11secret_comparison\x18\x14 \x01(\fR\x10secretComparison\x124\n" +
+	"\n" +
+	"raise_plan\x18d \x01(\v2\x15.quorate.v1.RaisePlanR\traisePlan\"\x8f\x01\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
@@ -1403,9 +1424,10 @@ var file_api_client_proto_goTypes = []any{
 	(*RelayMessage)(nil),      // 14: quorate.v1.RelayMessage
 	(*SignedCommand)(nil),     // 15: quorate.v1.SignedCommand
 	(*KeyOffer)(nil),          // 16: quorate.v1.KeyOffer
-	(*CheckpointProof)(nil),   // 17: quorate.v1.CheckpointProof
-	(*Receipt)(nil),           // 18: quorate.v1.Receipt
-	(*CommitCertificate)(nil), // 19: quorate.v1.CommitCertificate
+	(*RaisePlan)(nil),         // 17: quorate.v1.RaisePlan
+	(*CheckpointProof)(nil),   // 18: quorate.v1.CheckpointProof
+	(*Receipt)(nil),           // 19: quorate.v1.Receipt
+	(*CommitCertificate)(nil), // 20: quorate.v1.CommitCertificate
 }
 var file_api_client_proto_depIdxs = []int32{
 	15, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
@@ -1420,19 +1442,20 @@ var file_api_client_proto_depIdxs = []int32{
 	16, // 9: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
 	14, // 10: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
 	13, // 11: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
-	17, // 12: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
-	18, // 13: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
-	19, // 14: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
-	9,  // 15: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
-	11, // 16: quorate.v1.BackupRequest.salvaged_blocks:type_name -> quorate.v1.VotedBlock
-	19, // 17: quorate.v1.ManagerVotes.highest_commit:type_name -> quorate.v1.CommitCertificate
-	19, // 18: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
-	12, // 19: quorate.v1.BackupReply.votes:type_name -> quorate.v1.ManagerVotes
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 12: quorate.v1.ClientResponse.raise_plan:type_name -> quorate.v1.RaisePlan
+	18, // 13: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
+	19, // 14: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
+	20, // 15: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
+	9,  // 16: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
+	11, // 17: quorate.v1.BackupRequest.salvaged_blocks:type_name -> quorate.v1.VotedBlock
+	20, // 18: quorate.v1.ManagerVotes.highest_commit:type_name -> quorate.v1.CommitCertificate
+	20, // 19: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
+	12, // 20: quorate.v1.BackupReply.votes:type_name -> quorate.v1.ManagerVotes
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_client_proto_init() }
@@ -1442,6 +1465,7 @@ func file_api_client_proto_init() {
 	}
 	file_api_certificate_proto_init()
 	file_api_command_proto_init()
+	file_api_volume_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -33,6 +33,7 @@ func (m *ClientRequest) CloneVT() *ClientRequest {
 	r.UnreachedManagers = m.UnreachedManagers
 	r.ReadHeight = m.ReadHeight
 	r.SecretComparison = m.SecretComparison.CloneVT()
+	r.RaisePlan = m.RaisePlan
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*SignedCommand, len(rhs))
 		for k, v := range rhs {
@@ -94,6 +95,7 @@ func (m *ClientResponse) CloneVT() *ClientResponse {
 	r.Relay = m.Relay.CloneVT()
 	r.Backup = m.Backup.CloneVT()
 	r.ReadHeight = m.ReadHeight
+	r.RaisePlan = m.RaisePlan.CloneVT()
 	if rhs := m.ExecutedCommands; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -486,6 +488,9 @@ func (this *ClientRequest) EqualVT(that *ClientRequest) bool {
 			return false
 		}
 	}
+	if this.RaisePlan != that.RaisePlan {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -567,6 +572,9 @@ func (this *ClientResponse) EqualVT(that *ClientResponse) bool {
 		return false
 	}
 	if string(this.SecretComparison) != string(that.SecretComparison) {
+		return false
+	}
+	if !this.RaisePlan.EqualVT(that.RaisePlan) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1017,6 +1025,18 @@ func (m *ClientRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RaisePlan {
+		i--
+		if m.RaisePlan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.CanceledIds) > 0 {
 		var pksize2 int
 		for _, num := range m.CanceledIds {
@@ -1217,6 +1237,18 @@ func (m *ClientResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RaisePlan != nil {
+		size, err := m.RaisePlan.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.SecretComparison) > 0 {
 		i -= len(m.SecretComparison)
@@ -2161,6 +2193,9 @@ func (m *ClientRequest) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.RaisePlan {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2238,6 +2273,10 @@ func (m *ClientResponse) SizeVT() (n int) {
 	}
 	l = len(m.SecretComparison)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RaisePlan != nil {
+		l = m.RaisePlan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2942,6 +2981,26 @@ func (m *ClientRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CanceledIds", wireType)
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisePlan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RaisePlan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3515,6 +3574,42 @@ func (m *ClientResponse) UnmarshalVT(dAtA []byte) error {
 			m.SecretComparison = append(m.SecretComparison[:0], dAtA[iNdEx:postIndex]...)
 			if m.SecretComparison == nil {
 				m.SecretComparison = []byte{}
+			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaisePlan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RaisePlan == nil {
+				m.RaisePlan = &RaisePlan{}
+			}
+			if err := m.RaisePlan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:

@@ -580,6 +580,10 @@ type Operation struct {
 	//	*Operation_DryRun
 	//	*Operation_UpdateNetwork
 	//	*Operation_ReleaseSecret
+	//	*Operation_SelectVolume
+	//	*Operation_RemoveVolume
+	//	*Operation_MoveVolume
+	//	*Operation_FinishRestore
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -937,6 +941,42 @@ func (x *Operation) GetReleaseSecret() *ReleaseSecret {
 	return nil
 }
 
+func (x *Operation) GetSelectVolume() *SelectVolume {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SelectVolume); ok {
+			return x.SelectVolume
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRemoveVolume() *RemoveVolume {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RemoveVolume); ok {
+			return x.RemoveVolume
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetMoveVolume() *MoveVolume {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_MoveVolume); ok {
+			return x.MoveVolume
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetFinishRestore() *FinishRestore {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_FinishRestore); ok {
+			return x.FinishRestore
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1081,6 +1121,22 @@ type Operation_ReleaseSecret struct {
 	ReleaseSecret *ReleaseSecret `protobuf:"bytes,80,opt,name=release_secret,json=releaseSecret,proto3,oneof"`
 }
 
+type Operation_SelectVolume struct {
+	SelectVolume *SelectVolume `protobuf:"bytes,100,opt,name=select_volume,json=selectVolume,proto3,oneof"`
+}
+
+type Operation_RemoveVolume struct {
+	RemoveVolume *RemoveVolume `protobuf:"bytes,101,opt,name=remove_volume,json=removeVolume,proto3,oneof"`
+}
+
+type Operation_MoveVolume struct {
+	MoveVolume *MoveVolume `protobuf:"bytes,102,opt,name=move_volume,json=moveVolume,proto3,oneof"`
+}
+
+type Operation_FinishRestore struct {
+	FinishRestore *FinishRestore `protobuf:"bytes,103,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -1151,7 +1207,16 @@ func (*Operation_UpdateNetwork) isOperation_Kind() {}
 
 func (*Operation_ReleaseSecret) isOperation_Kind() {}
 
-// DeployService creates a service or replaces its spec.
+func (*Operation_SelectVolume) isOperation_Kind() {}
+
+func (*Operation_RemoveVolume) isOperation_Kind() {}
+
+func (*Operation_MoveVolume) isOperation_Kind() {}
+
+func (*Operation_FinishRestore) isOperation_Kind() {}
+
+// DeployService creates a service or replaces its spec. From feature level 5, the services that one command deploys may write a
+// volume together, so the deploy of a stack must include its unchanged services that have volumes.
 type DeployService struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *ServiceSpec           `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -1429,6 +1494,7 @@ func (x *RebalanceService) GetName() string {
 }
 
 // MoveTask restarts a slot that has local volumes on another worker, WITHOUT their data. From feature level 3.
+// From level 5 it is a MoveVolume of the group that the slot mounts.
 type MoveTask struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -3305,7 +3371,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"G\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"G\n" +
 	"\rSignedCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x03\n" +
@@ -3339,7 +3405,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x84\x13\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x85\x15\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -3379,7 +3445,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0fset_round_trips\x18Z \x01(\v2\x19.quorate.v1.SetRoundTripsH\x00R\rsetRoundTrips\x12-\n" +
 	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRun\x12B\n" +
 	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetwork\x12B\n" +
-	"\x0erelease_secret\x18P \x01(\v2\x19.quorate.v1.ReleaseSecretH\x00R\rreleaseSecretB\x06\n" +
+	"\x0erelease_secret\x18P \x01(\v2\x19.quorate.v1.ReleaseSecretH\x00R\rreleaseSecret\x12?\n" +
+	"\rselect_volume\x18d \x01(\v2\x18.quorate.v1.SelectVolumeH\x00R\fselectVolume\x12?\n" +
+	"\rremove_volume\x18e \x01(\v2\x18.quorate.v1.RemoveVolumeH\x00R\fremoveVolume\x129\n" +
+	"\vmove_volume\x18f \x01(\v2\x16.quorate.v1.MoveVolumeH\x00R\n" +
+	"moveVolume\x12B\n" +
+	"\x0efinish_restore\x18g \x01(\v2\x19.quorate.v1.FinishRestoreH\x00R\rfinishRestoreB\x06\n" +
 	"\x04kind\"\xef\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
@@ -3597,15 +3668,19 @@ var file_api_command_proto_goTypes = []any{
 	(*Operator)(nil),             // 44: quorate.v1.Operator
 	(*JoinToken)(nil),            // 45: quorate.v1.JoinToken
 	(*UpdateNetwork)(nil),        // 46: quorate.v1.UpdateNetwork
-	(*ServiceSpec)(nil),          // 47: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 48: quorate.v1.WorkerSpec
-	(Availability)(0),            // 49: quorate.v1.Availability
-	(*Label)(nil),                // 50: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 51: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 52: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 53: quorate.v1.SecretShares
-	(*Manager)(nil),              // 54: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 55: quorate.v1.KeyOffer
+	(*SelectVolume)(nil),         // 47: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),         // 48: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),           // 49: quorate.v1.MoveVolume
+	(*FinishRestore)(nil),        // 50: quorate.v1.FinishRestore
+	(*ServiceSpec)(nil),          // 51: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 52: quorate.v1.WorkerSpec
+	(Availability)(0),            // 53: quorate.v1.Availability
+	(*Label)(nil),                // 54: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 55: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 56: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 57: quorate.v1.SecretShares
+	(*Manager)(nil),              // 58: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 59: quorate.v1.KeyOffer
 }
 var file_api_command_proto_depIdxs = []int32{
 	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -3649,41 +3724,45 @@ var file_api_command_proto_depIdxs = []int32{
 	41, // 38: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
 	46, // 39: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
 	30, // 40: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
-	47, // 41: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 42: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	48, // 43: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	48, // 44: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	49, // 45: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	50, // 46: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	51, // 47: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	44, // 48: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	18, // 49: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	32, // 50: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	35, // 51: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	38, // 52: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	39, // 53: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	19, // 54: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	20, // 55: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	21, // 56: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	46, // 57: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	22, // 58: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	22, // 59: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 60: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	52, // 61: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	53, // 62: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	50, // 63: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	53, // 64: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	54, // 65: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	55, // 66: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 67: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	42, // 68: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	5,  // 69: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	5,  // 70: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	47, // 41: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
+	48, // 42: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
+	49, // 43: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
+	50, // 44: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
+	51, // 45: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 46: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	52, // 47: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	52, // 48: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	53, // 49: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	54, // 50: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	55, // 51: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	44, // 52: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	18, // 53: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	32, // 54: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	35, // 55: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	38, // 56: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	39, // 57: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	19, // 58: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	20, // 59: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	21, // 60: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	46, // 61: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	22, // 62: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	22, // 63: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 64: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	56, // 65: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	57, // 66: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	54, // 67: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	57, // 68: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	58, // 69: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	59, // 70: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 71: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	42, // 72: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	5,  // 73: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	5,  // 74: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3694,6 +3773,7 @@ func file_api_command_proto_init() {
 	file_api_certificate_proto_init()
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
+	file_api_volume_proto_init()
 	file_api_command_proto_msgTypes[5].OneofWrappers = []any{
 		(*Operation_DeployService)(nil),
 		(*Operation_ScaleService)(nil),
@@ -3730,6 +3810,10 @@ func file_api_command_proto_init() {
 		(*Operation_DryRun)(nil),
 		(*Operation_UpdateNetwork)(nil),
 		(*Operation_ReleaseSecret)(nil),
+		(*Operation_SelectVolume)(nil),
+		(*Operation_RemoveVolume)(nil),
+		(*Operation_MoveVolume)(nil),
+		(*Operation_FinishRestore)(nil),
 	}
 	file_api_command_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_command_proto_msgTypes[17].OneofWrappers = []any{}

@@ -56,45 +56,55 @@ const (
 	// QueryResult.tasks: the tasks that have left their assignments, newest first, each with TaskInfo.end. Optionally of
 	// Query.service, slot, worker, task_id, since_ms and until_ms. The default limit is 100. From feature level 2.
 	QueryKind_QUERY_KIND_TASK_HISTORY QueryKind = 20
+	// QueryResult.volumes by name, optionally only Query.volume, or those that Query.service or a service of Query.stack
+	// mounts. From feature level 5.
+	QueryKind_QUERY_KIND_VOLUMES QueryKind = 100
+	// QueryResult.volume_instances by volume name and number, the unnumbered ones last. Optionally only those of Query.volume,
+	// those with a copy on Query.worker, or with Query.only_lost the lost ones. From feature level 5.
+	QueryKind_QUERY_KIND_VOLUME_INSTANCES QueryKind = 101
 )
 
 // Enum value maps for QueryKind.
 var (
 	QueryKind_name = map[int32]string{
-		0:  "QUERY_KIND_UNSPECIFIED",
-		1:  "QUERY_KIND_CLUSTER",
-		2:  "QUERY_KIND_SERVICES",
-		3:  "QUERY_KIND_SERVICE",
-		4:  "QUERY_KIND_TASKS",
-		5:  "QUERY_KIND_WORKERS",
-		6:  "QUERY_KIND_OPERATORS",
-		7:  "QUERY_KIND_JOIN_TOKENS",
-		8:  "QUERY_KIND_SECRETS",
-		9:  "QUERY_KIND_EVENTS",
-		15: "QUERY_KIND_EVENT_HISTORY",
-		10: "QUERY_KIND_COMMAND",
-		11: "QUERY_KIND_ENDPOINTS",
-		12: "QUERY_KIND_GRANTS",
-		40: "QUERY_KIND_PROPOSALS",
-		20: "QUERY_KIND_TASK_HISTORY",
+		0:   "QUERY_KIND_UNSPECIFIED",
+		1:   "QUERY_KIND_CLUSTER",
+		2:   "QUERY_KIND_SERVICES",
+		3:   "QUERY_KIND_SERVICE",
+		4:   "QUERY_KIND_TASKS",
+		5:   "QUERY_KIND_WORKERS",
+		6:   "QUERY_KIND_OPERATORS",
+		7:   "QUERY_KIND_JOIN_TOKENS",
+		8:   "QUERY_KIND_SECRETS",
+		9:   "QUERY_KIND_EVENTS",
+		15:  "QUERY_KIND_EVENT_HISTORY",
+		10:  "QUERY_KIND_COMMAND",
+		11:  "QUERY_KIND_ENDPOINTS",
+		12:  "QUERY_KIND_GRANTS",
+		40:  "QUERY_KIND_PROPOSALS",
+		20:  "QUERY_KIND_TASK_HISTORY",
+		100: "QUERY_KIND_VOLUMES",
+		101: "QUERY_KIND_VOLUME_INSTANCES",
 	}
 	QueryKind_value = map[string]int32{
-		"QUERY_KIND_UNSPECIFIED":   0,
-		"QUERY_KIND_CLUSTER":       1,
-		"QUERY_KIND_SERVICES":      2,
-		"QUERY_KIND_SERVICE":       3,
-		"QUERY_KIND_TASKS":         4,
-		"QUERY_KIND_WORKERS":       5,
-		"QUERY_KIND_OPERATORS":     6,
-		"QUERY_KIND_JOIN_TOKENS":   7,
-		"QUERY_KIND_SECRETS":       8,
-		"QUERY_KIND_EVENTS":        9,
-		"QUERY_KIND_EVENT_HISTORY": 15,
-		"QUERY_KIND_COMMAND":       10,
-		"QUERY_KIND_ENDPOINTS":     11,
-		"QUERY_KIND_GRANTS":        12,
-		"QUERY_KIND_PROPOSALS":     40,
-		"QUERY_KIND_TASK_HISTORY":  20,
+		"QUERY_KIND_UNSPECIFIED":      0,
+		"QUERY_KIND_CLUSTER":          1,
+		"QUERY_KIND_SERVICES":         2,
+		"QUERY_KIND_SERVICE":          3,
+		"QUERY_KIND_TASKS":            4,
+		"QUERY_KIND_WORKERS":          5,
+		"QUERY_KIND_OPERATORS":        6,
+		"QUERY_KIND_JOIN_TOKENS":      7,
+		"QUERY_KIND_SECRETS":          8,
+		"QUERY_KIND_EVENTS":           9,
+		"QUERY_KIND_EVENT_HISTORY":    15,
+		"QUERY_KIND_COMMAND":          10,
+		"QUERY_KIND_ENDPOINTS":        11,
+		"QUERY_KIND_GRANTS":           12,
+		"QUERY_KIND_PROPOSALS":        40,
+		"QUERY_KIND_TASK_HISTORY":     20,
+		"QUERY_KIND_VOLUMES":          100,
+		"QUERY_KIND_VOLUME_INSTANCES": 101,
 	}
 )
 
@@ -569,8 +579,11 @@ type Query struct {
 	// For the tasks of service, without worker: those of the removed service with this ID, even if another service has its name.
 	// From feature level 4.
 	RemovedServiceId uint64 `protobuf:"varint,80,opt,name=removed_service_id,json=removedServiceId,proto3" json:"removed_service_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The name of a volume. A name that no volume has gives NOT_FOUND. From feature level 5, like only_lost.
+	Volume        string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
+	OnlyLost      bool   `protobuf:"varint,101,opt,name=only_lost,json=onlyLost,proto3" json:"only_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -785,29 +798,45 @@ func (x *Query) GetRemovedServiceId() uint64 {
 	return 0
 }
 
+func (x *Query) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *Query) GetOnlyLost() bool {
+	if x != nil {
+		return x.OnlyLost
+	}
+	return false
+}
+
 // QueryResult is one page of a result. It depends only on the state, the query and the reader's rights,
 // and holds nothing that changes with every block, except in cluster.
 type QueryResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// APPLIED on success.
-	Code          ResultCode     `protobuf:"varint,1,opt,name=code,proto3,enum=quorate.v1.ResultCode" json:"code,omitempty"`
-	Message       string         `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	NextPageToken []byte         `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Cluster       *ClusterInfo   `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Services      []*ServiceInfo `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
-	Tasks         []*TaskInfo    `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	Workers       []*WorkerInfo  `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
-	Operators     []*Operator    `protobuf:"bytes,8,rep,name=operators,proto3" json:"operators,omitempty"`
-	JoinTokens    []*JoinToken   `protobuf:"bytes,9,rep,name=join_tokens,json=joinTokens,proto3" json:"join_tokens,omitempty"`
-	Secrets       []*SecretInfo  `protobuf:"bytes,10,rep,name=secrets,proto3" json:"secrets,omitempty"`
-	Events        []*Event       `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
-	EventHistory  *EventHistory  `protobuf:"bytes,60,opt,name=event_history,json=eventHistory,proto3" json:"event_history,omitempty"`
-	CommandResult *Result        `protobuf:"bytes,12,opt,name=command_result,json=commandResult,proto3" json:"command_result,omitempty"`
-	Endpoints     []*Endpoint    `protobuf:"bytes,13,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	Grants        []*Grant       `protobuf:"bytes,20,rep,name=grants,proto3" json:"grants,omitempty"`
-	Proposals     []*Proposal    `protobuf:"bytes,40,rep,name=proposals,proto3" json:"proposals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Code            ResultCode            `protobuf:"varint,1,opt,name=code,proto3,enum=quorate.v1.ResultCode" json:"code,omitempty"`
+	Message         string                `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	NextPageToken   []byte                `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Cluster         *ClusterInfo          `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Services        []*ServiceInfo        `protobuf:"bytes,5,rep,name=services,proto3" json:"services,omitempty"`
+	Tasks           []*TaskInfo           `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Workers         []*WorkerInfo         `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
+	Operators       []*Operator           `protobuf:"bytes,8,rep,name=operators,proto3" json:"operators,omitempty"`
+	JoinTokens      []*JoinToken          `protobuf:"bytes,9,rep,name=join_tokens,json=joinTokens,proto3" json:"join_tokens,omitempty"`
+	Secrets         []*SecretInfo         `protobuf:"bytes,10,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	Events          []*Event              `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
+	EventHistory    *EventHistory         `protobuf:"bytes,60,opt,name=event_history,json=eventHistory,proto3" json:"event_history,omitempty"`
+	CommandResult   *Result               `protobuf:"bytes,12,opt,name=command_result,json=commandResult,proto3" json:"command_result,omitempty"`
+	Endpoints       []*Endpoint           `protobuf:"bytes,13,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Grants          []*Grant              `protobuf:"bytes,20,rep,name=grants,proto3" json:"grants,omitempty"`
+	Proposals       []*Proposal           `protobuf:"bytes,40,rep,name=proposals,proto3" json:"proposals,omitempty"`
+	Volumes         []*VolumeInfo         `protobuf:"bytes,100,rep,name=volumes,proto3" json:"volumes,omitempty"`
+	VolumeInstances []*VolumeInstanceInfo `protobuf:"bytes,101,rep,name=volume_instances,json=volumeInstances,proto3" json:"volume_instances,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -952,6 +981,20 @@ func (x *QueryResult) GetProposals() []*Proposal {
 	return nil
 }
 
+func (x *QueryResult) GetVolumes() []*VolumeInfo {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+func (x *QueryResult) GetVolumeInstances() []*VolumeInstanceInfo {
+	if x != nil {
+		return x.VolumeInstances
+	}
+	return nil
+}
+
 // ClusterInfo summarizes the cluster.
 type ClusterInfo struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -972,7 +1015,9 @@ type ClusterInfo struct {
 	// choice of leaders and their deadlines follow. 0 means unknown. From feature level 3.
 	RoundTripsUs []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	// From feature level 3.
-	Network       *NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
+	Network *NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
+	// From feature level 5.
+	Volumes       *VolumeClusterInfo `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1136,13 @@ func (x *ClusterInfo) GetNetwork() *NetworkSettings {
 	return nil
 }
 
+func (x *ClusterInfo) GetVolumes() *VolumeClusterInfo {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
 // ReporterInfo describes a manager's newest committed report.
 type ReporterInfo struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1187,8 +1239,11 @@ type FleetSummary struct {
 	ContainerWorkers uint64 `protobuf:"varint,15,opt,name=container_workers,json=containerWorkers,proto3" json:"container_workers,omitempty"`
 	// Tasks that cannot start, move or be replaced until a worker that has their data is available. From feature level 3.
 	TasksAwaitingData uint64 `protobuf:"varint,50,opt,name=tasks_awaiting_data,json=tasksAwaitingData,proto3" json:"tasks_awaiting_data,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From feature level 5.
+	Volumes             uint64 `protobuf:"varint,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	LostVolumeInstances uint64 `protobuf:"varint,101,opt,name=lost_volume_instances,json=lostVolumeInstances,proto3" json:"lost_volume_instances,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FleetSummary) Reset() {
@@ -1329,6 +1384,20 @@ func (x *FleetSummary) GetContainerWorkers() uint64 {
 func (x *FleetSummary) GetTasksAwaitingData() uint64 {
 	if x != nil {
 		return x.TasksAwaitingData
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetVolumes() uint64 {
+	if x != nil {
+		return x.Volumes
+	}
+	return 0
+}
+
+func (x *FleetSummary) GetLostVolumeInstances() uint64 {
+	if x != nil {
+		return x.LostVolumeInstances
 	}
 	return 0
 }
@@ -1639,9 +1708,11 @@ type Revision struct {
 	Spec        *ServiceSpec           `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	CreatedAtMs int64                  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	// Set when a later revision replaces this one. From feature level 2.
-	Outcome       RevisionOutcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=quorate.v1.RevisionOutcome" json:"outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outcome RevisionOutcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=quorate.v1.RevisionOutcome" json:"outcome,omitempty"`
+	// The revision's tasks get AssignedTask.checks_image_volumes. From feature level 5.
+	ChecksImageVolumes bool `protobuf:"varint,100,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Revision) Reset() {
@@ -1700,6 +1771,13 @@ func (x *Revision) GetOutcome() RevisionOutcome {
 		return x.Outcome
 	}
 	return RevisionOutcome_REVISION_OUTCOME_UNPROVEN
+}
+
+func (x *Revision) GetChecksImageVolumes() bool {
+	if x != nil {
+		return x.ChecksImageVolumes
+	}
+	return false
 }
 
 // Cause is the command or event behind a task change.
@@ -1793,9 +1871,11 @@ type TaskInfo struct {
 	UpdatedAtMs int64   `protobuf:"varint,12,opt,name=updated_at_ms,json=updatedAtMs,proto3" json:"updated_at_ms,omitempty"`
 	Runtime     Runtime `protobuf:"varint,20,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
 	// Set in the task history only. There, cause and updated_at_ms are those of the task's end.
-	End           *TaskEnd `protobuf:"bytes,40,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	End *TaskEnd `protobuf:"bytes,40,opt,name=end,proto3" json:"end,omitempty"`
+	// The instances that the task mounts, as FormatInstanceName gives them. From feature level 5.
+	VolumeInstances []string `protobuf:"bytes,100,rep,name=volume_instances,json=volumeInstances,proto3" json:"volume_instances,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaskInfo) Reset() {
@@ -1922,6 +2002,13 @@ func (x *TaskInfo) GetRuntime() Runtime {
 func (x *TaskInfo) GetEnd() *TaskEnd {
 	if x != nil {
 		return x.End
+	}
+	return nil
+}
+
+func (x *TaskInfo) GetVolumeInstances() []string {
+	if x != nil {
+		return x.VolumeInstances
 	}
 	return nil
 }
@@ -2220,8 +2307,10 @@ type WorkerInfo struct {
 	// On a draining or down worker, the assigned tasks that stay there because of their volumes. From feature level 3.
 	PinnedTaskCount uint32 `protobuf:"varint,50,opt,name=pinned_task_count,json=pinnedTaskCount,proto3" json:"pinned_task_count,omitempty"`
 	// From feature level 3.
-	Tunnel        *WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
-	Problem       *WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
+	Tunnel  *WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	Problem *WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Absent until the worker has reported its store. From feature level 5.
+	VolumeStore   *VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2364,6 +2453,13 @@ func (x *WorkerInfo) GetTunnel() *WorkerTunnel {
 func (x *WorkerInfo) GetProblem() *WorkerProblem {
 	if x != nil {
 		return x.Problem
+	}
+	return nil
+}
+
+func (x *WorkerInfo) GetVolumeStore() *VolumeStoreStatus {
+	if x != nil {
+		return x.VolumeStore
 	}
 	return nil
 }
@@ -3067,7 +3163,7 @@ var File_api_query_proto protoreflect.FileDescriptor
 const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/query.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\xc6\x06\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"\xfb\x06\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -3100,7 +3196,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x15match_rollback_target\x18\f \x01(\bR\x13matchRollbackTarget\x12\x17\n" +
 	"\atask_id\x18( \x01(\x04R\x06taskId\x12\x12\n" +
 	"\x04slot\x18) \x01(\rR\x04slot\x12,\n" +
-	"\x12removed_service_id\x18P \x01(\x04R\x10removedServiceId\"\x97\x06\n" +
+	"\x12removed_service_id\x18P \x01(\x04R\x10removedServiceId\x12\x16\n" +
+	"\x06volume\x18d \x01(\tR\x06volume\x12\x1b\n" +
+	"\tonly_lost\x18e \x01(\bR\bonlyLost\"\x94\a\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -3119,7 +3217,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x0ecommand_result\x18\f \x01(\v2\x12.quorate.v1.ResultR\rcommandResult\x122\n" +
 	"\tendpoints\x18\r \x03(\v2\x14.quorate.v1.EndpointR\tendpoints\x12)\n" +
 	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\x122\n" +
-	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\"\xa4\x04\n" +
+	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\x120\n" +
+	"\avolumes\x18d \x03(\v2\x16.quorate.v1.VolumeInfoR\avolumes\x12I\n" +
+	"\x10volume_instances\x18e \x03(\v2\x1e.quorate.v1.VolumeInstanceInfoR\x0fvolumeInstances\"\xdd\x04\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -3132,12 +3232,13 @@ const file_api_query_proto_rawDesc = "" +
 	"\x12approval_threshold\x18( \x01(\rR\x11approvalThreshold\x12,\n" +
 	"\x06reader\x18) \x01(\v2\x14.quorate.v1.OperatorR\x06reader\x12$\n" +
 	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x125\n" +
-	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\"\x9a\x01\n" +
+	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x127\n" +
+	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeClusterInfoR\avolumes\"\x9a\x01\n" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
 	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\x12$\n" +
-	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\xed\x04\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\xbb\x05\n" +
 	"\fFleetSummary\x12\x1a\n" +
 	"\bservices\x18\x01 \x01(\x04R\bservices\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\x04R\aworkers\x12!\n" +
@@ -3156,7 +3257,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x11degraded_services\x18\r \x01(\x04R\x10degradedServices\x12'\n" +
 	"\x0fpaused_rollouts\x18\x0e \x01(\x04R\x0epausedRollouts\x12+\n" +
 	"\x11container_workers\x18\x0f \x01(\x04R\x10containerWorkers\x12.\n" +
-	"\x13tasks_awaiting_data\x182 \x01(\x04R\x11tasksAwaitingData\"\x95\x01\n" +
+	"\x13tasks_awaiting_data\x182 \x01(\x04R\x11tasksAwaitingData\x12\x18\n" +
+	"\avolumes\x18d \x01(\x04R\avolumes\x122\n" +
+	"\x15lost_volume_instances\x18e \x01(\x04R\x13lostVolumeInstances\"\x95\x01\n" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
@@ -3187,18 +3290,19 @@ const file_api_query_proto_rawDesc = "" +
 	"lost_tasks\x18\" \x01(\rR\tlostTasks\x12\x0e\n" +
 	"\x02id\x18< \x01(\x04R\x02id\x126\n" +
 	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01B\x17\n" +
-	"\x15_interrupted_replicas\"\xae\x01\n" +
+	"\x15_interrupted_replicas\"\xe0\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +
 	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x125\n" +
-	"\aoutcome\x18\x04 \x01(\x0e2\x1b.quorate.v1.RevisionOutcomeR\aoutcome\"\x81\x01\n" +
+	"\aoutcome\x18\x04 \x01(\x0e2\x1b.quorate.v1.RevisionOutcomeR\aoutcome\x120\n" +
+	"\x14checks_image_volumes\x18d \x01(\bR\x12checksImageVolumes\"\x81\x01\n" +
 	"\x05Cause\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.CauseKindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x02 \x01(\fR\tcommandId\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
-	"\x06signer\x18( \x01(\tR\x06signer\"\xb5\x03\n" +
+	"\x06signer\x18( \x01(\tR\x06signer\"\xe0\x03\n" +
 	"\bTaskInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -3214,7 +3318,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x05cause\x18\v \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\"\n" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12-\n" +
 	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12%\n" +
-	"\x03end\x18( \x01(\v2\x13.quorate.v1.TaskEndR\x03end\"\xaf\x03\n" +
+	"\x03end\x18( \x01(\v2\x13.quorate.v1.TaskEndR\x03end\x12)\n" +
+	"\x10volume_instances\x18d \x03(\tR\x0fvolumeInstances\"\xaf\x03\n" +
 	"\tTaskEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12-\n" +
@@ -3238,7 +3343,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
 	"\x0ereplacement_id\x18\x03 \x01(\x04R\rreplacementId\x12-\n" +
-	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xb4\x05\n" +
+	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xf6\x05\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -3258,7 +3363,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x13stopping_task_count\x18\x1e \x01(\rH\x00R\x11stoppingTaskCount\x88\x01\x01\x12*\n" +
 	"\x11pinned_task_count\x182 \x01(\rR\x0fpinnedTaskCount\x120\n" +
 	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
-	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblemB\x16\n" +
+	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12@\n" +
+	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStoreB\x16\n" +
 	"\x14_stopping_task_count\"\xce\x01\n" +
 	"\n" +
 	"SecretInfo\x12\x12\n" +
@@ -3321,7 +3427,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
 	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports\x12&\n" +
 	"\x0fhas_own_network\x18\a \x01(\bR\rhasOwnNetwork\x12!\n" +
-	"\ftask_address\x18\b \x01(\tR\vtaskAddress*\xa1\x03\n" +
+	"\ftask_address\x18\b \x01(\tR\vtaskAddress*\xda\x03\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +
@@ -3339,7 +3445,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x14QUERY_KIND_ENDPOINTS\x10\v\x12\x15\n" +
 	"\x11QUERY_KIND_GRANTS\x10\f\x12\x18\n" +
 	"\x14QUERY_KIND_PROPOSALS\x10(\x12\x1b\n" +
-	"\x17QUERY_KIND_TASK_HISTORY\x10\x14*\xdb\x01\n" +
+	"\x17QUERY_KIND_TASK_HISTORY\x10\x14\x12\x16\n" +
+	"\x12QUERY_KIND_VOLUMES\x10d\x12\x1f\n" +
+	"\x1bQUERY_KIND_VOLUME_INSTANCES\x10e*\xdb\x01\n" +
 	"\fRolloutState\x12\x16\n" +
 	"\x12ROLLOUT_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16ROLLOUT_STATE_UPDATING\x10\x01\x12\x18\n" +
@@ -3444,17 +3552,21 @@ var file_api_query_proto_goTypes = []any{
 	(*Result)(nil),              // 32: quorate.v1.Result
 	(*Grant)(nil),               // 33: quorate.v1.Grant
 	(*Proposal)(nil),            // 34: quorate.v1.Proposal
-	(*ManagerSet)(nil),          // 35: quorate.v1.ManagerSet
-	(*NetworkSettings)(nil),     // 36: quorate.v1.NetworkSettings
-	(*Manager)(nil),             // 37: quorate.v1.Manager
-	(*ServiceSpec)(nil),         // 38: quorate.v1.ServiceSpec
-	(Runtime)(0),                // 39: quorate.v1.Runtime
-	(*WorkerSpec)(nil),          // 40: quorate.v1.WorkerSpec
-	(Availability)(0),           // 41: quorate.v1.Availability
-	(*WorkerTunnel)(nil),        // 42: quorate.v1.WorkerTunnel
-	(*WorkerProblem)(nil),       // 43: quorate.v1.WorkerProblem
-	(*Label)(nil),               // 44: quorate.v1.Label
-	(*Port)(nil),                // 45: quorate.v1.Port
+	(*VolumeInfo)(nil),          // 35: quorate.v1.VolumeInfo
+	(*VolumeInstanceInfo)(nil),  // 36: quorate.v1.VolumeInstanceInfo
+	(*ManagerSet)(nil),          // 37: quorate.v1.ManagerSet
+	(*NetworkSettings)(nil),     // 38: quorate.v1.NetworkSettings
+	(*VolumeClusterInfo)(nil),   // 39: quorate.v1.VolumeClusterInfo
+	(*Manager)(nil),             // 40: quorate.v1.Manager
+	(*ServiceSpec)(nil),         // 41: quorate.v1.ServiceSpec
+	(Runtime)(0),                // 42: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 43: quorate.v1.WorkerSpec
+	(Availability)(0),           // 44: quorate.v1.Availability
+	(*WorkerTunnel)(nil),        // 45: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),       // 46: quorate.v1.WorkerProblem
+	(*VolumeStoreStatus)(nil),   // 47: quorate.v1.VolumeStoreStatus
+	(*Label)(nil),               // 48: quorate.v1.Label
+	(*Port)(nil),                // 49: quorate.v1.Port
 }
 var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
@@ -3473,49 +3585,53 @@ var file_api_query_proto_depIdxs = []int32{
 	28, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
 	33, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
 	34, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	35, // 16: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	12, // 17: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	10, // 18: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	11, // 19: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	30, // 20: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
-	36, // 21: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
-	37, // 22: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	35, // 23: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	38, // 24: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 25: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	14, // 26: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	38, // 27: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 28: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 29: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 30: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	15, // 31: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	39, // 32: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	19, // 33: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 34: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	39, // 35: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 36: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	17, // 37: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 38: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	40, // 39: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	41, // 40: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	42, // 41: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
-	43, // 42: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
-	44, // 43: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	22, // 44: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	29, // 45: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 46: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	24, // 47: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	17, // 48: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 49: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	25, // 50: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	25, // 51: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	26, // 52: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	45, // 53: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	35, // 16: quorate.v1.QueryResult.volumes:type_name -> quorate.v1.VolumeInfo
+	36, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
+	37, // 18: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	12, // 19: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	10, // 20: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	11, // 21: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	30, // 22: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
+	38, // 23: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
+	39, // 24: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
+	40, // 25: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	37, // 26: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	41, // 27: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 28: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	14, // 29: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	41, // 30: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 31: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 32: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 33: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	15, // 34: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	42, // 35: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	19, // 36: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 37: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	42, // 38: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 39: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	17, // 40: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 41: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	43, // 42: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	44, // 43: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	45, // 44: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
+	46, // 45: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
+	47, // 46: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	48, // 47: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	22, // 48: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	29, // 49: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 50: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	24, // 51: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	17, // 52: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 53: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	25, // 54: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	25, // 55: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	26, // 56: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	49, // 57: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_api_query_proto_init() }
@@ -3527,6 +3643,7 @@ func file_api_query_proto_init() {
 	file_api_command_proto_init()
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
+	file_api_volume_proto_init()
 	file_api_query_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_query_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

@@ -47,6 +47,8 @@ func (m *Query) CloneVT() *Query {
 	r.TaskId = m.TaskId
 	r.Slot = m.Slot
 	r.RemovedServiceId = m.RemovedServiceId
+	r.Volume = m.Volume
+	r.OnlyLost = m.OnlyLost
 	if rhs := m.Workers; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -158,6 +160,20 @@ func (m *QueryResult) CloneVT() *QueryResult {
 		}
 		r.Proposals = tmpContainer
 	}
+	if rhs := m.Volumes; rhs != nil {
+		tmpContainer := make([]*VolumeInfo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Volumes = tmpContainer
+	}
+	if rhs := m.VolumeInstances; rhs != nil {
+		tmpContainer := make([]*VolumeInstanceInfo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.VolumeInstances = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -183,6 +199,7 @@ func (m *ClusterInfo) CloneVT() *ClusterInfo {
 	r.ApprovalThreshold = m.ApprovalThreshold
 	r.Reader = m.Reader.CloneVT()
 	r.Network = m.Network.CloneVT()
+	r.Volumes = m.Volumes.CloneVT()
 	if rhs := m.RecoveryKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -256,6 +273,8 @@ func (m *FleetSummary) CloneVT() *FleetSummary {
 	r.PausedRollouts = m.PausedRollouts
 	r.ContainerWorkers = m.ContainerWorkers
 	r.TasksAwaitingData = m.TasksAwaitingData
+	r.Volumes = m.Volumes
+	r.LostVolumeInstances = m.LostVolumeInstances
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -343,6 +362,7 @@ func (m *Revision) CloneVT() *Revision {
 	r.Spec = m.Spec.CloneVT()
 	r.CreatedAtMs = m.CreatedAtMs
 	r.Outcome = m.Outcome
+	r.ChecksImageVolumes = m.ChecksImageVolumes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -397,6 +417,11 @@ func (m *TaskInfo) CloneVT() *TaskInfo {
 	r.UpdatedAtMs = m.UpdatedAtMs
 	r.Runtime = m.Runtime
 	r.End = m.End.CloneVT()
+	if rhs := m.VolumeInstances; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.VolumeInstances = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -501,6 +526,7 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.PinnedTaskCount = m.PinnedTaskCount
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Problem = m.Problem.CloneVT()
+	r.VolumeStore = m.VolumeStore.CloneVT()
 	if rhs := m.StoppingTaskCount; rhs != nil {
 		tmpVal := *rhs
 		r.StoppingTaskCount = &tmpVal
@@ -848,6 +874,12 @@ func (this *Query) EqualVT(that *Query) bool {
 	if this.RemovedServiceId != that.RemovedServiceId {
 		return false
 	}
+	if this.Volume != that.Volume {
+		return false
+	}
+	if this.OnlyLost != that.OnlyLost {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1052,6 +1084,40 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 	if !this.EventHistory.EqualVT(that.EventHistory) {
 		return false
 	}
+	if len(this.Volumes) != len(that.Volumes) {
+		return false
+	}
+	for i, vx := range this.Volumes {
+		vy := that.Volumes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &VolumeInfo{}
+			}
+			if q == nil {
+				q = &VolumeInfo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.VolumeInstances) != len(that.VolumeInstances) {
+		return false
+	}
+	for i, vx := range this.VolumeInstances {
+		vy := that.VolumeInstances[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &VolumeInstanceInfo{}
+			}
+			if q == nil {
+				q = &VolumeInstanceInfo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1123,6 +1189,9 @@ func (this *ClusterInfo) EqualVT(that *ClusterInfo) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.Volumes.EqualVT(that.Volumes) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1220,6 +1289,12 @@ func (this *FleetSummary) EqualVT(that *FleetSummary) bool {
 		return false
 	}
 	if this.TasksAwaitingData != that.TasksAwaitingData {
+		return false
+	}
+	if this.Volumes != that.Volumes {
+		return false
+	}
+	if this.LostVolumeInstances != that.LostVolumeInstances {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1374,6 +1449,9 @@ func (this *Revision) EqualVT(that *Revision) bool {
 	if this.Outcome != that.Outcome {
 		return false
 	}
+	if this.ChecksImageVolumes != that.ChecksImageVolumes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1459,6 +1537,15 @@ func (this *TaskInfo) EqualVT(that *TaskInfo) bool {
 	}
 	if !this.End.EqualVT(that.End) {
 		return false
+	}
+	if len(this.VolumeInstances) != len(that.VolumeInstances) {
+		return false
+	}
+	for i, vx := range this.VolumeInstances {
+		vy := that.VolumeInstances[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1641,6 +1728,9 @@ func (this *WorkerInfo) EqualVT(that *WorkerInfo) bool {
 		return false
 	}
 	if !this.Problem.EqualVT(that.Problem) {
+		return false
+	}
+	if !this.VolumeStore.EqualVT(that.VolumeStore) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2037,6 +2127,27 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyLost {
+		i--
+		if m.OnlyLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Volume) > 0 {
+		i -= len(m.Volume)
+		copy(dAtA[i:], m.Volume)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Volume)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.RemovedServiceId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedServiceId))
 		i--
@@ -2277,6 +2388,34 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VolumeInstances) > 0 {
+		for iNdEx := len(m.VolumeInstances) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.VolumeInstances[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if len(m.Volumes) > 0 {
+		for iNdEx := len(m.Volumes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Volumes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.EventHistory != nil {
 		size, err := m.EventHistory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2484,6 +2623,18 @@ func (m *ClusterInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Volumes != nil {
+		size, err := m.Volumes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.RoundTripsUs) > 0 {
 		var pksize2 int
@@ -2704,6 +2855,20 @@ func (m *FleetSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostVolumeInstances != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostVolumeInstances))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Volumes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Volumes))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.TasksAwaitingData != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TasksAwaitingData))
@@ -3065,6 +3230,18 @@ func (m *Revision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksImageVolumes {
+		i--
+		if m.ChecksImageVolumes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Outcome != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outcome))
 		i--
@@ -3183,6 +3360,17 @@ func (m *TaskInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.VolumeInstances) > 0 {
+		for iNdEx := len(m.VolumeInstances) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.VolumeInstances[iNdEx])
+			copy(dAtA[i:], m.VolumeInstances[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.VolumeInstances[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.End != nil {
 		size, err := m.End.MarshalToSizedBufferVT(dAtA[:i])
@@ -3522,6 +3710,18 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VolumeStore != nil {
+		size, err := m.VolumeStore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Problem != nil {
 		size, err := m.Problem.MarshalToSizedBufferVT(dAtA[:i])
@@ -4366,6 +4566,13 @@ func (m *Query) SizeVT() (n int) {
 	if m.RemovedServiceId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovedServiceId))
 	}
+	l = len(m.Volume)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlyLost {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4459,6 +4666,18 @@ func (m *QueryResult) SizeVT() (n int) {
 		l = m.EventHistory.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Volumes) > 0 {
+		for _, e := range m.Volumes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.VolumeInstances) > 0 {
+		for _, e := range m.VolumeInstances {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4517,6 +4736,10 @@ func (m *ClusterInfo) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Volumes != nil {
+		l = m.Volumes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4601,6 +4824,12 @@ func (m *FleetSummary) SizeVT() (n int) {
 	}
 	if m.TasksAwaitingData != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TasksAwaitingData))
+	}
+	if m.Volumes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Volumes))
+	}
+	if m.LostVolumeInstances != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostVolumeInstances))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4732,6 +4961,9 @@ func (m *Revision) SizeVT() (n int) {
 	if m.Outcome != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outcome))
 	}
+	if m.ChecksImageVolumes {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4814,6 +5046,12 @@ func (m *TaskInfo) SizeVT() (n int) {
 	if m.End != nil {
 		l = m.End.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.VolumeInstances) > 0 {
+		for _, s := range m.VolumeInstances {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4969,6 +5207,10 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	}
 	if m.Problem != nil {
 		l = m.Problem.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VolumeStore != nil {
+		l = m.VolumeStore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5917,6 +6159,58 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volume", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Volume = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6501,6 +6795,74 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volumes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Volumes = append(m.Volumes, &VolumeInfo{})
+			if err := m.Volumes[len(m.Volumes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeInstances", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VolumeInstances = append(m.VolumeInstances, &VolumeInstanceInfo{})
+			if err := m.VolumeInstances[len(m.VolumeInstances)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6952,6 +7314,42 @@ func (m *ClusterInfo) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripsUs", wireType)
 			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volumes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Volumes == nil {
+				m.Volumes = &VolumeClusterInfo{}
+			}
+			if err := m.Volumes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7487,6 +7885,44 @@ func (m *FleetSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TasksAwaitingData |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volumes", wireType)
+			}
+			m.Volumes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Volumes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostVolumeInstances", wireType)
+			}
+			m.LostVolumeInstances = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostVolumeInstances |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8338,6 +8774,26 @@ func (m *Revision) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksImageVolumes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksImageVolumes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8909,6 +9365,38 @@ func (m *TaskInfo) UnmarshalVT(dAtA []byte) error {
 			if err := m.End.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeInstances", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VolumeInstances = append(m.VolumeInstances, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -9912,6 +10400,42 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				m.Problem = &WorkerProblem{}
 			}
 			if err := m.Problem.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeStore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VolumeStore == nil {
+				m.VolumeStore = &VolumeStoreStatus{}
+			}
+			if err := m.VolumeStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

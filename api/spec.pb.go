@@ -120,6 +120,58 @@ func (MountType) EnumDescriptor() ([]byte, []int) {
 	return file_api_spec_proto_rawDescGZIP(), []int{1}
 }
 
+// InstanceMode is a value of a mount's key "instance" other than a number.
+type InstanceMode int32
+
+const (
+	InstanceMode_INSTANCE_MODE_UNSPECIFIED InstanceMode = 0
+	// "slot": slot N uses instance N.
+	InstanceMode_INSTANCE_MODE_SLOT InstanceMode = 1
+	// "worker": slot N uses instance N, and the instances on one worker name one copy, so their replicas share its data.
+	InstanceMode_INSTANCE_MODE_WORKER InstanceMode = 2
+)
+
+// Enum value maps for InstanceMode.
+var (
+	InstanceMode_name = map[int32]string{
+		0: "INSTANCE_MODE_UNSPECIFIED",
+		1: "INSTANCE_MODE_SLOT",
+		2: "INSTANCE_MODE_WORKER",
+	}
+	InstanceMode_value = map[string]int32{
+		"INSTANCE_MODE_UNSPECIFIED": 0,
+		"INSTANCE_MODE_SLOT":        1,
+		"INSTANCE_MODE_WORKER":      2,
+	}
+)
+
+func (x InstanceMode) Enum() *InstanceMode {
+	p := new(InstanceMode)
+	*p = x
+	return p
+}
+
+func (x InstanceMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (InstanceMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_spec_proto_enumTypes[2].Descriptor()
+}
+
+func (InstanceMode) Type() protoreflect.EnumType {
+	return &file_api_spec_proto_enumTypes[2]
+}
+
+func (x InstanceMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use InstanceMode.Descriptor instead.
+func (InstanceMode) EnumDescriptor() ([]byte, []int) {
+	return file_api_spec_proto_rawDescGZIP(), []int{2}
+}
+
 // MountScope says where the data of a volume or bind mount is, and so where and when its task may be replaced.
 type MountScope int32
 
@@ -161,11 +213,11 @@ func (x MountScope) String() string {
 }
 
 func (MountScope) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[2].Descriptor()
+	return file_api_spec_proto_enumTypes[3].Descriptor()
 }
 
 func (MountScope) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[2]
+	return &file_api_spec_proto_enumTypes[3]
 }
 
 func (x MountScope) Number() protoreflect.EnumNumber {
@@ -174,7 +226,7 @@ func (x MountScope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MountScope.Descriptor instead.
 func (MountScope) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{2}
+	return file_api_spec_proto_rawDescGZIP(), []int{3}
 }
 
 // FailureAction is what a failed rollout does.
@@ -211,11 +263,11 @@ func (x FailureAction) String() string {
 }
 
 func (FailureAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[3].Descriptor()
+	return file_api_spec_proto_enumTypes[4].Descriptor()
 }
 
 func (FailureAction) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[3]
+	return &file_api_spec_proto_enumTypes[4]
 }
 
 func (x FailureAction) Number() protoreflect.EnumNumber {
@@ -224,7 +276,7 @@ func (x FailureAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureAction.Descriptor instead.
 func (FailureAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{3}
+	return file_api_spec_proto_rawDescGZIP(), []int{4}
 }
 
 // RestartCondition selects the exits after which a task is replaced.
@@ -261,11 +313,11 @@ func (x RestartCondition) String() string {
 }
 
 func (RestartCondition) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[4].Descriptor()
+	return file_api_spec_proto_enumTypes[5].Descriptor()
 }
 
 func (RestartCondition) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[4]
+	return &file_api_spec_proto_enumTypes[5]
 }
 
 func (x RestartCondition) Number() protoreflect.EnumNumber {
@@ -274,7 +326,7 @@ func (x RestartCondition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestartCondition.Descriptor instead.
 func (RestartCondition) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{4}
+	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
 // Availability says whether a worker accepts and keeps tasks.
@@ -311,11 +363,11 @@ func (x Availability) String() string {
 }
 
 func (Availability) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[5].Descriptor()
+	return file_api_spec_proto_enumTypes[6].Descriptor()
 }
 
 func (Availability) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[5]
+	return &file_api_spec_proto_enumTypes[6]
 }
 
 func (x Availability) Number() protoreflect.EnumNumber {
@@ -324,7 +376,7 @@ func (x Availability) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Availability.Descriptor instead.
 func (Availability) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{5}
+	return file_api_spec_proto_rawDescGZIP(), []int{6}
 }
 
 // Role is the set of operations that an operator may run. Each role includes the ones before it.
@@ -367,11 +419,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[6].Descriptor()
+	return file_api_spec_proto_enumTypes[7].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[6]
+	return &file_api_spec_proto_enumTypes[7]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -380,7 +432,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{6}
+	return file_api_spec_proto_rawDescGZIP(), []int{7}
 }
 
 // Label is a key and a value. Lists of labels are sorted by key, because map fields have no canonical encoding.
@@ -1117,7 +1169,15 @@ type Mount struct {
 	TmpfsSizeBytes uint64 `protobuf:"varint,10,opt,name=tmpfs_size_bytes,json=tmpfsSizeBytes,proto3" json:"tmpfs_size_bytes,omitempty"`
 	TmpfsMode      uint32 `protobuf:"varint,11,opt,name=tmpfs_mode,json=tmpfsMode,proto3" json:"tmpfs_mode,omitempty"`
 	// From feature level 3. Not for tmpfs.
-	Scope         MountScope `protobuf:"varint,50,opt,name=scope,proto3,enum=quorate.v1.MountScope" json:"scope,omitempty"`
+	Scope MountScope `protobuf:"varint,50,opt,name=scope,proto3,enum=quorate.v1.MountScope" json:"scope,omitempty"`
+	// The name of the volume, instead of the one that source implies. It may have the placeholders of the service and the slot.
+	Volume string `protobuf:"bytes,60,opt,name=volume,proto3" json:"volume,omitempty"`
+	// The number of the instance that all replicas use. It excludes instance_mode. Without both, slot N of a writer uses
+	// instance N, and read-only mounts, jobs and names with {{.Task.Slot}} use instance 1.
+	Instance     uint32       `protobuf:"varint,61,opt,name=instance,proto3" json:"instance,omitempty"`
+	InstanceMode InstanceMode `protobuf:"varint,62,opt,name=instance_mode,json=instanceMode,proto3,enum=quorate.v1.InstanceMode" json:"instance_mode,omitempty"`
+	// "sharing: all": the volume's writer set does not apply to this mount.
+	SharingAll    bool `protobuf:"varint,63,opt,name=sharing_all,json=sharingAll,proto3" json:"sharing_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1294,34 @@ func (x *Mount) GetScope() MountScope {
 		return x.Scope
 	}
 	return MountScope_MOUNT_SCOPE_AUTO
+}
+
+func (x *Mount) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *Mount) GetInstance() uint32 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Mount) GetInstanceMode() InstanceMode {
+	if x != nil {
+		return x.InstanceMode
+	}
+	return InstanceMode_INSTANCE_MODE_UNSPECIFIED
+}
+
+func (x *Mount) GetSharingAll() bool {
+	if x != nil {
+		return x.SharingAll
+	}
+	return false
 }
 
 // ConfigFile is a read-only file in a container. Its content is part of the spec, so managers and viewers can read it.
@@ -2647,7 +2735,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x06Ulimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04soft\x18\x02 \x01(\x12R\x04soft\x12\x12\n" +
-	"\x04hard\x18\x03 \x01(\x12R\x04hard\"\xac\x03\n" +
+	"\x04hard\x18\x03 \x01(\x12R\x04hard\"\xc0\x04\n" +
 	"\x05Mount\x12)\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x15.quorate.v1.MountTypeR\x04type\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x16\n" +
@@ -2662,7 +2750,12 @@ const file_api_spec_proto_rawDesc = "" +
 	" \x01(\x04R\x0etmpfsSizeBytes\x12\x1d\n" +
 	"\n" +
 	"tmpfs_mode\x18\v \x01(\rR\ttmpfsMode\x12,\n" +
-	"\x05scope\x182 \x01(\x0e2\x16.quorate.v1.MountScopeR\x05scope\"\x8a\x01\n" +
+	"\x05scope\x182 \x01(\x0e2\x16.quorate.v1.MountScopeR\x05scope\x12\x16\n" +
+	"\x06volume\x18< \x01(\tR\x06volume\x12\x1a\n" +
+	"\binstance\x18= \x01(\rR\binstance\x12=\n" +
+	"\rinstance_mode\x18> \x01(\x0e2\x18.quorate.v1.InstanceModeR\finstanceMode\x12\x1f\n" +
+	"\vsharing_all\x18? \x01(\bR\n" +
+	"sharingAll\"\x8a\x01\n" +
 	"\n" +
 	"ConfigFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2789,7 +2882,11 @@ const file_api_spec_proto_rawDesc = "" +
 	"\tMountType\x12\x15\n" +
 	"\x11MOUNT_TYPE_VOLUME\x10\x00\x12\x13\n" +
 	"\x0fMOUNT_TYPE_BIND\x10\x01\x12\x14\n" +
-	"\x10MOUNT_TYPE_TMPFS\x10\x02*m\n" +
+	"\x10MOUNT_TYPE_TMPFS\x10\x02*_\n" +
+	"\fInstanceMode\x12\x1d\n" +
+	"\x19INSTANCE_MODE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12INSTANCE_MODE_SLOT\x10\x01\x12\x18\n" +
+	"\x14INSTANCE_MODE_WORKER\x10\x02*m\n" +
 	"\n" +
 	"MountScope\x12\x14\n" +
 	"\x10MOUNT_SCOPE_AUTO\x10\x00\x12\x15\n" +
@@ -2828,71 +2925,73 @@ func file_api_spec_proto_rawDescGZIP() []byte {
 	return file_api_spec_proto_rawDescData
 }
 
-var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_spec_proto_goTypes = []any{
 	(Runtime)(0),              // 0: quorate.v1.Runtime
 	(MountType)(0),            // 1: quorate.v1.MountType
-	(MountScope)(0),           // 2: quorate.v1.MountScope
-	(FailureAction)(0),        // 3: quorate.v1.FailureAction
-	(RestartCondition)(0),     // 4: quorate.v1.RestartCondition
-	(Availability)(0),         // 5: quorate.v1.Availability
-	(Role)(0),                 // 6: quorate.v1.Role
-	(*Label)(nil),             // 7: quorate.v1.Label
-	(*ServiceSpec)(nil),       // 8: quorate.v1.ServiceSpec
-	(*TaskSpec)(nil),          // 9: quorate.v1.TaskSpec
-	(*ContainerSpec)(nil),     // 10: quorate.v1.ContainerSpec
-	(*Ulimit)(nil),            // 11: quorate.v1.Ulimit
-	(*Mount)(nil),             // 12: quorate.v1.Mount
-	(*ConfigFile)(nil),        // 13: quorate.v1.ConfigFile
-	(*NetworkAttachment)(nil), // 14: quorate.v1.NetworkAttachment
-	(*Grant)(nil),             // 15: quorate.v1.Grant
-	(*SecretReference)(nil),   // 16: quorate.v1.SecretReference
-	(*Port)(nil),              // 17: quorate.v1.Port
-	(*HealthCheck)(nil),       // 18: quorate.v1.HealthCheck
-	(*Placement)(nil),         // 19: quorate.v1.Placement
-	(*UpdatePolicy)(nil),      // 20: quorate.v1.UpdatePolicy
-	(*RestartPolicy)(nil),     // 21: quorate.v1.RestartPolicy
-	(*WorkerSpec)(nil),        // 22: quorate.v1.WorkerSpec
-	(*Operator)(nil),          // 23: quorate.v1.Operator
-	(*OperatorBounds)(nil),    // 24: quorate.v1.OperatorBounds
-	(*JoinToken)(nil),         // 25: quorate.v1.JoinToken
-	(*SecretPayload)(nil),     // 26: quorate.v1.SecretPayload
-	(*SecretShares)(nil),      // 27: quorate.v1.SecretShares
+	(InstanceMode)(0),         // 2: quorate.v1.InstanceMode
+	(MountScope)(0),           // 3: quorate.v1.MountScope
+	(FailureAction)(0),        // 4: quorate.v1.FailureAction
+	(RestartCondition)(0),     // 5: quorate.v1.RestartCondition
+	(Availability)(0),         // 6: quorate.v1.Availability
+	(Role)(0),                 // 7: quorate.v1.Role
+	(*Label)(nil),             // 8: quorate.v1.Label
+	(*ServiceSpec)(nil),       // 9: quorate.v1.ServiceSpec
+	(*TaskSpec)(nil),          // 10: quorate.v1.TaskSpec
+	(*ContainerSpec)(nil),     // 11: quorate.v1.ContainerSpec
+	(*Ulimit)(nil),            // 12: quorate.v1.Ulimit
+	(*Mount)(nil),             // 13: quorate.v1.Mount
+	(*ConfigFile)(nil),        // 14: quorate.v1.ConfigFile
+	(*NetworkAttachment)(nil), // 15: quorate.v1.NetworkAttachment
+	(*Grant)(nil),             // 16: quorate.v1.Grant
+	(*SecretReference)(nil),   // 17: quorate.v1.SecretReference
+	(*Port)(nil),              // 18: quorate.v1.Port
+	(*HealthCheck)(nil),       // 19: quorate.v1.HealthCheck
+	(*Placement)(nil),         // 20: quorate.v1.Placement
+	(*UpdatePolicy)(nil),      // 21: quorate.v1.UpdatePolicy
+	(*RestartPolicy)(nil),     // 22: quorate.v1.RestartPolicy
+	(*WorkerSpec)(nil),        // 23: quorate.v1.WorkerSpec
+	(*Operator)(nil),          // 24: quorate.v1.Operator
+	(*OperatorBounds)(nil),    // 25: quorate.v1.OperatorBounds
+	(*JoinToken)(nil),         // 26: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 27: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 28: quorate.v1.SecretShares
 }
 var file_api_spec_proto_depIdxs = []int32{
-	7,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
-	9,  // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
-	19, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
-	20, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
-	20, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
-	21, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
-	16, // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
-	18, // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
-	17, // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
+	8,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
+	10, // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
+	20, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
+	21, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
+	21, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
+	22, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
+	17, // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
+	19, // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
+	18, // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
 	0,  // 9: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
-	10, // 10: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
-	14, // 11: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
-	7,  // 12: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
-	11, // 13: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
-	12, // 14: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
-	13, // 15: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
-	7,  // 16: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
+	11, // 10: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
+	15, // 11: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
+	8,  // 12: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
+	12, // 13: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
+	13, // 14: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
+	14, // 15: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
+	8,  // 16: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
 	1,  // 17: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
-	7,  // 18: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
-	2,  // 19: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
-	3,  // 20: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	4,  // 21: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	7,  // 22: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	0,  // 23: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
-	6,  // 24: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	24, // 25: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
-	7,  // 26: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 18: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
+	3,  // 19: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
+	2,  // 20: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
+	4,  // 21: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	5,  // 22: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	8,  // 23: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	0,  // 24: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	7,  // 25: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	25, // 26: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	8,  // 27: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_spec_proto_init() }
@@ -2909,7 +3008,7 @@ func file_api_spec_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

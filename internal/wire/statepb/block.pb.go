@@ -154,7 +154,9 @@ type Report struct {
 	// The conditions of workers that differ from the state. Since feature level 2.
 	WorkerConditions []*WorkerCondition `protobuf:"bytes,20,rep,name=worker_conditions,json=workerConditions,proto3" json:"worker_conditions,omitempty"`
 	// The manager's recent lowest round trip to each manager. 0 means unknown. Since feature level 3.
-	RoundTripsUs  []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
+	RoundTripsUs []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
+	// What agents state about their stores and the state lacks. Since feature level 5.
+	VolumeUpdates []*VolumeUpdate `protobuf:"bytes,100,rep,name=volume_updates,json=volumeUpdates,proto3" json:"volume_updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *Report) GetRoundTripsUs() []uint32 {
 	return nil
 }
 
+func (x *Report) GetVolumeUpdates() []*VolumeUpdate {
+	if x != nil {
+		return x.VolumeUpdates
+	}
+	return nil
+}
+
 // WorkerCondition is what a manager has recently observed of a connected worker.
 type WorkerCondition struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +278,9 @@ type WorkerCondition struct {
 	Tunnel  *api.WorkerTunnel  `protobuf:"bytes,9,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	Problem *api.WorkerProblem `protobuf:"bytes,10,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The worker has been removed, and has confirmed that none of its tasks has a process. From feature level 4.
-	HasStopped    bool `protobuf:"varint,15,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	HasStopped bool `protobuf:"varint,15,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
+	// VolumeStatus.store, if its proof is valid. An absent value keeps what the state has. From feature level 5.
+	VolumeStore   *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +390,13 @@ func (x *WorkerCondition) GetHasStopped() bool {
 		return x.HasStopped
 	}
 	return false
+}
+
+func (x *WorkerCondition) GetVolumeStore() *api.VolumeStoreStatus {
+	if x != nil {
+		return x.VolumeStore
+	}
+	return nil
 }
 
 // TaskStatusUpdate is everything that has happened to a task. Each flag, once set, stays set.
@@ -572,14 +590,14 @@ var File_internal_wire_statepb_block_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/block.proto\x12\n" +
-	"quorate.v1\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"t\n" +
+	"quorate.v1\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"t\n" +
 	"\aPayload\x122\n" +
 	"\areports\x18\x01 \x03(\v2\x18.quorate.v1.SignedReportR\areports\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\"\\\n" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x93\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd4\x03\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12C\n" +
@@ -589,7 +607,8 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
 	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\x12$\n" +
-	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\"\xc4\x03\n" +
+	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x12?\n" +
+	"\x0evolume_updates\x18d \x03(\v2\x18.quorate.v1.VolumeUpdateR\rvolumeUpdates\"\x86\x04\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
@@ -607,7 +626,8 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\aproblem\x18\n" +
 	" \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12\x1f\n" +
 	"\vhas_stopped\x18\x0f \x01(\bR\n" +
-	"hasStoppedB\n" +
+	"hasStopped\x12@\n" +
+	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStoreB\n" +
 	"\n" +
 	"\b_runtime\"\xe4\x01\n" +
 	"\x10TaskStatusUpdate\x12\x17\n" +
@@ -640,32 +660,36 @@ func file_internal_wire_statepb_block_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_statepb_block_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_statepb_block_proto_goTypes = []any{
-	(*Payload)(nil),           // 0: quorate.v1.Payload
-	(*SignedReport)(nil),      // 1: quorate.v1.SignedReport
-	(*Report)(nil),            // 2: quorate.v1.Report
-	(*WorkerCondition)(nil),   // 3: quorate.v1.WorkerCondition
-	(*TaskStatusUpdate)(nil),  // 4: quorate.v1.TaskStatusUpdate
-	(*Gossip)(nil),            // 5: quorate.v1.Gossip
-	(*api.SignedCommand)(nil), // 6: quorate.v1.SignedCommand
-	(api.Runtime)(0),          // 7: quorate.v1.Runtime
-	(*api.WorkerTunnel)(nil),  // 8: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil), // 9: quorate.v1.WorkerProblem
+	(*Payload)(nil),               // 0: quorate.v1.Payload
+	(*SignedReport)(nil),          // 1: quorate.v1.SignedReport
+	(*Report)(nil),                // 2: quorate.v1.Report
+	(*WorkerCondition)(nil),       // 3: quorate.v1.WorkerCondition
+	(*TaskStatusUpdate)(nil),      // 4: quorate.v1.TaskStatusUpdate
+	(*Gossip)(nil),                // 5: quorate.v1.Gossip
+	(*api.SignedCommand)(nil),     // 6: quorate.v1.SignedCommand
+	(*VolumeUpdate)(nil),          // 7: quorate.v1.VolumeUpdate
+	(api.Runtime)(0),              // 8: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),      // 9: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),     // 10: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil), // 11: quorate.v1.VolumeStoreStatus
 }
 var file_internal_wire_statepb_block_proto_depIdxs = []int32{
-	1, // 0: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
-	6, // 1: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	4, // 2: quorate.v1.Report.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	3, // 3: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	7, // 4: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
-	8, // 5: quorate.v1.WorkerCondition.tunnel:type_name -> quorate.v1.WorkerTunnel
-	9, // 6: quorate.v1.WorkerCondition.problem:type_name -> quorate.v1.WorkerProblem
-	1, // 7: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	6, // 8: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
+	6,  // 1: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
+	4,  // 2: quorate.v1.Report.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	3,  // 3: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	7,  // 4: quorate.v1.Report.volume_updates:type_name -> quorate.v1.VolumeUpdate
+	8,  // 5: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
+	9,  // 6: quorate.v1.WorkerCondition.tunnel:type_name -> quorate.v1.WorkerTunnel
+	10, // 7: quorate.v1.WorkerCondition.problem:type_name -> quorate.v1.WorkerProblem
+	11, // 8: quorate.v1.WorkerCondition.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	1,  // 9: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	6,  // 10: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_block_proto_init() }
@@ -673,6 +697,7 @@ func file_internal_wire_statepb_block_proto_init() {
 	if File_internal_wire_statepb_block_proto != nil {
 		return
 	}
+	file_internal_wire_statepb_volume_proto_init()
 	file_internal_wire_statepb_block_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -115,6 +115,13 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.RoundTripsUs = tmpContainer
 	}
+	if rhs := m.VolumeUpdates; rhs != nil {
+		tmpContainer := make([]*VolumeUpdate, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.VolumeUpdates = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -140,6 +147,7 @@ func (m *WorkerCondition) CloneVT() *WorkerCondition {
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Problem = m.Problem.CloneVT()
 	r.HasStopped = m.HasStopped
+	r.VolumeStore = m.VolumeStore.CloneVT()
 	if rhs := m.WorkerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -389,6 +397,23 @@ func (this *Report) EqualVT(that *Report) bool {
 			return false
 		}
 	}
+	if len(this.VolumeUpdates) != len(that.VolumeUpdates) {
+		return false
+	}
+	for i, vx := range this.VolumeUpdates {
+		vy := that.VolumeUpdates[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &VolumeUpdate{}
+			}
+			if q == nil {
+				q = &VolumeUpdate{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -436,6 +461,9 @@ func (this *WorkerCondition) EqualVT(that *WorkerCondition) bool {
 		return false
 	}
 	if this.HasStopped != that.HasStopped {
+		return false
+	}
+	if !this.VolumeStore.EqualVT(that.VolumeStore) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -690,6 +718,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VolumeUpdates) > 0 {
+		for iNdEx := len(m.VolumeUpdates) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.VolumeUpdates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.RoundTripsUs) > 0 {
 		var pksize2 int
 		for _, num := range m.RoundTripsUs {
@@ -830,6 +872,18 @@ func (m *WorkerCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VolumeStore != nil {
+		size, err := m.VolumeStore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.HasStopped {
 		i--
@@ -1199,6 +1253,12 @@ func (m *Report) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if len(m.VolumeUpdates) > 0 {
+		for _, e := range m.VolumeUpdates {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1245,6 +1305,10 @@ func (m *WorkerCondition) SizeVT() (n int) {
 	}
 	if m.HasStopped {
 		n += 2
+	}
+	if m.VolumeStore != nil {
+		l = m.VolumeStore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1981,6 +2045,40 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripsUs", wireType)
 			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeUpdates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VolumeUpdates = append(m.VolumeUpdates, &VolumeUpdate{})
+			if err := m.VolumeUpdates[len(m.VolumeUpdates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2308,6 +2406,42 @@ func (m *WorkerCondition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStopped = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeStore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VolumeStore == nil {
+				m.VolumeStore = &api.VolumeStoreStatus{}
+			}
+			if err := m.VolumeStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

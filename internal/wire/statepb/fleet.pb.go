@@ -59,8 +59,10 @@ type FleetRecord struct {
 	// The position of the scan of unplaced slots or 0, and whether another scan follows it. From feature level 4.
 	WaiterScanCursor      uint64 `protobuf:"varint,71,opt,name=waiter_scan_cursor,json=waiterScanCursor,proto3" json:"waiter_scan_cursor,omitempty"`
 	IsWaiterScanRequested bool   `protobuf:"varint,72,opt,name=is_waiter_scan_requested,json=isWaiterScanRequested,proto3" json:"is_waiter_scan_requested,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From feature level 5.
+	Volumes       *VolumeFleetRecord `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetRecord) Reset() {
@@ -233,6 +235,13 @@ func (x *FleetRecord) GetIsWaiterScanRequested() bool {
 	return false
 }
 
+func (x *FleetRecord) GetVolumes() *VolumeFleetRecord {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
 type WorkerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -260,7 +269,9 @@ type WorkerRecord struct {
 	Tunnel  *api.WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	Problem *api.WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Set only together with review_cause. From feature level 4.
-	Exclusions    *ExclusionList `protobuf:"bytes,75,opt,name=exclusions,proto3" json:"exclusions,omitempty"`
+	Exclusions *ExclusionList `protobuf:"bytes,75,opt,name=exclusions,proto3" json:"exclusions,omitempty"`
+	// The newest confirmed WorkerCondition.volume_store. From feature level 5.
+	VolumeStore   *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +428,13 @@ func (x *WorkerRecord) GetProblem() *api.WorkerProblem {
 func (x *WorkerRecord) GetExclusions() *ExclusionList {
 	if x != nil {
 		return x.Exclusions
+	}
+	return nil
+}
+
+func (x *WorkerRecord) GetVolumeStore() *api.VolumeStoreStatus {
+	if x != nil {
+		return x.VolumeStore
 	}
 	return nil
 }
@@ -613,8 +631,11 @@ type TaskRecord struct {
 	AdoptedVolumeMask  uint64 `protobuf:"varint,71,opt,name=adopted_volume_mask,json=adoptedVolumeMask,proto3" json:"adopted_volume_mask,omitempty"`
 	// updated_at_ms on the orchestration clock, while the task is unready or stopping. From feature level 4.
 	UpdatedClockMs int64 `protobuf:"varint,72,opt,name=updated_clock_ms,json=updatedClockMs,proto3" json:"updated_clock_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From feature level 5.
+	Mounts             []*TaskMountRecord `protobuf:"bytes,100,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	ChecksImageVolumes bool               `protobuf:"varint,101,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TaskRecord) Reset() {
@@ -792,6 +813,20 @@ func (x *TaskRecord) GetUpdatedClockMs() int64 {
 		return x.UpdatedClockMs
 	}
 	return 0
+}
+
+func (x *TaskRecord) GetMounts() []*TaskMountRecord {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
+func (x *TaskRecord) GetChecksImageVolumes() bool {
+	if x != nil {
+		return x.ChecksImageVolumes
+	}
+	return false
 }
 
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
@@ -2017,7 +2052,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\"\xf3\x06\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xac\a\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2039,7 +2074,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x12,\n" +
 	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\x12,\n" +
 	"\x12waiter_scan_cursor\x18G \x01(\x04R\x10waiterScanCursor\x127\n" +
-	"\x18is_waiter_scan_requested\x18H \x01(\bR\x15isWaiterScanRequested\"\xf2\x05\n" +
+	"\x18is_waiter_scan_requested\x18H \x01(\bR\x15isWaiterScanRequested\x127\n" +
+	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeFleetRecordR\avolumes\"\xb4\x06\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -2064,7 +2100,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x129\n" +
 	"\n" +
 	"exclusions\x18K \x01(\v2\x19.quorate.v1.ExclusionListR\n" +
-	"exclusions\"@\n" +
+	"exclusions\x12@\n" +
+	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\"@\n" +
 	"\rExclusionList\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.quorate.v1.ExclusionR\aentries\"S\n" +
 	"\tExclusion\x12\x1d\n" +
@@ -2074,7 +2111,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xcf\x05\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xb6\x06\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2099,7 +2136,9 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0edata_discarded\x182 \x01(\bR\rdataDiscarded\x120\n" +
 	"\x14required_volume_mask\x18F \x01(\x04R\x12requiredVolumeMask\x12.\n" +
 	"\x13adopted_volume_mask\x18G \x01(\x04R\x11adoptedVolumeMask\x12(\n" +
-	"\x10updated_clock_ms\x18H \x01(\x03R\x0eupdatedClockMs\"\xb0\x04\n" +
+	"\x10updated_clock_ms\x18H \x01(\x03R\x0eupdatedClockMs\x123\n" +
+	"\x06mounts\x18d \x03(\v2\x1b.quorate.v1.TaskMountRecordR\x06mounts\x120\n" +
+	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\"\xb0\x04\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -2247,64 +2286,70 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
-	(*FleetRecord)(nil),          // 0: quorate.v1.FleetRecord
-	(*WorkerRecord)(nil),         // 1: quorate.v1.WorkerRecord
-	(*ExclusionList)(nil),        // 2: quorate.v1.ExclusionList
-	(*Exclusion)(nil),            // 3: quorate.v1.Exclusion
-	(*TemplateRecord)(nil),       // 4: quorate.v1.TemplateRecord
-	(*TaskRecord)(nil),           // 5: quorate.v1.TaskRecord
-	(*SlotRecord)(nil),           // 6: quorate.v1.SlotRecord
-	(*ReservationRecord)(nil),    // 7: quorate.v1.ReservationRecord
-	(*VolumeClaimRecord)(nil),    // 8: quorate.v1.VolumeClaimRecord
-	(*VolumeLocationRecord)(nil), // 9: quorate.v1.VolumeLocationRecord
-	(*RestartRecord)(nil),        // 10: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),        // 11: quorate.v1.ServiceRecord
-	(*ResizeRecord)(nil),         // 12: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),        // 13: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),           // 14: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil), // 15: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),  // 16: quorate.v1.NetworkSettings
-	(*api.WorkerSpec)(nil),       // 17: quorate.v1.WorkerSpec
-	(api.Availability)(0),        // 18: quorate.v1.Availability
-	(*api.Cause)(nil),            // 19: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),     // 20: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),    // 21: quorate.v1.WorkerProblem
-	(api.RolloutState)(0),        // 22: quorate.v1.RolloutState
-	(*api.Revision)(nil),         // 23: quorate.v1.Revision
-	(*api.TaskInfo)(nil),         // 24: quorate.v1.TaskInfo
+	(*FleetRecord)(nil),           // 0: quorate.v1.FleetRecord
+	(*WorkerRecord)(nil),          // 1: quorate.v1.WorkerRecord
+	(*ExclusionList)(nil),         // 2: quorate.v1.ExclusionList
+	(*Exclusion)(nil),             // 3: quorate.v1.Exclusion
+	(*TemplateRecord)(nil),        // 4: quorate.v1.TemplateRecord
+	(*TaskRecord)(nil),            // 5: quorate.v1.TaskRecord
+	(*SlotRecord)(nil),            // 6: quorate.v1.SlotRecord
+	(*ReservationRecord)(nil),     // 7: quorate.v1.ReservationRecord
+	(*VolumeClaimRecord)(nil),     // 8: quorate.v1.VolumeClaimRecord
+	(*VolumeLocationRecord)(nil),  // 9: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),         // 10: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),         // 11: quorate.v1.ServiceRecord
+	(*ResizeRecord)(nil),          // 12: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),         // 13: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),            // 14: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),  // 15: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),   // 16: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),     // 17: quorate.v1.VolumeFleetRecord
+	(*api.WorkerSpec)(nil),        // 18: quorate.v1.WorkerSpec
+	(api.Availability)(0),         // 19: quorate.v1.Availability
+	(*api.Cause)(nil),             // 20: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),      // 21: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),     // 22: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil), // 23: quorate.v1.VolumeStoreStatus
+	(*TaskMountRecord)(nil),       // 24: quorate.v1.TaskMountRecord
+	(api.RolloutState)(0),         // 25: quorate.v1.RolloutState
+	(*api.Revision)(nil),          // 26: quorate.v1.Revision
+	(*api.TaskInfo)(nil),          // 27: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
 	16, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	17, // 1: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	18, // 2: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	19, // 3: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	19, // 4: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	20, // 5: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	21, // 6: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
-	2,  // 7: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	3,  // 8: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	19, // 9: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
-	4,  // 10: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	19, // 11: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	19, // 12: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	10, // 13: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	7,  // 14: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	12, // 15: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	13, // 16: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	14, // 17: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	19, // 18: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	22, // 19: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	19, // 20: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	19, // 21: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	23, // 22: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	23, // 23: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	24, // 24: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	23, // 25: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	17, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	18, // 2: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	19, // 3: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	20, // 4: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	20, // 5: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	21, // 6: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	22, // 7: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	2,  // 8: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
+	23, // 9: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	3,  // 10: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	20, // 11: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	4,  // 12: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	20, // 13: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	24, // 14: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	20, // 15: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	10, // 16: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	7,  // 17: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	12, // 18: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	13, // 19: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	14, // 20: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	20, // 21: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	25, // 22: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	20, // 23: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	20, // 24: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	26, // 25: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	26, // 26: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	27, // 27: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	26, // 28: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -2312,6 +2357,7 @@ func file_internal_wire_statepb_fleet_proto_init() {
 	if File_internal_wire_statepb_fleet_proto != nil {
 		return
 	}
+	file_internal_wire_statepb_volume_proto_init()
 	file_internal_wire_statepb_fleet_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

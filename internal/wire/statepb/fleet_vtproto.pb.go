@@ -46,6 +46,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.VolumeClaimCount = m.VolumeClaimCount
 	r.WaiterScanCursor = m.WaiterScanCursor
 	r.IsWaiterScanRequested = m.IsWaiterScanRequested
+	r.Volumes = m.Volumes.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -80,6 +81,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Problem = m.Problem.CloneVT()
 	r.Exclusions = m.Exclusions.CloneVT()
+	r.VolumeStore = m.VolumeStore.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -180,10 +182,18 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.RequiredVolumeMask = m.RequiredVolumeMask
 	r.AdoptedVolumeMask = m.AdoptedVolumeMask
 	r.UpdatedClockMs = m.UpdatedClockMs
+	r.ChecksImageVolumes = m.ChecksImageVolumes
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SpecHash = tmpBytes
+	}
+	if rhs := m.Mounts; rhs != nil {
+		tmpContainer := make([]*TaskMountRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Mounts = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -597,6 +607,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 	if this.IsWaiterScanRequested != that.IsWaiterScanRequested {
 		return false
 	}
+	if !this.Volumes.EqualVT(that.Volumes) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -665,6 +678,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if !this.Exclusions.EqualVT(that.Exclusions) {
+		return false
+	}
+	if !this.VolumeStore.EqualVT(that.VolumeStore) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -824,6 +840,26 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 		return false
 	}
 	if this.UpdatedClockMs != that.UpdatedClockMs {
+		return false
+	}
+	if len(this.Mounts) != len(that.Mounts) {
+		return false
+	}
+	for i, vx := range this.Mounts {
+		vy := that.Mounts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TaskMountRecord{}
+			}
+			if q == nil {
+				q = &TaskMountRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.ChecksImageVolumes != that.ChecksImageVolumes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1406,6 +1442,18 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Volumes != nil {
+		size, err := m.Volumes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.IsWaiterScanRequested {
 		i--
 		if m.IsWaiterScanRequested {
@@ -1575,6 +1623,18 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VolumeStore != nil {
+		size, err := m.VolumeStore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Exclusions != nil {
 		size, err := m.Exclusions.MarshalToSizedBufferVT(dAtA[:i])
@@ -1924,6 +1984,32 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChecksImageVolumes {
+		i--
+		if m.ChecksImageVolumes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.Mounts) > 0 {
+		for iNdEx := len(m.Mounts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Mounts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.UpdatedClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpdatedClockMs))
@@ -3256,6 +3342,10 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.IsWaiterScanRequested {
 		n += 3
 	}
+	if m.Volumes != nil {
+		l = m.Volumes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3324,6 +3414,10 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	}
 	if m.Exclusions != nil {
 		l = m.Exclusions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.VolumeStore != nil {
+		l = m.VolumeStore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3455,6 +3549,15 @@ func (m *TaskRecord) SizeVT() (n int) {
 	}
 	if m.UpdatedClockMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UpdatedClockMs))
+	}
+	if len(m.Mounts) > 0 {
+		for _, e := range m.Mounts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.ChecksImageVolumes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4337,6 +4440,42 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWaiterScanRequested = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Volumes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Volumes == nil {
+				m.Volumes = &VolumeFleetRecord{}
+			}
+			if err := m.Volumes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4835,6 +4974,42 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 				m.Exclusions = &ExclusionList{}
 			}
 			if err := m.Exclusions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeStore", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VolumeStore == nil {
+				m.VolumeStore = &api.VolumeStoreStatus{}
+			}
+			if err := m.VolumeStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5662,6 +5837,60 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mounts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Mounts = append(m.Mounts, &TaskMountRecord{})
+			if err := m.Mounts[len(m.Mounts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksImageVolumes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksImageVolumes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

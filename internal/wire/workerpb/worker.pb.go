@@ -33,7 +33,17 @@ type Assignment struct {
 	// Sorted by ID.
 	Tasks []*AssignedTask `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Set, without tasks, in the final assignment of a worker that has been removed.
-	Removed       bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The key of the store that copy_orders and the tasks' copy_ids refer to. It is set if the assignment has either. An agent with
+	// another store carries out no order, and starts no task with a copy. Empty while the worker's key stands for its store,
+	// which is then whichever store the agent has.
+	StoreKey []byte `protobuf:"bytes,100,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
+	// The first 256 orders by copy ID. The agent carries out the order for a copy before it starts a task that mounts the copy.
+	// A task whose copy has no active marker waits: the order may be among the later ones.
+	CopyOrders []*statepb.CopyOrder `protobuf:"bytes,101,rep,name=copy_orders,json=copyOrders,proto3" json:"copy_orders,omitempty"`
+	// Not 0 from a restore until 'restore finish' has taken effect. The agent then starts no task with a local or shared volume,
+	// and changes no marker. Once no task that the assignment omits has a process, it reports its inventory: see VolumeUpdate.
+	RestoreId     uint64 `protobuf:"varint,102,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +106,27 @@ func (x *Assignment) GetRemoved() bool {
 	return false
 }
 
+func (x *Assignment) GetStoreKey() []byte {
+	if x != nil {
+		return x.StoreKey
+	}
+	return nil
+}
+
+func (x *Assignment) GetCopyOrders() []*statepb.CopyOrder {
+	if x != nil {
+		return x.CopyOrders
+	}
+	return nil
+}
+
+func (x *Assignment) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
 // AssignedTask is a task that must run, once. IDs rise and are never reused.
 type AssignedTask struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -114,8 +145,15 @@ type AssignedTask struct {
 	// The volumes that belong to the task even if they lack a worker's label: another worker has created the shared
 	// volume, or an administrator has moved the slot to this one.
 	AdoptedVolumeMask uint64 `protobuf:"varint,21,opt,name=adopted_volume_mask,json=adoptedVolumeMask,proto3" json:"adopted_volume_mask,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Element n is the ID of the copy that ContainerSpec.mounts[n] mounts, or 0 if that mount is shared or disposable. Trailing
+	// zeros are omitted. The masks above then apply only to mounts without a copy. The raise adds the IDs to running tasks,
+	// which does not restart them. From feature level 5.
+	CopyIds []uint64 `protobuf:"fixed64,100,rep,packed,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty"`
+	// The task fails if its spec has unresolved_image, and the image declares a VOLUME path that no mount covers and for which
+	// a deploy would have added one. From feature level 5.
+	ChecksImageVolumes bool `protobuf:"varint,101,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AssignedTask) Reset() {
@@ -202,6 +240,20 @@ func (x *AssignedTask) GetAdoptedVolumeMask() uint64 {
 		return x.AdoptedVolumeMask
 	}
 	return 0
+}
+
+func (x *AssignedTask) GetCopyIds() []uint64 {
+	if x != nil {
+		return x.CopyIds
+	}
+	return nil
+}
+
+func (x *AssignedTask) GetChecksImageVolumes() bool {
+	if x != nil {
+		return x.ChecksImageVolumes
+	}
+	return false
 }
 
 // AssignmentUpdate is an assignment with its proof.
@@ -367,8 +419,10 @@ type WorkerRequest struct {
 	// Echoes WorkerResponse.probe.
 	ProbeReply uint64 `protobuf:"fixed64,6,opt,name=probe_reply,json=probeReply,proto3" json:"probe_reply,omitempty"`
 	// Set in the first request of a stream.
-	Agent         *AgentDescription `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
-	Directory     *DirectoryRequest `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
+	Agent     *AgentDescription `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
+	Directory *DirectoryRequest `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
+	// From feature level 5.
+	Volumes       *VolumeStatus `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +513,78 @@ func (x *WorkerRequest) GetDirectory() *DirectoryRequest {
 	return nil
 }
 
+func (x *WorkerRequest) GetVolumes() *VolumeStatus {
+	if x != nil {
+		return x.Volumes
+	}
+	return nil
+}
+
+// VolumeStatus describes the agent's store. Each one replaces the previous one on the stream.
+type VolumeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The agent states a key only while it has the store's lock, and once no container of another worker identity mounts a copy of
+	// the store: the cluster takes the statement as the exit of the tasks that an earlier worker ran with this store.
+	Store *api.VolumeStoreStatus `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	// The signature by the store's key of the worker's key: see certificate.ProvePossession.
+	PossessionProof []byte `protobuf:"bytes,2,opt,name=possession_proof,json=possessionProof,proto3" json:"possession_proof,omitempty"`
+	// The outcomes of the assignment's orders, the missing copies of its tasks and, with a restore_id, the inventory.
+	Updates       []*statepb.VolumeUpdate `protobuf:"bytes,3,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeStatus) Reset() {
+	*x = VolumeStatus{}
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeStatus) ProtoMessage() {}
+
+func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
+func (*VolumeStatus) Descriptor() ([]byte, []int) {
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VolumeStatus) GetStore() *api.VolumeStoreStatus {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *VolumeStatus) GetPossessionProof() []byte {
+	if x != nil {
+		return x.PossessionProof
+	}
+	return nil
+}
+
+func (x *VolumeStatus) GetUpdates() []*statepb.VolumeUpdate {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
 // AgentDescription tells the agents that use one key apart, and states the worker's current capacity and address.
 type AgentDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +602,7 @@ type AgentDescription struct {
 
 func (x *AgentDescription) Reset() {
 	*x = AgentDescription{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +614,7 @@ func (x *AgentDescription) String() string {
 func (*AgentDescription) ProtoMessage() {}
 
 func (x *AgentDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +627,7 @@ func (x *AgentDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentDescription.ProtoReflect.Descriptor instead.
 func (*AgentDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AgentDescription) GetInstanceId() uint64 {
@@ -571,7 +697,7 @@ type WorkerResponse struct {
 
 func (x *WorkerResponse) Reset() {
 	*x = WorkerResponse{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +709,7 @@ func (x *WorkerResponse) String() string {
 func (*WorkerResponse) ProtoMessage() {}
 
 func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +722,7 @@ func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerResponse.ProtoReflect.Descriptor instead.
 func (*WorkerResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkerResponse) GetHeartbeat() *HeartbeatReply {
@@ -691,7 +817,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +829,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +842,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -789,7 +915,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +927,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +940,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeartbeatReply) GetNumber() uint64 {
@@ -887,7 +1013,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1025,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1038,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerStatus) GetComplete() bool {
@@ -962,7 +1088,7 @@ type SecretRequest struct {
 
 func (x *SecretRequest) Reset() {
 	*x = SecretRequest{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1100,7 @@ func (x *SecretRequest) String() string {
 func (*SecretRequest) ProtoMessage() {}
 
 func (x *SecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1113,7 @@ func (x *SecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRequest.ProtoReflect.Descriptor instead.
 func (*SecretRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SecretRequest) GetId() uint64 {
@@ -1024,7 +1150,7 @@ type SecretReply struct {
 
 func (x *SecretReply) Reset() {
 	*x = SecretReply{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1162,7 @@ func (x *SecretReply) String() string {
 func (*SecretReply) ProtoMessage() {}
 
 func (x *SecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1175,7 @@ func (x *SecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReply.ProtoReflect.Descriptor instead.
 func (*SecretReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SecretReply) GetId() uint64 {
@@ -1093,7 +1219,7 @@ type PushedShare struct {
 
 func (x *PushedShare) Reset() {
 	*x = PushedShare{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1231,7 @@ func (x *PushedShare) String() string {
 func (*PushedShare) ProtoMessage() {}
 
 func (x *PushedShare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1244,7 @@ func (x *PushedShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushedShare.ProtoReflect.Descriptor instead.
 func (*PushedShare) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PushedShare) GetName() string {
@@ -1154,14 +1280,19 @@ var File_internal_wire_workerpb_worker_proto protoreflect.FileDescriptor
 const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/wire/workerpb/worker.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a!internal/wire/statepb/block.proto\x1a&internal/wire/workerpb/directory.proto\"\x9c\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a!internal/wire/statepb/block.proto\x1a\"internal/wire/statepb/volume.proto\x1a&internal/wire/workerpb/directory.proto\"\x90\x02\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12.\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x18.quorate.v1.AssignedTaskR\x05tasks\x12\x18\n" +
-	"\aremoved\x18\x04 \x01(\bR\aremoved\"\xf9\x01\n" +
+	"\aremoved\x18\x04 \x01(\bR\aremoved\x12\x1b\n" +
+	"\tstore_key\x18d \x01(\fR\bstoreKey\x126\n" +
+	"\vcopy_orders\x18e \x03(\v2\x15.quorate.v1.CopyOrderR\n" +
+	"copyOrders\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18f \x01(\x04R\trestoreId\"\xc6\x02\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -1170,7 +1301,9 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\aR\aaddress\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\bR\x04held\x120\n" +
 	"\x14required_volume_mask\x18\x14 \x01(\x04R\x12requiredVolumeMask\x12.\n" +
-	"\x13adopted_volume_mask\x18\x15 \x01(\x04R\x11adoptedVolumeMask\"\xb6\x01\n" +
+	"\x13adopted_volume_mask\x18\x15 \x01(\x04R\x11adoptedVolumeMask\x12\x19\n" +
+	"\bcopy_ids\x18d \x03(\x06R\acopyIds\x120\n" +
+	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\"\xb6\x01\n" +
 	"\x10AssignmentUpdate\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\fR\n" +
@@ -1185,7 +1318,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x15.quorate.v1.SignatureR\n" +
 	"signatures\x12\x14\n" +
-	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xa7\x03\n" +
+	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xdb\x03\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
@@ -1195,7 +1328,12 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\vprobe_reply\x18\x06 \x01(\x06R\n" +
 	"probeReply\x122\n" +
 	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\x12:\n" +
-	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\"\xfd\x01\n" +
+	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\x122\n" +
+	"\avolumes\x18d \x01(\v2\x18.quorate.v1.VolumeStatusR\avolumes\"\xa2\x01\n" +
+	"\fVolumeStatus\x123\n" +
+	"\x05store\x18\x01 \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\x05store\x12)\n" +
+	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x122\n" +
+	"\aupdates\x18\x03 \x03(\v2\x18.quorate.v1.VolumeUpdateR\aupdates\"\xfd\x01\n" +
 	"\x10AgentDescription\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x1d\n" +
@@ -1269,62 +1407,70 @@ func file_internal_wire_workerpb_worker_proto_rawDescGZIP() []byte {
 	return file_internal_wire_workerpb_worker_proto_rawDescData
 }
 
-var file_internal_wire_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_workerpb_worker_proto_goTypes = []any{
 	(*Assignment)(nil),               // 0: quorate.v1.Assignment
 	(*AssignedTask)(nil),             // 1: quorate.v1.AssignedTask
 	(*AssignmentUpdate)(nil),         // 2: quorate.v1.AssignmentUpdate
 	(*AssignmentDelta)(nil),          // 3: quorate.v1.AssignmentDelta
 	(*WorkerRequest)(nil),            // 4: quorate.v1.WorkerRequest
-	(*AgentDescription)(nil),         // 5: quorate.v1.AgentDescription
-	(*WorkerResponse)(nil),           // 6: quorate.v1.WorkerResponse
-	(*Heartbeat)(nil),                // 7: quorate.v1.Heartbeat
-	(*HeartbeatReply)(nil),           // 8: quorate.v1.HeartbeatReply
-	(*WorkerStatus)(nil),             // 9: quorate.v1.WorkerStatus
-	(*SecretRequest)(nil),            // 10: quorate.v1.SecretRequest
-	(*SecretReply)(nil),              // 11: quorate.v1.SecretReply
-	(*PushedShare)(nil),              // 12: quorate.v1.PushedShare
-	(*api.MerkleProof)(nil),          // 13: quorate.v1.MerkleProof
-	(*api.CommitCertificate)(nil),    // 14: quorate.v1.CommitCertificate
-	(*api.Signature)(nil),            // 15: quorate.v1.Signature
-	(*api.RelayMessage)(nil),         // 16: quorate.v1.RelayMessage
-	(*DirectoryRequest)(nil),         // 17: quorate.v1.DirectoryRequest
-	(api.Runtime)(0),                 // 18: quorate.v1.Runtime
-	(*api.WorkerTunnel)(nil),         // 19: quorate.v1.WorkerTunnel
-	(*DirectoryUpdate)(nil),          // 20: quorate.v1.DirectoryUpdate
-	(*api.WorkerProblem)(nil),        // 21: quorate.v1.WorkerProblem
-	(*statepb.TaskStatusUpdate)(nil), // 22: quorate.v1.TaskStatusUpdate
-	(*api.SecretPayload)(nil),        // 23: quorate.v1.SecretPayload
+	(*VolumeStatus)(nil),             // 5: quorate.v1.VolumeStatus
+	(*AgentDescription)(nil),         // 6: quorate.v1.AgentDescription
+	(*WorkerResponse)(nil),           // 7: quorate.v1.WorkerResponse
+	(*Heartbeat)(nil),                // 8: quorate.v1.Heartbeat
+	(*HeartbeatReply)(nil),           // 9: quorate.v1.HeartbeatReply
+	(*WorkerStatus)(nil),             // 10: quorate.v1.WorkerStatus
+	(*SecretRequest)(nil),            // 11: quorate.v1.SecretRequest
+	(*SecretReply)(nil),              // 12: quorate.v1.SecretReply
+	(*PushedShare)(nil),              // 13: quorate.v1.PushedShare
+	(*statepb.CopyOrder)(nil),        // 14: quorate.v1.CopyOrder
+	(*api.MerkleProof)(nil),          // 15: quorate.v1.MerkleProof
+	(*api.CommitCertificate)(nil),    // 16: quorate.v1.CommitCertificate
+	(*api.Signature)(nil),            // 17: quorate.v1.Signature
+	(*api.RelayMessage)(nil),         // 18: quorate.v1.RelayMessage
+	(*DirectoryRequest)(nil),         // 19: quorate.v1.DirectoryRequest
+	(*api.VolumeStoreStatus)(nil),    // 20: quorate.v1.VolumeStoreStatus
+	(*statepb.VolumeUpdate)(nil),     // 21: quorate.v1.VolumeUpdate
+	(api.Runtime)(0),                 // 22: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),         // 23: quorate.v1.WorkerTunnel
+	(*DirectoryUpdate)(nil),          // 24: quorate.v1.DirectoryUpdate
+	(*api.WorkerProblem)(nil),        // 25: quorate.v1.WorkerProblem
+	(*statepb.TaskStatusUpdate)(nil), // 26: quorate.v1.TaskStatusUpdate
+	(*api.SecretPayload)(nil),        // 27: quorate.v1.SecretPayload
 }
 var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
-	13, // 1: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
-	14, // 2: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
-	15, // 3: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
-	7,  // 4: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
-	9,  // 5: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
-	10, // 6: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	16, // 7: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	5,  // 8: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
-	17, // 9: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
-	18, // 10: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
-	19, // 11: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
-	8,  // 12: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 13: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
-	11, // 14: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	16, // 15: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	12, // 16: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 17: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
-	20, // 18: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
-	21, // 19: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
-	22, // 20: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	23, // 21: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	23, // 22: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	14, // 1: quorate.v1.Assignment.copy_orders:type_name -> quorate.v1.CopyOrder
+	15, // 2: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
+	16, // 3: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
+	17, // 4: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
+	8,  // 5: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
+	10, // 6: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
+	11, // 7: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
+	18, // 8: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	6,  // 9: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
+	19, // 10: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
+	5,  // 11: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
+	20, // 12: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
+	21, // 13: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
+	22, // 14: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
+	23, // 15: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
+	9,  // 16: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 17: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
+	12, // 18: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	18, // 19: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	13, // 20: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 21: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
+	24, // 22: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
+	25, // 23: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
+	26, // 24: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	27, // 25: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	27, // 26: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_worker_proto_init() }
@@ -1333,14 +1479,14 @@ func file_internal_wire_workerpb_worker_proto_init() {
 		return
 	}
 	file_internal_wire_workerpb_directory_proto_init()
-	file_internal_wire_workerpb_worker_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_wire_workerpb_worker_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_workerpb_worker_proto_rawDesc), len(file_internal_wire_workerpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
