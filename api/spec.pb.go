@@ -508,9 +508,11 @@ type ServiceSpec struct {
 	MaxDisruptions uint32 `protobuf:"varint,11,opt,name=max_disruptions,json=maxDisruptions,proto3" json:"max_disruptions,omitempty"`
 	// The tasks run to completion, and a deploy waits for that. It needs the restart condition on-failure or none.
 	// From feature level 3.
-	Job           bool `protobuf:"varint,40,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Job bool `protobuf:"varint,40,opt,name=job,proto3" json:"job,omitempty"`
+	// How long a running task of a job may finish once it has to leave its worker. 0 selects one hour. From feature level 5.
+	JobDrainTimeoutMs uint32 `protobuf:"varint,41,opt,name=job_drain_timeout_ms,json=jobDrainTimeoutMs,proto3" json:"job_drain_timeout_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServiceSpec) Reset() {
@@ -625,6 +627,13 @@ func (x *ServiceSpec) GetJob() bool {
 		return x.Job
 	}
 	return false
+}
+
+func (x *ServiceSpec) GetJobDrainTimeoutMs() uint32 {
+	if x != nil {
+		return x.JobDrainTimeoutMs
+	}
+	return 0
 }
 
 // TaskSpec is all that a worker needs to run a task. A change to it replaces the service's tasks.
@@ -1855,8 +1864,10 @@ type Placement struct {
 	Spread []string `protobuf:"bytes,2,rep,name=spread,proto3" json:"spread,omitempty"`
 	// 0 means no limit.
 	MaxReplicasPerWorker uint32 `protobuf:"varint,3,opt,name=max_replicas_per_worker,json=maxReplicasPerWorker,proto3" json:"max_replicas_per_worker,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From feature level 5.
+	ImagePlatforms *ImagePlatforms `protobuf:"bytes,4,opt,name=image_platforms,json=imagePlatforms,proto3" json:"image_platforms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -1910,6 +1921,68 @@ func (x *Placement) GetMaxReplicasPerWorker() uint32 {
 	return 0
 }
 
+func (x *Placement) GetImagePlatforms() *ImagePlatforms {
+	if x != nil {
+		return x.ImagePlatforms
+	}
+	return nil
+}
+
+// ImagePlatforms keeps tasks off the workers that cannot run their image.
+type ImagePlatforms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of the described image, as sha256:DIGEST. The message has no effect if the task's image has another one.
+	Digest string `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The architectures for which the image has a Linux build, such as amd64 and arm64. Empty means any.
+	Architectures []string `protobuf:"bytes,2,rep,name=architectures,proto3" json:"architectures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImagePlatforms) Reset() {
+	*x = ImagePlatforms{}
+	mi := &file_api_spec_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImagePlatforms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImagePlatforms) ProtoMessage() {}
+
+func (x *ImagePlatforms) ProtoReflect() protoreflect.Message {
+	mi := &file_api_spec_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImagePlatforms.ProtoReflect.Descriptor instead.
+func (*ImagePlatforms) Descriptor() ([]byte, []int) {
+	return file_api_spec_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ImagePlatforms) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *ImagePlatforms) GetArchitectures() []string {
+	if x != nil {
+		return x.Architectures
+	}
+	return nil
+}
+
 // UpdatePolicy controls a rolling update or a rollback.
 type UpdatePolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1932,7 +2005,7 @@ type UpdatePolicy struct {
 
 func (x *UpdatePolicy) Reset() {
 	*x = UpdatePolicy{}
-	mi := &file_api_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2017,7 @@ func (x *UpdatePolicy) String() string {
 func (*UpdatePolicy) ProtoMessage() {}
 
 func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2030,7 @@ func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicy.ProtoReflect.Descriptor instead.
 func (*UpdatePolicy) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{13}
+	return file_api_spec_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdatePolicy) GetParallelism() uint32 {
@@ -2031,7 +2104,7 @@ type RestartPolicy struct {
 
 func (x *RestartPolicy) Reset() {
 	*x = RestartPolicy{}
-	mi := &file_api_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2116,7 @@ func (x *RestartPolicy) String() string {
 func (*RestartPolicy) ProtoMessage() {}
 
 func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2129,7 @@ func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartPolicy.ProtoReflect.Descriptor instead.
 func (*RestartPolicy) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{14}
+	return file_api_spec_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestartPolicy) GetCondition() RestartCondition {
@@ -2099,14 +2172,16 @@ type WorkerSpec struct {
 	MemoryMib uint32   `protobuf:"varint,6,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	Labels    []*Label `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty"`
 	// What the worker's driver runs. From feature level 2.
-	Runtime       Runtime `protobuf:"varint,8,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
+	Runtime Runtime `protobuf:"varint,8,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
+	// The CPU architecture, such as amd64 or arm64. Empty until the agent has stated it. From feature level 5.
+	Architecture  string `protobuf:"bytes,9,opt,name=architecture,proto3" json:"architecture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_api_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2193,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2206,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{15}
+	return file_api_spec_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WorkerSpec) GetName() string {
@@ -2190,6 +2265,13 @@ func (x *WorkerSpec) GetRuntime() Runtime {
 	return Runtime_RUNTIME_STAND_IN
 }
 
+func (x *WorkerSpec) GetArchitecture() string {
+	if x != nil {
+		return x.Architecture
+	}
+	return ""
+}
+
 // Operator is a key that may send commands and reads.
 type Operator struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2216,7 +2298,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_api_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2310,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2323,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{16}
+	return file_api_spec_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Operator) GetName() string {
@@ -2329,7 +2411,7 @@ type OperatorBounds struct {
 
 func (x *OperatorBounds) Reset() {
 	*x = OperatorBounds{}
-	mi := &file_api_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2423,7 @@ func (x *OperatorBounds) String() string {
 func (*OperatorBounds) ProtoMessage() {}
 
 func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2436,7 @@ func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorBounds.ProtoReflect.Descriptor instead.
 func (*OperatorBounds) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{17}
+	return file_api_spec_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OperatorBounds) GetReplicaQuota() uint64 {
@@ -2433,7 +2515,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_api_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2527,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2540,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{18}
+	return file_api_spec_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinToken) GetName() string {
@@ -2525,7 +2607,7 @@ type SecretPayload struct {
 
 func (x *SecretPayload) Reset() {
 	*x = SecretPayload{}
-	mi := &file_api_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2619,7 @@ func (x *SecretPayload) String() string {
 func (*SecretPayload) ProtoMessage() {}
 
 func (x *SecretPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2632,7 @@ func (x *SecretPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretPayload.ProtoReflect.Descriptor instead.
 func (*SecretPayload) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{19}
+	return file_api_spec_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SecretPayload) GetFormatVersion() uint32 {
@@ -2594,7 +2676,7 @@ type SecretShares struct {
 
 func (x *SecretShares) Reset() {
 	*x = SecretShares{}
-	mi := &file_api_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2688,7 @@ func (x *SecretShares) String() string {
 func (*SecretShares) ProtoMessage() {}
 
 func (x *SecretShares) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2701,7 @@ func (x *SecretShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretShares.ProtoReflect.Descriptor instead.
 func (*SecretShares) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{20}
+	return file_api_spec_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SecretShares) GetEpoch() uint64 {
@@ -2651,7 +2733,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"quorate.v1\"/\n" +
 	"\x05Label\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xdf\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x90\x04\n" +
 	"\vServiceSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stack\x18\x02 \x01(\tR\x05stack\x12)\n" +
@@ -2665,7 +2747,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\arestart\x18\n" +
 	" \x01(\v2\x19.quorate.v1.RestartPolicyR\arestart\x12'\n" +
 	"\x0fmax_disruptions\x18\v \x01(\rR\x0emaxDisruptions\x12\x10\n" +
-	"\x03job\x18( \x01(\bR\x03jobB\v\n" +
+	"\x03job\x18( \x01(\bR\x03job\x12/\n" +
+	"\x14job_drain_timeout_ms\x18) \x01(\rR\x11jobDrainTimeoutMsB\v\n" +
 	"\t_replicas\"\xc7\x06\n" +
 	"\bTaskSpec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
@@ -2800,11 +2883,15 @@ const file_api_spec_proto_rawDesc = "" +
 	"\rimage_command\x18\t \x01(\bR\fimageCommand\x12\x1a\n" +
 	"\bdisabled\x18\n" +
 	" \x01(\bR\bdisabled\x12*\n" +
-	"\x11start_interval_ms\x18\v \x01(\rR\x0fstartIntervalMs\"|\n" +
+	"\x11start_interval_ms\x18\v \x01(\rR\x0fstartIntervalMs\"\xc1\x01\n" +
 	"\tPlacement\x12 \n" +
 	"\vconstraints\x18\x01 \x03(\tR\vconstraints\x12\x16\n" +
 	"\x06spread\x18\x02 \x03(\tR\x06spread\x125\n" +
-	"\x17max_replicas_per_worker\x18\x03 \x01(\rR\x14maxReplicasPerWorker\"\xef\x02\n" +
+	"\x17max_replicas_per_worker\x18\x03 \x01(\rR\x14maxReplicasPerWorker\x12C\n" +
+	"\x0fimage_platforms\x18\x04 \x01(\v2\x1a.quorate.v1.ImagePlatformsR\x0eimagePlatforms\"N\n" +
+	"\x0eImagePlatforms\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\tR\x06digest\x12$\n" +
+	"\rarchitectures\x18\x02 \x03(\tR\rarchitectures\"\xef\x02\n" +
 	"\fUpdatePolicy\x12%\n" +
 	"\vparallelism\x18\x01 \x01(\rH\x00R\vparallelism\x88\x01\x01\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\rR\adelayMs\x12\x1f\n" +
@@ -2824,7 +2911,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x02 \x01(\rH\x00R\adelayMs\x88\x01\x01\x12!\n" +
 	"\fmax_attempts\x18\x03 \x01(\rR\vmaxAttempts\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\rR\bwindowMsB\v\n" +
-	"\t_delay_ms\"\xfc\x01\n" +
+	"\t_delay_ms\"\xa0\x02\n" +
 	"\n" +
 	"WorkerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -2836,7 +2923,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\n" +
 	"memory_mib\x18\x06 \x01(\rR\tmemoryMib\x12)\n" +
 	"\x06labels\x18\a \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12-\n" +
-	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\"\xc0\x02\n" +
+	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12\"\n" +
+	"\farchitecture\x18\t \x01(\tR\farchitecture\"\xc0\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12$\n" +
@@ -2926,7 +3014,7 @@ func file_api_spec_proto_rawDescGZIP() []byte {
 }
 
 var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_spec_proto_goTypes = []any{
 	(Runtime)(0),              // 0: quorate.v1.Runtime
 	(MountType)(0),            // 1: quorate.v1.MountType
@@ -2949,22 +3037,23 @@ var file_api_spec_proto_goTypes = []any{
 	(*Port)(nil),              // 18: quorate.v1.Port
 	(*HealthCheck)(nil),       // 19: quorate.v1.HealthCheck
 	(*Placement)(nil),         // 20: quorate.v1.Placement
-	(*UpdatePolicy)(nil),      // 21: quorate.v1.UpdatePolicy
-	(*RestartPolicy)(nil),     // 22: quorate.v1.RestartPolicy
-	(*WorkerSpec)(nil),        // 23: quorate.v1.WorkerSpec
-	(*Operator)(nil),          // 24: quorate.v1.Operator
-	(*OperatorBounds)(nil),    // 25: quorate.v1.OperatorBounds
-	(*JoinToken)(nil),         // 26: quorate.v1.JoinToken
-	(*SecretPayload)(nil),     // 27: quorate.v1.SecretPayload
-	(*SecretShares)(nil),      // 28: quorate.v1.SecretShares
+	(*ImagePlatforms)(nil),    // 21: quorate.v1.ImagePlatforms
+	(*UpdatePolicy)(nil),      // 22: quorate.v1.UpdatePolicy
+	(*RestartPolicy)(nil),     // 23: quorate.v1.RestartPolicy
+	(*WorkerSpec)(nil),        // 24: quorate.v1.WorkerSpec
+	(*Operator)(nil),          // 25: quorate.v1.Operator
+	(*OperatorBounds)(nil),    // 26: quorate.v1.OperatorBounds
+	(*JoinToken)(nil),         // 27: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 28: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 29: quorate.v1.SecretShares
 }
 var file_api_spec_proto_depIdxs = []int32{
 	8,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
 	10, // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
 	20, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
-	21, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
-	21, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
-	22, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
+	22, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
+	22, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
+	23, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
 	17, // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
 	19, // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
 	18, // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
@@ -2980,18 +3069,19 @@ var file_api_spec_proto_depIdxs = []int32{
 	8,  // 18: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
 	3,  // 19: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
 	2,  // 20: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
-	4,  // 21: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	5,  // 22: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	8,  // 23: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	0,  // 24: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
-	7,  // 25: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	25, // 26: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
-	8,  // 27: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 21: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
+	4,  // 22: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	5,  // 23: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	8,  // 24: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	0,  // 25: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	7,  // 26: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	26, // 27: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	8,  // 28: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_spec_proto_init() }
@@ -3001,15 +3091,15 @@ func file_api_spec_proto_init() {
 	}
 	file_api_spec_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_spec_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_spec_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

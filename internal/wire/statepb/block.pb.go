@@ -280,7 +280,9 @@ type WorkerCondition struct {
 	// The worker has been removed, and has confirmed that none of its tasks has a process. From feature level 4.
 	HasStopped bool `protobuf:"varint,15,opt,name=has_stopped,json=hasStopped,proto3" json:"has_stopped,omitempty"`
 	// VolumeStatus.store, if its proof is valid. An absent value keeps what the state has. From feature level 5.
-	VolumeStore   *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
+	VolumeStore *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
+	// WorkerSpec.architecture. An empty value keeps what the state has. From feature level 5.
+	Architecture  string `protobuf:"bytes,11,opt,name=architecture,proto3" json:"architecture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *WorkerCondition) GetVolumeStore() *api.VolumeStoreStatus {
 	return nil
 }
 
+func (x *WorkerCondition) GetArchitecture() string {
+	if x != nil {
+		return x.Architecture
+	}
+	return ""
+}
+
 // TaskStatusUpdate is everything that has happened to a task. Each flag, once set, stays set.
 type TaskStatusUpdate struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +422,9 @@ type TaskStatusUpdate struct {
 	// A held task is ready to start. From feature level 2.
 	Prepared bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// The task has failed its health check, and its worker is stopping it. From feature level 3.
-	Failing       bool `protobuf:"varint,8,opt,name=failing,proto3" json:"failing,omitempty"`
+	Failing bool `protobuf:"varint,8,opt,name=failing,proto3" json:"failing,omitempty"`
+	// The process has exited with 0 before any stop signal. Reports carry it only for jobs, from feature level 5.
+	Completed     bool `protobuf:"varint,9,opt,name=completed,proto3" json:"completed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +511,13 @@ func (x *TaskStatusUpdate) GetPrepared() bool {
 func (x *TaskStatusUpdate) GetFailing() bool {
 	if x != nil {
 		return x.Failing
+	}
+	return false
+}
+
+func (x *TaskStatusUpdate) GetCompleted() bool {
+	if x != nil {
+		return x.Completed
 	}
 	return false
 }
@@ -608,7 +626,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
 	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\x12$\n" +
 	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x12?\n" +
-	"\x0evolume_updates\x18d \x03(\v2\x18.quorate.v1.VolumeUpdateR\rvolumeUpdates\"\x86\x04\n" +
+	"\x0evolume_updates\x18d \x03(\v2\x18.quorate.v1.VolumeUpdateR\rvolumeUpdates\"\xaa\x04\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
@@ -627,9 +645,10 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	" \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12\x1f\n" +
 	"\vhas_stopped\x18\x0f \x01(\bR\n" +
 	"hasStopped\x12@\n" +
-	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStoreB\n" +
+	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\x12\"\n" +
+	"\farchitecture\x18\v \x01(\tR\farchitectureB\n" +
 	"\n" +
-	"\b_runtime\"\xe4\x01\n" +
+	"\b_runtime\"\x82\x02\n" +
 	"\x10TaskStatusUpdate\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x18\n" +
@@ -638,7 +657,8 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1a\n" +
 	"\bprepared\x18\a \x01(\bR\bprepared\x12\x18\n" +
-	"\afailing\x18\b \x01(\bR\afailing\"\xec\x01\n" +
+	"\afailing\x18\b \x01(\bR\afailing\x12\x1c\n" +
+	"\tcompleted\x18\t \x01(\bR\tcompleted\"\xec\x01\n" +
 	"\x06Gossip\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12#\n" +

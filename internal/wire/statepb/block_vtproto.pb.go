@@ -148,6 +148,7 @@ func (m *WorkerCondition) CloneVT() *WorkerCondition {
 	r.Problem = m.Problem.CloneVT()
 	r.HasStopped = m.HasStopped
 	r.VolumeStore = m.VolumeStore.CloneVT()
+	r.Architecture = m.Architecture
 	if rhs := m.WorkerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -181,6 +182,7 @@ func (m *TaskStatusUpdate) CloneVT() *TaskStatusUpdate {
 	r.Message = m.Message
 	r.Prepared = m.Prepared
 	r.Failing = m.Failing
+	r.Completed = m.Completed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -460,6 +462,9 @@ func (this *WorkerCondition) EqualVT(that *WorkerCondition) bool {
 	if !this.Problem.EqualVT(that.Problem) {
 		return false
 	}
+	if this.Architecture != that.Architecture {
+		return false
+	}
 	if this.HasStopped != that.HasStopped {
 		return false
 	}
@@ -504,6 +509,9 @@ func (this *TaskStatusUpdate) EqualVT(that *TaskStatusUpdate) bool {
 		return false
 	}
 	if this.Failing != that.Failing {
+		return false
+	}
+	if this.Completed != that.Completed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -895,6 +903,13 @@ func (m *WorkerCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.Architecture) > 0 {
+		i -= len(m.Architecture)
+		copy(dAtA[i:], m.Architecture)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Architecture)))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Problem != nil {
 		size, err := m.Problem.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1006,6 +1021,16 @@ func (m *TaskStatusUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Completed {
+		i--
+		if m.Completed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Failing {
 		i--
@@ -1303,6 +1328,10 @@ func (m *WorkerCondition) SizeVT() (n int) {
 		l = m.Problem.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Architecture)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.HasStopped {
 		n += 2
 	}
@@ -1343,6 +1372,9 @@ func (m *TaskStatusUpdate) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Failing {
+		n += 2
+	}
+	if m.Completed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2386,6 +2418,38 @@ func (m *WorkerCondition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Architecture", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Architecture = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasStopped", wireType)
@@ -2663,6 +2727,26 @@ func (m *TaskStatusUpdate) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Failing = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Completed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Completed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

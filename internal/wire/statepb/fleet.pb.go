@@ -634,8 +634,10 @@ type TaskRecord struct {
 	// From feature level 5.
 	Mounts             []*TaskMountRecord `protobuf:"bytes,100,rep,name=mounts,proto3" json:"mounts,omitempty"`
 	ChecksImageVolumes bool               `protobuf:"varint,101,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The time at which the task of a job is stopped because it has to leave its worker, or 0. From feature level 5.
+	DrainDeadlineClockMs int64 `protobuf:"varint,17,opt,name=drain_deadline_clock_ms,json=drainDeadlineClockMs,proto3" json:"drain_deadline_clock_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TaskRecord) Reset() {
@@ -829,6 +831,13 @@ func (x *TaskRecord) GetChecksImageVolumes() bool {
 	return false
 }
 
+func (x *TaskRecord) GetDrainDeadlineClockMs() int64 {
+	if x != nil {
+		return x.DrainDeadlineClockMs
+	}
+	return 0
+}
+
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
 type SlotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1000,7 +1009,7 @@ func (x *SlotRecord) GetReservation() *ReservationRecord {
 	return nil
 }
 
-// ReservationRecord is what a slot without a task keeps of the worker that has its local volumes.
+// ReservationRecord is what a slot without a task keeps of the worker of its last task, or of the one that has its local volumes.
 type ReservationRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WorkerIndex uint32                 `protobuf:"varint,1,opt,name=worker_index,json=workerIndex,proto3" json:"worker_index,omitempty"`
@@ -1501,8 +1510,10 @@ type ServiceRecord struct {
 	PredecessorServiceId uint64 `protobuf:"varint,19,opt,name=predecessor_service_id,json=predecessorServiceId,proto3" json:"predecessor_service_id,omitempty"`
 	// ServiceInfo.interrupted_replicas. From feature level 4.
 	InterruptedReplicas uint32 `protobuf:"varint,20,opt,name=interrupted_replicas,json=interruptedReplicas,proto3" json:"interrupted_replicas,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the newest change of the service changed only its replica count. From feature level 5.
+	CountChange   *CountChangeRecord `protobuf:"bytes,30,opt,name=count_change,json=countChange,proto3" json:"count_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -1675,6 +1686,67 @@ func (x *ServiceRecord) GetInterruptedReplicas() uint32 {
 	return 0
 }
 
+func (x *ServiceRecord) GetCountChange() *CountChangeRecord {
+	if x != nil {
+		return x.CountChange
+	}
+	return nil
+}
+
+// CountChangeRecord is a change of the replica count that made no revision.
+type CountChangeRecord struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	PreviousReplicas uint32                 `protobuf:"varint,1,opt,name=previous_replicas,json=previousReplicas,proto3" json:"previous_replicas,omitempty"`
+	// The change was a ScaleService, and not a deploy or a rollback.
+	IsScale       bool `protobuf:"varint,2,opt,name=is_scale,json=isScale,proto3" json:"is_scale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountChangeRecord) Reset() {
+	*x = CountChangeRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountChangeRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountChangeRecord) ProtoMessage() {}
+
+func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountChangeRecord.ProtoReflect.Descriptor instead.
+func (*CountChangeRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CountChangeRecord) GetPreviousReplicas() uint32 {
+	if x != nil {
+		return x.PreviousReplicas
+	}
+	return 0
+}
+
+func (x *CountChangeRecord) GetIsScale() bool {
+	if x != nil {
+		return x.IsScale
+	}
+	return false
+}
+
 // ResizeRecord attributes the slots added or removed until their number reaches target.
 type ResizeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1686,7 +1758,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1770,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1783,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -1754,7 +1826,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1838,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1851,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -1894,7 +1966,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1978,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1991,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -1977,7 +2049,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2061,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2074,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -2111,7 +2183,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xb6\x06\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xed\x06\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2138,7 +2210,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x13adopted_volume_mask\x18G \x01(\x04R\x11adoptedVolumeMask\x12(\n" +
 	"\x10updated_clock_ms\x18H \x01(\x03R\x0eupdatedClockMs\x123\n" +
 	"\x06mounts\x18d \x03(\v2\x1b.quorate.v1.TaskMountRecordR\x06mounts\x120\n" +
-	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\"\xb0\x04\n" +
+	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\x125\n" +
+	"\x17drain_deadline_clock_ms\x18\x11 \x01(\x03R\x14drainDeadlineClockMs\"\xb0\x04\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -2214,7 +2287,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xc5\x06\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x87\a\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2236,8 +2309,12 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x1dfailure_event_expiry_clock_ms\x18\x11 \x01(\x03R\x19failureEventExpiryClockMs\x12.\n" +
 	"\x13creation_command_id\x18\x12 \x01(\fR\x11creationCommandId\x124\n" +
 	"\x16predecessor_service_id\x18\x13 \x01(\x04R\x14predecessorServiceId\x121\n" +
-	"\x14interrupted_replicas\x18\x14 \x01(\rR\x13interruptedReplicasB\x14\n" +
-	"\x12_fallback_replicas\"O\n" +
+	"\x14interrupted_replicas\x18\x14 \x01(\rR\x13interruptedReplicas\x12@\n" +
+	"\fcount_change\x18\x1e \x01(\v2\x1d.quorate.v1.CountChangeRecordR\vcountChangeB\x14\n" +
+	"\x12_fallback_replicas\"[\n" +
+	"\x11CountChangeRecord\x12+\n" +
+	"\x11previous_replicas\x18\x01 \x01(\rR\x10previousReplicas\x12\x19\n" +
+	"\bis_scale\x18\x02 \x01(\bR\aisScale\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +
 	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x84\x04\n" +
@@ -2284,7 +2361,7 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),           // 0: quorate.v1.FleetRecord
 	(*WorkerRecord)(nil),          // 1: quorate.v1.WorkerRecord
@@ -2298,58 +2375,60 @@ var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*VolumeLocationRecord)(nil),  // 9: quorate.v1.VolumeLocationRecord
 	(*RestartRecord)(nil),         // 10: quorate.v1.RestartRecord
 	(*ServiceRecord)(nil),         // 11: quorate.v1.ServiceRecord
-	(*ResizeRecord)(nil),          // 12: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),         // 13: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),            // 14: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),  // 15: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),   // 16: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),     // 17: quorate.v1.VolumeFleetRecord
-	(*api.WorkerSpec)(nil),        // 18: quorate.v1.WorkerSpec
-	(api.Availability)(0),         // 19: quorate.v1.Availability
-	(*api.Cause)(nil),             // 20: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),      // 21: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),     // 22: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil), // 23: quorate.v1.VolumeStoreStatus
-	(*TaskMountRecord)(nil),       // 24: quorate.v1.TaskMountRecord
-	(api.RolloutState)(0),         // 25: quorate.v1.RolloutState
-	(*api.Revision)(nil),          // 26: quorate.v1.Revision
-	(*api.TaskInfo)(nil),          // 27: quorate.v1.TaskInfo
+	(*CountChangeRecord)(nil),     // 12: quorate.v1.CountChangeRecord
+	(*ResizeRecord)(nil),          // 13: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),         // 14: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),            // 15: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),  // 16: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),   // 17: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),     // 18: quorate.v1.VolumeFleetRecord
+	(*api.WorkerSpec)(nil),        // 19: quorate.v1.WorkerSpec
+	(api.Availability)(0),         // 20: quorate.v1.Availability
+	(*api.Cause)(nil),             // 21: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),      // 22: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),     // 23: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil), // 24: quorate.v1.VolumeStoreStatus
+	(*TaskMountRecord)(nil),       // 25: quorate.v1.TaskMountRecord
+	(api.RolloutState)(0),         // 26: quorate.v1.RolloutState
+	(*api.Revision)(nil),          // 27: quorate.v1.Revision
+	(*api.TaskInfo)(nil),          // 28: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	16, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	17, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
-	18, // 2: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	19, // 3: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	20, // 4: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	20, // 5: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	21, // 6: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	22, // 7: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	17, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	18, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	19, // 2: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	20, // 3: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	21, // 4: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	21, // 5: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	22, // 6: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	23, // 7: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	2,  // 8: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	23, // 9: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	24, // 9: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
 	3,  // 10: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	20, // 11: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	21, // 11: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
 	4,  // 12: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	20, // 13: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	24, // 14: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	20, // 15: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	21, // 13: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	25, // 14: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	21, // 15: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
 	10, // 16: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
 	7,  // 17: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	12, // 18: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	13, // 19: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	14, // 20: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	20, // 21: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	25, // 22: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	20, // 23: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	20, // 24: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	26, // 25: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	26, // 26: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	27, // 27: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	26, // 28: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	13, // 18: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	14, // 19: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	15, // 20: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	12, // 21: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	21, // 22: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	26, // 23: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	21, // 24: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	21, // 25: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	27, // 26: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	27, // 27: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	28, // 28: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	27, // 29: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -2365,7 +2444,7 @@ func file_internal_wire_statepb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

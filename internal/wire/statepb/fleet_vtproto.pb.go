@@ -183,6 +183,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.AdoptedVolumeMask = m.AdoptedVolumeMask
 	r.UpdatedClockMs = m.UpdatedClockMs
 	r.ChecksImageVolumes = m.ChecksImageVolumes
+	r.DrainDeadlineClockMs = m.DrainDeadlineClockMs
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -397,6 +398,7 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 	r.FailureEventExpiryClockMs = m.FailureEventExpiryClockMs
 	r.PredecessorServiceId = m.PredecessorServiceId
 	r.InterruptedReplicas = m.InterruptedReplicas
+	r.CountChange = m.CountChange.CloneVT()
 	if rhs := m.Resizes; rhs != nil {
 		tmpContainer := make([]*ResizeRecord, len(rhs))
 		for k, v := range rhs {
@@ -421,6 +423,24 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 }
 
 func (m *ServiceRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *CountChangeRecord) CloneVT() *CountChangeRecord {
+	if m == nil {
+		return (*CountChangeRecord)(nil)
+	}
+	r := new(CountChangeRecord)
+	r.PreviousReplicas = m.PreviousReplicas
+	r.IsScale = m.IsScale
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *CountChangeRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -827,6 +847,9 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 	if this.Failing != that.Failing {
 		return false
 	}
+	if this.DrainDeadlineClockMs != that.DrainDeadlineClockMs {
+		return false
+	}
 	if this.Address != that.Address {
 		return false
 	}
@@ -1203,11 +1226,36 @@ func (this *ServiceRecord) EqualVT(that *ServiceRecord) bool {
 	if this.InterruptedReplicas != that.InterruptedReplicas {
 		return false
 	}
+	if !this.CountChange.EqualVT(that.CountChange) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ServiceRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ServiceRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *CountChangeRecord) EqualVT(that *CountChangeRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PreviousReplicas != that.PreviousReplicas {
+		return false
+	}
+	if this.IsScale != that.IsScale {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *CountChangeRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*CountChangeRecord)
 	if !ok {
 		return false
 	}
@@ -2052,6 +2100,13 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
+	if m.DrainDeadlineClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainDeadlineClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Failing {
 		i--
 		if m.Failing {
@@ -2762,6 +2817,18 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountChange != nil {
+		size, err := m.CountChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.InterruptedReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InterruptedReplicas))
 		i--
@@ -2905,6 +2972,54 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *CountChangeRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *CountChangeRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CountChangeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsScale {
+		i--
+		if m.IsScale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.PreviousReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousReplicas))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3535,6 +3650,9 @@ func (m *TaskRecord) SizeVT() (n int) {
 	if m.Failing {
 		n += 3
 	}
+	if m.DrainDeadlineClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainDeadlineClockMs))
+	}
 	if m.Address != 0 {
 		n += 6
 	}
@@ -3864,6 +3982,26 @@ func (m *ServiceRecord) SizeVT() (n int) {
 	}
 	if m.InterruptedReplicas != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InterruptedReplicas))
+	}
+	if m.CountChange != nil {
+		l = m.CountChange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *CountChangeRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PreviousReplicas != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousReplicas))
+	}
+	if m.IsScale {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5750,6 +5888,25 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Failing = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainDeadlineClockMs", wireType)
+			}
+			m.DrainDeadlineClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrainDeadlineClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
@@ -7940,6 +8097,132 @@ func (m *ServiceRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CountChange == nil {
+				m.CountChange = &CountChangeRecord{}
+			}
+			if err := m.CountChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *CountChangeRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: CountChangeRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: CountChangeRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousReplicas", wireType)
+			}
+			m.PreviousReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsScale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsScale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

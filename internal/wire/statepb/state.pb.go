@@ -34,9 +34,11 @@ type StateHeader struct {
 	ClaimCursor  uint64 `protobuf:"varint,5,opt,name=claim_cursor,json=claimCursor,proto3" json:"claim_cursor,omitempty"`
 	SecretCursor string `protobuf:"bytes,6,opt,name=secret_cursor,json=secretCursor,proto3" json:"secret_cursor,omitempty"`
 	// The size of all stored secret ciphertexts and, from feature level 4, of the labels of secrets.
-	SecretBytes   uint64 `protobuf:"varint,7,opt,name=secret_bytes,json=secretBytes,proto3" json:"secret_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SecretBytes uint64 `protobuf:"varint,7,opt,name=secret_bytes,json=secretBytes,proto3" json:"secret_bytes,omitempty"`
+	// Where the sweep of VolumeUpdateClaims resumes. From feature level 5.
+	VolumeUpdateCursor string `protobuf:"bytes,100,opt,name=volume_update_cursor,json=volumeUpdateCursor,proto3" json:"volume_update_cursor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StateHeader) Reset() {
@@ -116,6 +118,13 @@ func (x *StateHeader) GetSecretBytes() uint64 {
 		return x.SecretBytes
 	}
 	return 0
+}
+
+func (x *StateHeader) GetVolumeUpdateCursor() string {
+	if x != nil {
+		return x.VolumeUpdateCursor
+	}
+	return ""
 }
 
 // Membership is the identity of the cluster and its managers.
@@ -843,12 +852,67 @@ func (x *TaskClaims) GetStatusUpdates() []*TaskStatusUpdate {
 	return nil
 }
 
+// VolumeUpdateClaims holds the unconfirmed VolumeUpdates about one subject. Both lists have one element for each manager index.
+type VolumeUpdateClaims struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the manager's update. An empty hash is no claim.
+	Hashes [][]byte `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// The block that executed the claim.
+	Heights       []uint64 `protobuf:"varint,2,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeUpdateClaims) Reset() {
+	*x = VolumeUpdateClaims{}
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeUpdateClaims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeUpdateClaims) ProtoMessage() {}
+
+func (x *VolumeUpdateClaims) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeUpdateClaims.ProtoReflect.Descriptor instead.
+func (*VolumeUpdateClaims) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VolumeUpdateClaims) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *VolumeUpdateClaims) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
 var File_internal_wire_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/state.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a!internal/wire/statepb/block.proto\"\xef\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a!internal/wire/statepb/block.proto\"\xa1\x02\n" +
 	"\vStateHeader\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12#\n" +
@@ -857,7 +921,8 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"eventCount\x12!\n" +
 	"\fclaim_cursor\x18\x05 \x01(\x04R\vclaimCursor\x12#\n" +
 	"\rsecret_cursor\x18\x06 \x01(\tR\fsecretCursor\x12!\n" +
-	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\"\x83\x03\n" +
+	"\fsecret_bytes\x18\a \x01(\x04R\vsecretBytes\x120\n" +
+	"\x14volume_update_cursor\x18d \x01(\tR\x12volumeUpdateCursor\"\x83\x03\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
@@ -913,7 +978,10 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"Q\n" +
 	"\n" +
 	"TaskClaims\x12C\n" +
-	"\x0estatus_updates\x18\x01 \x03(\v2\x1c.quorate.v1.TaskStatusUpdateR\rstatusUpdatesB2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
+	"\x0estatus_updates\x18\x01 \x03(\v2\x1c.quorate.v1.TaskStatusUpdateR\rstatusUpdates\"F\n" +
+	"\x12VolumeUpdateClaims\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12\x18\n" +
+	"\aheights\x18\x02 \x03(\x04R\aheightsB2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
 
 var (
 	file_internal_wire_statepb_state_proto_rawDescOnce sync.Once
@@ -927,35 +995,36 @@ func file_internal_wire_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_state_proto_rawDescData
 }
 
-var file_internal_wire_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_statepb_state_proto_goTypes = []any{
-	(*StateHeader)(nil),      // 0: quorate.v1.StateHeader
-	(*Membership)(nil),       // 1: quorate.v1.Membership
-	(*RetiredKey)(nil),       // 2: quorate.v1.RetiredKey
-	(*Session)(nil),          // 3: quorate.v1.Session
-	(*Cancellation)(nil),     // 4: quorate.v1.Cancellation
-	(*ByteUsage)(nil),        // 5: quorate.v1.ByteUsage
-	(*Secret)(nil),           // 6: quorate.v1.Secret
-	(*SecretVersion)(nil),    // 7: quorate.v1.SecretVersion
-	(*Reporter)(nil),         // 8: quorate.v1.Reporter
-	(*TimeSample)(nil),       // 9: quorate.v1.TimeSample
-	(*SuspectWorker)(nil),    // 10: quorate.v1.SuspectWorker
-	(*TaskClaims)(nil),       // 11: quorate.v1.TaskClaims
-	(*api.ManagerSet)(nil),   // 12: quorate.v1.ManagerSet
-	(*api.Replacement)(nil),  // 13: quorate.v1.Replacement
-	(*api.Label)(nil),        // 14: quorate.v1.Label
-	(*api.SecretShares)(nil), // 15: quorate.v1.SecretShares
-	(*WorkerCondition)(nil),  // 16: quorate.v1.WorkerCondition
-	(*TaskStatusUpdate)(nil), // 17: quorate.v1.TaskStatusUpdate
+	(*StateHeader)(nil),        // 0: quorate.v1.StateHeader
+	(*Membership)(nil),         // 1: quorate.v1.Membership
+	(*RetiredKey)(nil),         // 2: quorate.v1.RetiredKey
+	(*Session)(nil),            // 3: quorate.v1.Session
+	(*Cancellation)(nil),       // 4: quorate.v1.Cancellation
+	(*ByteUsage)(nil),          // 5: quorate.v1.ByteUsage
+	(*Secret)(nil),             // 6: quorate.v1.Secret
+	(*SecretVersion)(nil),      // 7: quorate.v1.SecretVersion
+	(*Reporter)(nil),           // 8: quorate.v1.Reporter
+	(*TimeSample)(nil),         // 9: quorate.v1.TimeSample
+	(*SuspectWorker)(nil),      // 10: quorate.v1.SuspectWorker
+	(*TaskClaims)(nil),         // 11: quorate.v1.TaskClaims
+	(*VolumeUpdateClaims)(nil), // 12: quorate.v1.VolumeUpdateClaims
+	(*api.ManagerSet)(nil),     // 13: quorate.v1.ManagerSet
+	(*api.Replacement)(nil),    // 14: quorate.v1.Replacement
+	(*api.Label)(nil),          // 15: quorate.v1.Label
+	(*api.SecretShares)(nil),   // 16: quorate.v1.SecretShares
+	(*WorkerCondition)(nil),    // 17: quorate.v1.WorkerCondition
+	(*TaskStatusUpdate)(nil),   // 18: quorate.v1.TaskStatusUpdate
 }
 var file_internal_wire_statepb_state_proto_depIdxs = []int32{
-	12, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
-	13, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
-	14, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
+	13, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
+	14, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
+	15, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
 	7,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
-	15, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
-	16, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	17, // 6: quorate.v1.TaskClaims.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	16, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
+	17, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	18, // 6: quorate.v1.TaskClaims.status_updates:type_name -> quorate.v1.TaskStatusUpdate
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -975,7 +1044,7 @@ func file_internal_wire_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_state_proto_rawDesc), len(file_internal_wire_statepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -591,11 +591,13 @@ type AgentDescription struct {
 	// A hash of the machine's boot and the data directory's path. A restart of the agent keeps it, and a copy does not.
 	InstanceId uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	// A zero value keeps what the cluster has.
-	CpuMillis     uint32            `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
-	MemoryMib     uint32            `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
-	Address       string            `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Runtime       *api.Runtime      `protobuf:"varint,5,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
-	Tunnel        *api.WorkerTunnel `protobuf:"bytes,6,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	CpuMillis uint32            `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib uint32            `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Address   string            `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Runtime   *api.Runtime      `protobuf:"varint,5,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
+	Tunnel    *api.WorkerTunnel `protobuf:"bytes,6,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
+	// WorkerSpec.architecture.
+	Architecture  string `protobuf:"bytes,7,opt,name=architecture,proto3" json:"architecture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +672,13 @@ func (x *AgentDescription) GetTunnel() *api.WorkerTunnel {
 		return x.Tunnel
 	}
 	return nil
+}
+
+func (x *AgentDescription) GetArchitecture() string {
+	if x != nil {
+		return x.Architecture
+	}
+	return ""
 }
 
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
@@ -1333,7 +1342,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\fVolumeStatus\x123\n" +
 	"\x05store\x18\x01 \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\x05store\x12)\n" +
 	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x122\n" +
-	"\aupdates\x18\x03 \x03(\v2\x18.quorate.v1.VolumeUpdateR\aupdates\"\xfd\x01\n" +
+	"\aupdates\x18\x03 \x03(\v2\x18.quorate.v1.VolumeUpdateR\aupdates\"\xa1\x02\n" +
 	"\x10AgentDescription\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x1d\n" +
@@ -1343,7 +1352,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x122\n" +
 	"\aruntime\x18\x05 \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x120\n" +
-	"\x06tunnel\x18\x06 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnelB\n" +
+	"\x06tunnel\x18\x06 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x12\"\n" +
+	"\farchitecture\x18\a \x01(\tR\farchitectureB\n" +
 	"\n" +
 	"\b_runtime\"\x98\x04\n" +
 	"\x0eWorkerResponse\x128\n" +

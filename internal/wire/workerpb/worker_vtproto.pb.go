@@ -242,6 +242,7 @@ func (m *AgentDescription) CloneVT() *AgentDescription {
 	r.MemoryMib = m.MemoryMib
 	r.Address = m.Address
 	r.Tunnel = m.Tunnel.CloneVT()
+	r.Architecture = m.Architecture
 	if rhs := m.Runtime; rhs != nil {
 		tmpVal := *rhs
 		r.Runtime = &tmpVal
@@ -751,6 +752,9 @@ func (this *AgentDescription) EqualVT(that *AgentDescription) bool {
 		return false
 	}
 	if !this.Tunnel.EqualVT(that.Tunnel) {
+		return false
+	}
+	if this.Architecture != that.Architecture {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1605,6 +1609,13 @@ func (m *AgentDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Architecture) > 0 {
+		i -= len(m.Architecture)
+		copy(dAtA[i:], m.Architecture)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Architecture)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Tunnel != nil {
 		size, err := m.Tunnel.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2450,6 +2461,10 @@ func (m *AgentDescription) SizeVT() (n int) {
 	}
 	if m.Tunnel != nil {
 		l = m.Tunnel.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Architecture)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4277,6 +4292,38 @@ func (m *AgentDescription) UnmarshalVT(dAtA []byte) error {
 			if err := m.Tunnel.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Architecture", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Architecture = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
