@@ -86,6 +86,8 @@ type Task struct {
 	// FeatureLevel is a lower bound of the cluster's feature level. What the driver creates for the task must stay usable
 	// by the release of that level, to which the worker may return.
 	FeatureLevel uint32
+	// RunsToCompletion is that of workerpb.AssignedTask. The task's exit code then decides whether it is restarted.
+	RunsToCompletion bool
 	// Cancelled, unless nil, is closed when the task is omitted or the agent stops. A Start that waits for an engine then
 	// returns soon, and does not run the task if it can still prevent that.
 	Cancelled <-chan struct{}
@@ -128,6 +130,9 @@ type Status struct {
 	Exited  bool
 	// ExitCode is not 0 for every failure, a failed start and a failed health check included.
 	ExitCode int32
+	// Completed is set together with Exited if the command is known to have exited with 0 before any stop signal reached it.
+	// Without it, ExitCode is 0 after the signal of Stop, or if the driver does not know the order of the two.
+	Completed bool
 	// Message is the cause of the exit.
 	Message string
 }
@@ -144,7 +149,7 @@ func (s Status) Merge(other Status) Status {
 	s.Healthy = s.Healthy || other.Healthy
 	s.Failing = s.Failing || other.Failing
 	if other.Exited && !s.Exited {
-		s.Exited, s.ExitCode, s.Message = true, other.ExitCode, other.Message
+		s.Exited, s.ExitCode, s.Completed, s.Message = true, other.ExitCode, other.Completed, other.Message
 	}
 	return s
 }

@@ -55,7 +55,9 @@ func (d *Driver) Start(task driver.Task) driver.Status {
 }
 
 // Stop implements driver.Driver.
-func (d *Driver) Stop(taskID uint64) { d.ExitTask(taskID, 0, "stopped") }
+func (d *Driver) Stop(taskID uint64) {
+	d.recordExit(taskID, driver.Status{Exited: true, Message: "stopped"})
+}
 
 // Remove implements driver.Driver.
 func (d *Driver) Remove(taskID uint64) {
@@ -94,13 +96,17 @@ func (d *Driver) CrashTasks() []uint64 {
 
 // ExitTask makes a task exit with exitCode and message, if it is running.
 func (d *Driver) ExitTask(taskID uint64, exitCode int32, message string) {
+	d.recordExit(taskID, driver.Status{Exited: true, ExitCode: exitCode, Completed: exitCode == 0, Message: message})
+}
+
+func (d *Driver) recordExit(taskID uint64, exit driver.Status) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record, found := d.records[taskID]
 	if !found || record.Status.Exited {
 		return
 	}
-	record.Status = record.Status.Merge(driver.Status{Exited: true, ExitCode: exitCode, Message: message})
+	record.Status = record.Status.Merge(exit)
 	d.records[taskID] = record
 	if d.report != nil {
 		d.report(record.Status)

@@ -17,6 +17,8 @@ import (
 type exit struct {
 	code    int32
 	message string
+	// isCompleted is that of supervisor.ReadExit.
+	isCompleted bool
 }
 
 func describeExit(status syscall.WaitStatus) exit {

@@ -39,11 +39,12 @@ type entry struct {
 	PID        int    `json:"pid,omitzero"`
 	StartTicks uint64 `json:"start_ticks,omitzero"`
 
-	Started  bool   `json:"started,omitzero"`
-	Healthy  bool   `json:"healthy,omitzero"`
-	Exited   bool   `json:"exited,omitzero"`
-	ExitCode int32  `json:"exit_code,omitzero"`
-	Message  string `json:"message,omitzero"`
+	Started   bool   `json:"started,omitzero"`
+	Healthy   bool   `json:"healthy,omitzero"`
+	Exited    bool   `json:"exited,omitzero"`
+	ExitCode  int32  `json:"exit_code,omitzero"`
+	Completed bool   `json:"completed,omitzero"`
+	Message   string `json:"message,omitzero"`
 	// Failure, if set, is why the driver stopped the task by itself. The task then fails whatever its exit code.
 	Failure string `json:"failure,omitzero"`
 }
@@ -54,7 +55,7 @@ func (e *entry) getProbeToken() string { return e.Token + "-probe" }
 func (e *entry) getStatus() driver.Status {
 	return driver.Status{
 		TaskID: e.ID, Started: e.Started, Healthy: e.Healthy, Failing: e.Failure != "",
-		Exited: e.Exited, ExitCode: e.ExitCode, Message: e.Message,
+		Exited: e.Exited, ExitCode: e.ExitCode, Completed: e.Completed, Message: e.Message,
 	}
 }
 

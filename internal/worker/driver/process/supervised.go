@@ -60,8 +60,10 @@ func (d *Driver) getExitPath(token string) string {
 
 // findRecordedExit returns the outcome that the supervisor of the task with token has written.
 func (d *Driver) findRecordedExit(token string) (_ exit, found bool) {
-	status, err := supervisor.ReadExit(d.getExitPath(token))
-	return describeExit(status), err == nil
+	status, isCompleted, err := supervisor.ReadExit(d.getExitPath(token))
+	outcome := describeExit(status)
+	outcome.isCompleted = isCompleted
+	return outcome, err == nil
 }
 
 // removeUnusedExitFiles creates the directory of exit files, and removes those that belong to no task.

@@ -134,7 +134,7 @@ func (d *Driver) finishTask(t *task, outcome exit) {
 	if t.RunsCommand && !t.IsSupervised {
 		d.trimLog(d.getLogPath(t.Service, t.ID))
 	}
-	t.Exited, t.ExitCode, t.Message, t.Spec = true, outcome.code, outcome.message, nil
+	t.Exited, t.ExitCode, t.Completed, t.Message, t.Spec = true, outcome.code, outcome.isCompleted, outcome.message, nil
 	d.publishStatus(t)
 	close(t.exited)
 }

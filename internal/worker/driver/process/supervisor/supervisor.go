@@ -35,6 +35,8 @@ const (
 
 	replyDescriptor = 3
 	exitFileFormat  = "version 1 wait status %d\n"
+	// completedLine follows in the exit file if the command has exited with 0 before StopSignal. Releases up to 0.4.0 omit it.
+	completedLine = "completed\n"
 )
 
 // Input is the JSON object in the file that is a supervisor's standard input. Other keys are ignored. A supervisor
@@ -90,6 +92,8 @@ type supervisor struct {
 	log    *logWriter
 	// isShuttingDown is set by SIGTERM, which a shutdown of the machine sends to every process.
 	isShuttingDown bool
+	// hasSentStopSignal is set if the command was alive at StopSignal.
+	hasSentStopSignal bool
 }
 
 // superviseCommand returns the task's exit code, which the agent uses if the exit file cannot be written.
@@ -124,7 +128,7 @@ func superviseCommand() int {
 	// A blocked write of the exit file or the log would keep this process from exiting. Its input is a file in memory.
 	time.AfterFunc(exitNoticeDelay, func() { _ = json.NewEncoder(os.Stdin).Encode(status) })
 	if !s.isShuttingDown {
-		_ = writeExit(s.ExitPath, status)
+		_ = writeExit(s.ExitPath, status, status == 0 && !s.hasSentStopSignal)
 	}
 	_ = s.output.SetReadDeadline(time.Now().Add(drainTimeout))
 	<-copied
@@ -188,6 +192,7 @@ func (s *supervisor) forwardSignalsUntilExit(signals <-chan os.Signal) (status s
 		case syscall.SIGTERM:
 			s.isShuttingDown = true
 		case StopSignal:
+			s.hasSentStopSignal = s.hasSentStopSignal || !reapOrphans(s.pid)
 			_ = syscall.Kill(-s.pid, s.StopSignal)
 		case KillSignal:
 			_ = syscall.Kill(-s.pid, syscall.SIGKILL)
@@ -200,20 +205,24 @@ func (s *supervisor) forwardSignalsUntilExit(signals <-chan os.Signal) (status s
 }
 
 // writeExit overwrites the file at path without truncating it.
-func writeExit(path string, status syscall.WaitStatus) error {
+func writeExit(path string, status syscall.WaitStatus, isCompleted bool) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, exitFileFormat, status)
+	content := fmt.Sprintf(exitFileFormat, status)
+	if isCompleted {
+		content += completedLine
+	}
+	_, err = file.WriteString(content)
 	return errors.Join(err, file.Close())
 }
 
 // ReadExit returns the status that a supervisor has written to path, its Command.ExitPath.
-func ReadExit(path string) (status syscall.WaitStatus, err error) {
+func ReadExit(path string) (status syscall.WaitStatus, isCompleted bool, err error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		_, err = fmt.Sscanf(string(content), exitFileFormat, &status)
 	}
-	return status, err
+	return status, err == nil && bytes.Contains(content, []byte(completedLine)), err
 }
