@@ -12,6 +12,7 @@ type replicaController struct {
 	work      *workQueue
 	tasks     *taskController
 	rollouts  *rolloutController
+	volumes   volumeRules
 }
 
 // fillSlots places the tasks of vacant slots and of missing replicas.
@@ -59,8 +60,12 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 			targets = nil
 			continue
 		}
-		if followers := c.listFollowers(s, r); vacant == nil && len(followers) > 0 {
-			if targets = nil; c.addSlotWithFollowers(s, r, followers) {
+		if vacant == nil {
+			hasSearched, isAdded := c.volumes.addSlotWithFollowers(s, r)
+			if hasSearched {
+				targets = nil
+			}
+			if isAdded {
 				continue
 			}
 		}
@@ -87,7 +92,7 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		if targets.Advance(); vacant != nil {
 			c.rollouts.startSuccessor(s, number, *vacant, workerIndex)
 		} else {
-			c.tasks.startTask(s, c.selectNewSlot(s), c.makeNewSlot(s, r), workerIndex)
+			c.tasks.startTask(s, c.volumes.selectNewSlot(s), c.makeNewSlot(s, r), workerIndex)
 			finishResizeStep(s)
 		}
 	}
@@ -121,10 +126,10 @@ func findVacantSlot(s *store.Service, r *store.ParsedRevision) (number uint32, v
 
 // addRestrictedSlot adds a missing replica with revision r if its data restricts it, and reports whether it did.
 func (c *replicaController) addRestrictedSlot(s *store.Service, r *store.ParsedRevision) bool {
-	if !r.Template.Data.IsStateful() {
+	if !c.store.ClassifyData(r.Template).IsStateful() {
 		return false
 	}
-	number := c.selectNewSlot(s)
+	number := c.volumes.selectNewSlot(s)
 	if !c.scheduler.FindAffinity(r, number).IsRestricted {
 		return false
 	}

@@ -122,7 +122,7 @@ func (c *replicaController) reconcileGlobalSlots(w *store.Worker, cause *api.Cau
 // toggleOrDeferGlobalSlot is toggleGlobalSlot outside a turn of s. A new slot stays unplaced until a scan if the block has no
 // budget for the check of its volumes.
 func (c *replicaController) toggleOrDeferGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
-	if r, number := s.GetNewSlotRevision(c.store), w.Index+1; s.GetSlot(number) == nil && !c.work.reserveVolumeCheck(r.Template, number) {
+	if r, number := s.GetNewSlotRevision(c.store), w.Index+1; s.GetSlot(number) == nil && !c.volumes.reserveVolumeCheck(r.Template, number) {
 		c.store.WriteSlot(s, number, &store.Slot{Phase: store.PhaseUnplaced, Cause: store.DeferCause(cause), Revision: r.Number})
 	} else {
 		c.toggleGlobalSlot(s, w, cause)
@@ -145,7 +145,8 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 		return
 	}
 	w := c.store.Workers.Get(number - 1)
-	switch r := s.GetGlobalSlotRevision(&next, w); {
+	r := s.GetGlobalSlotRevision(&next, w)
+	switch c.volumes.prepareSlot(s, r, number); {
 	case c.scheduler.AcceptsInSlot(w, r, number):
 		next.Revision = r.Number
 		c.tasks.startTask(s, number, next, w.Index)

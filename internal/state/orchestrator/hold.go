@@ -212,7 +212,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 
 // canStopPredecessor repeats the checks with which the rollout took a slot, without counting that slot as unready.
 func (c *rolloutController) canStopPredecessor(s *store.Service, sl *store.Slot) bool {
-	if c.endsDeadlock(s, sl.PredecessorID) {
+	if c.volumes.endsDeadlock(s, sl.PredecessorID) {
 		return true
 	}
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
@@ -229,6 +229,6 @@ func (c *rolloutController) releaseTask(t *store.Task) {
 		released.UpdatedAtMs = c.store.TimeMs
 	}
 	c.store.WriteTask(t, &released)
-	c.tasks.claimVolumes(c.store.FindService(t.Template.ServiceID), &released)
+	c.volumes.recordRelease(c.store.FindService(t.Template.ServiceID), &released)
 	c.store.MarkAssignmentChanged(c.store.EditWorker(store.GetWorkerIndex(t.ID)))
 }

@@ -11,6 +11,8 @@ import (
 // RaiseFeatureLevel activates level for the rest of the block and all later ones. It runs between BeginBlock and
 // EndBlock.
 func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
+	// The new level may select other volume rules.
+	defer o.connectControllers()
 	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3
 	if level >= 4 && o.store.IsBelowLevel4() {
 		// The migration to level 4 starts from the records of level 3.

@@ -12,7 +12,7 @@
 //	taskController      the start and the stop of one task (task.go)
 //	revisionController  the desired spec and replica count (revision.go, resize.go)
 //
-// volumes.go has the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
+// volume_rules.go has the interface to the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
 // branches on Store.IsLevel1, Store.IsBelowLevel3 and Store.IsBelowLevel4.
 package orchestrator
 
@@ -39,6 +39,9 @@ type Orchestrator struct {
 	reportLagMs int64
 	// scanCost is the next result of TakeScanCost.
 	scanCost int
+
+	// volumes is the result of selectVolumeRules. The controllers call it, and it calls them.
+	volumes volumeRules
 
 	// Each of these uses only those that precede it.
 	effects   effectRecorder
@@ -72,11 +75,11 @@ func (o *Orchestrator) Fork() *Orchestrator {
 // connectControllers points each controller at the store and at the other controllers of o.
 func (o *Orchestrator) connectControllers() {
 	st, sc, effects, work, revisions, tasks := o.store, &o.scheduler, &o.effects, &o.work, &o.revisions, &o.tasks
-	effects.store, work.store = st, st
-	o.revisions = revisionController{store: st, work: work}
-	o.tasks = taskController{store: st, effects: effects, work: work, revisions: revisions}
-	o.rollouts = rolloutController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks}
-	o.replicas = replicaController{store: st, scheduler: sc, work: work, tasks: tasks, rollouts: &o.rollouts}
+	effects.store, work.store, o.volumes = st, st, o.selectVolumeRules()
+	o.revisions = revisionController{store: st, work: work, volumes: o.volumes}
+	o.tasks = taskController{store: st, effects: effects, work: work, revisions: revisions, volumes: o.volumes}
+	o.rollouts = rolloutController{store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks, volumes: o.volumes}
+	o.replicas = replicaController{store: st, scheduler: sc, work: work, tasks: tasks, rollouts: &o.rollouts, volumes: o.volumes}
 	o.workers = workerController{
 		store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks, replicas: &o.replicas, reportLagMs: &o.reportLagMs,
 	}
@@ -108,7 +111,7 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
 	o.workers.checkTimeouts()
-	o.workers.endVolumeDelays()
+	o.volumes.advance()
 	o.rollouts.endHolds()
 	o.fireTimers()
 	o.reconcileServices()
@@ -124,7 +127,7 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 func (o *Orchestrator) HasWork() bool {
 	_, timerDue := o.store.Queues.FindDueTimer(o.store.ClockMs)
 	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.workers.findEvictableWorker() != nil || timerDue ||
-		o.store.Volumes.Scan.IsPending()
+		o.store.Volumes.Scan.IsPending() || o.volumes.hasWork()
 }
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have
@@ -132,6 +135,7 @@ func (o *Orchestrator) HasWork() bool {
 func (o *Orchestrator) PrepareRestore() {
 	o.store.TaskSequence += restoreSequenceStep
 	o.workers.beginRestoreRecovery()
+	o.volumes.beginRestore()
 }
 
 // BeginCommand names the signer of the operations that follow, for the causes of their task changes.

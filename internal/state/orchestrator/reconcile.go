@@ -49,7 +49,7 @@ func (o *Orchestrator) updateBusyPeriod() bool {
 // commands finish first whatever their position in the block. A service that is behind gets only the short turns:
 // otherwise each drain of one of its workers would spend the whole foreground budget on its earlier work.
 func (o *Orchestrator) reconcileForeground(limit int) {
-	remaining := o.orderByVolumeConstraints(o.work.foregroundServices)
+	remaining := o.volumes.orderForeground(o.work.foregroundServices)
 	for quantum := o.work.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
 		for _, changed := range remaining {
@@ -101,7 +101,7 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 		o.replicas.fillSlots(s)
 		o.replicas.advanceRebalance(s)
 	}
-	o.rollouts.breakRolloutDeadlock(s)
+	o.volumes.finishTurn(s)
 	if finished = o.work.hasBudget(); finished {
 		o.store.Queues.SetTimer(s, o.computeWakeTime(s))
 	}
@@ -120,9 +120,7 @@ func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
 	if _, first := s.FindFirstSlot(store.PhaseDelayed); first != nil {
 		dueTimes[2] = first.Restart.DueClockMs
 	}
-	if mayAwaitVolume(s) && !o.store.IsBelowLevel4() {
-		dueTimes[3] = o.store.ClockMs + deadlockCheckIntervalMs
-	}
+	dueTimes[3] = o.volumes.getWakeTime(s)
 	for _, dueClockMs := range dueTimes {
 		if dueClockMs > o.store.ClockMs && (wakeClockMs == 0 || dueClockMs < wakeClockMs) {
 			wakeClockMs = dueClockMs

@@ -23,50 +23,6 @@ func (c *workerController) beginRestoreRecovery() {
 			StartClockMs: c.store.ClockMs + store.RecoveryGraceMs, EndClockMs: c.store.ClockMs + restoreGraceMs, GraceMs: restoreGraceMs,
 		}
 	}
-	if !c.store.IsBelowLevel4() {
-		c.retainProvisionalClaims()
-		c.stopUnstartedWriters()
-	}
-}
-
-// retainProvisionalClaims keeps the claims of each task that had not started at the time of the backup from being withdrawn,
-// because the old cluster may have run it. They stay unconfirmed, because the volumes may not exist.
-func (c *workerController) retainProvisionalClaims() {
-	var unstarted []*store.Task
-	for _, w := range c.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
-			if len(t.Template.Data.Mounts) > 0 && !t.Started && !t.IsStopping() {
-				unstarted = append(unstarted, t)
-			}
-		}
-	}
-	for _, t := range unstarted {
-		for _, claim := range c.tasks.listTaskClaims(t) {
-			if claim.ProvisionalTaskId == t.ID {
-				next := claim.Clone()
-				next.ProvisionalTaskId = 0
-				c.store.WriteClaim(next)
-				c.tasks.relocateReaders(t, t.Template.Data.FindMount(claim.Volume, t.Slot))
-			}
-		}
-	}
-}
-
-// stopUnstartedWriters makes the slots wait for the grace period whose task writes a shared volume, and had not started at the
-// time of the backup. The old cluster may have replaced such a task, and its worker would start it beside the replacement.
-func (c *workerController) stopUnstartedWriters() {
-	var writers []*store.Task
-	for _, w := range c.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
-			if t.Template.Data.WritesShared && !t.Started && !t.Held && !t.IsStopping() {
-				writers = append(writers, t)
-			}
-		}
-	}
-	for _, t := range writers {
-		cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: c.store.GetWorkerOf(t.ID).Spec.GetName()}
-		c.tasks.stopTaskImmediately(t, cause, reasonCanceled)
-	}
 }
 
 // recordReturn begins or extends the recovery of the workers that failed together with returning, which is still down.

@@ -11,8 +11,9 @@ import (
 
 // revisionController changes the desired state of a service, and begins rollouts. It starts and stops no task.
 type revisionController struct {
-	store *store.Store
-	work  *workQueue
+	store   *store.Store
+	work    *workQueue
+	volumes volumeRules
 }
 
 // hasSlotsOf reports whether a slot, or a predecessor that a slot may reinstate, has a revision other than the oldest.
@@ -237,5 +238,6 @@ func (c *revisionController) rollBack(s *store.Service, target *api.ServiceSpec,
 		c.setReplicas(s, min(*replicas, s.Replicas+uint32(max(0, c.store.GetFleetQuota().Replicas-c.store.CountReplicas()))), cause)
 	}
 	c.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, cause)
+	c.volumes.recordDesiredState(s, cause)
 	c.work.scheduleService(s, cause)
 }

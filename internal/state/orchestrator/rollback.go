@@ -31,14 +31,14 @@ func (o *Orchestrator) RollbackService(
 		return 0, err
 	}
 	next := target.GetSpec().CloneVT()
-	o.scanCost += measureRevisionCost(next) + o.store.MeasureTransferCheck(s, next)
+	o.scanCost += measureRevisionCost(next) + o.volumes.measureRollback(s, next)
 	secrets = o.preferTargetCredentials(s, preferred, next, storedCredentials, secrets)
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
 	}
-	if err := o.store.CheckVolumeTransfers(s, next); err != nil {
+	if err := o.volumes.checkRollback(s, next, false); err != nil {
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
-			"service %q cannot return to revision %d: %s; remove that service or its mount first", s.GetName(), target.GetRevision(), err.Error())
+			"service %q cannot return to revision %d: %s", s.GetName(), target.GetRevision(), err.Error())
 	}
 	s = o.store.EditService(s.GetIndex())
 	o.revisions.rollBack(s, next, o.acceptCommand(commandID))

@@ -20,6 +20,7 @@ type rolloutController struct {
 	work      *workQueue
 	revisions *revisionController
 	tasks     *taskController
+	volumes   volumeRules
 }
 
 func (c *rolloutController) advanceRollout(s *store.Service) {
@@ -163,7 +164,7 @@ func (c *rolloutController) checkFallback(s *store.Service, fallback *api.Revisi
 	if c.store.IsBelowLevel4() {
 		return nil
 	}
-	if err := c.store.CheckVolumeTransfers(s, fallback.GetSpec()); err != nil {
+	if err := c.volumes.checkRollback(s, fallback.GetSpec(), true); err != nil {
 		return err
 	}
 	return c.store.CheckPortsAndNames(s, fallback.GetSpec())

@@ -12,7 +12,7 @@ import (
 func (c *replicaController) removeExcessSlots(s *store.Service) {
 	var crowded *scheduler.Selector
 	for s.Slots.Len() > int(s.Replicas) && c.work.hasBudget() {
-		if hasPinnedSlots(c.store, s) {
+		if c.volumes.hasNumberedSlots(s) {
 			c.tasks.removeSlot(s, findHighestSlot(s), s.Resizes[0].Cause, getScaleDownReason(s))
 			finishResizeStep(s)
 			continue

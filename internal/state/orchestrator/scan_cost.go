@@ -10,7 +10,7 @@ func (o *Orchestrator) MeasureMove(operation *api.MoveTask) int {
 	if s == nil || number == 0 || s.GetSlot(number) == nil {
 		return 0
 	}
-	return o.store.MeasureMove(s, number)
+	return o.volumes.measureMove(s, number)
 }
 
 // TakeScanCost returns the scan cost of the calls of RollbackService and RestoreFallback since the last call, rejected ones included.

@@ -42,20 +42,14 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
-	if !o.store.IsBelowLevel4() {
-		var previous *api.ServiceSpec
-		if existing != nil {
-			previous = existing.Config.Spec
-		}
-		isEdit := operation.GetExpectedVersion() != 0 || operation.GetExpectedRevision() != 0
-		if err := spec.CheckVolumeChanges(previous, next, isEdit); err != nil {
-			return 0, rejection.WrapInvalid(err)
-		}
+	if err := o.volumes.checkDeploy(existing, next, replicas, operation); err != nil {
+		return 0, err
 	}
 
 	cause := o.acceptCommand(commandID)
 	if existing == nil {
 		created := o.createService(next, replicas, cause)
+		o.volumes.recordDesiredState(created, cause)
 		o.store.PublishService(created)
 		return created.Version, nil
 	}
@@ -75,6 +69,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	if revised || resized {
 		o.revisions.incrementVersion(s)
 	}
+	o.volumes.recordDesiredState(s, cause)
 	o.work.scheduleService(s, cause)
 	// A later deploy in this block must see the ingress ports.
 	o.store.PublishService(s)
@@ -135,9 +130,7 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: o.store.TimeMs}
 	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
 	o.store.IndexName(s, true)
-	if s.HasVolumes() && !o.store.IsBelowLevel4() {
-		s.CreationCommandID, s.PredecessorServiceID = cause.GetCommandId(), o.store.FindPredecessorService(s.Config.Template)
-	}
+	o.volumes.recordCreation(s, cause)
 	o.revisions.setReplicas(s, replicas, cause)
 	if s.IsGlobal() {
 		s.Scan = store.Scan{Cause: cause}
@@ -172,11 +165,15 @@ func (o *Orchestrator) ScaleService(commandID certificate.Hash, operation *api.S
 		return 0, err
 	}
 	if s.Replicas != operation.GetReplicas() {
+		if err := o.volumes.checkScale(s, operation.GetReplicas()); err != nil {
+			return 0, err
+		}
 		cause := o.acceptCommand(commandID)
 		s = o.store.EditService(s.GetIndex())
 		s.FallbackReplicas = nil
 		o.revisions.setReplicas(s, operation.GetReplicas(), cause)
 		o.revisions.incrementVersion(s)
+		o.volumes.recordDesiredState(s, cause)
 		o.work.scheduleService(s, cause)
 	} else if s.FallbackReplicas != nil && !o.store.IsBelowLevel4() {
 		// The count no longer belongs to the unfinished update, so a rollback keeps it.
@@ -215,7 +212,7 @@ func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.
 	}
 	o.store.IndexName(s, true)
 	o.store.UpdateFootprint(s, false)
-	o.store.RecordServiceRemoval(s)
+	o.volumes.recordRemoval(s)
 	// The volume locations of s are orphaned from now on.
 	o.store.Block.HasAffinityChange = true
 	o.work.scheduleService(s, cause)

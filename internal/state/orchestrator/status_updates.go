@@ -15,7 +15,7 @@ import (
 func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
 	t := o.store.FindTask(statusUpdate.GetTaskId())
 	if t != nil && !t.Started && mayHaveRun(statusUpdate) {
-		o.tasks.recordVolumes(t)
+		o.volumes.recordRun(t)
 	}
 	switch {
 	case t == nil:
@@ -65,9 +65,9 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: o.store.GetWorkerOf(t.ID).Spec.GetName()}
 	description := o.recordExit(s, t, statusUpdate)
 	if statusUpdate.GetExitCode() == 0 {
-		o.tasks.recordVolumes(t)
+		o.volumes.recordRun(t)
 	}
-	o.tasks.withdrawClaims(t)
+	o.volumes.recordExit(t)
 	o.store.WriteTask(t, nil)
 	o.effects.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
 	o.store.Queues.Enqueue(s)
@@ -99,7 +99,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
 		o.emitFailureEvent(s, next, description)
 	}
-	if t.Template.Data.IsPinned() && !t.Held && !o.store.IsBelowLevel4() {
+	if o.store.ClassifyData(t.Template).IsPinned && !t.Held && !o.store.IsBelowLevel4() {
 		next.Reservation = store.NewReservation(t)
 	}
 	o.store.WriteSlot(s, t.Slot, next)

@@ -11,6 +11,7 @@ type taskController struct {
 	effects   *effectRecorder
 	work      *workQueue
 	revisions *revisionController
+	volumes   volumeRules
 }
 
 // canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
@@ -116,13 +117,13 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 		Address: c.store.AllocateAddress(workerIndex, r.Template.Spec),
 		Held:    c.holdsSuccessor(s, next.PredecessorID, r),
 	}
-	c.setVolumeMasks(t)
+	c.volumes.prepareTask(t)
 	c.store.WriteTask(nil, t)
 	c.effects.recordStart(t, c.store.LocateNewestTask(s.GetSlot(number)))
 	next.TaskID, next.Revision, next.Exempt = t.ID, r.Number, false
 	c.store.WriteSlot(s, number, next.Settle())
 	if !t.Held {
-		c.claimVolumes(s, t)
+		c.volumes.recordRelease(s, t)
 	}
 	if r != s.Config.ParsedRevision {
 		c.revisions.revisitSlot(s, number, t.Cause)
@@ -150,6 +151,14 @@ func (c *taskController) deleteStoppedTask(id uint64) {
 	t := c.store.FindTask(id)
 	c.store.WriteTask(t, nil)
 	c.releaseAwaitingSlot(t)
+}
+
+// deleteTaskOfRemovedWorker stops and deletes t without waiting for its exit.
+func (c *taskController) deleteTaskOfRemovedWorker(t *store.Task, cause *api.Cause) {
+	if !t.IsStopping() {
+		c.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
+	}
+	c.deleteStoppedTask(t.ID)
 }
 
 // mayKeepTasks reports whether the tasks on w need no replacement so far.

@@ -128,7 +128,7 @@ func TestActivationWakesAllUsersOfCommonVolumesInBoundedBlocks(t *testing.T) {
 	s.reportStatusUpdates()
 	s.changeAvailability(drain)
 	s.deployMembers(300, 300)
-	s.require(s.fleet.store.Volumes.CountWaiting() == 300, "%d slots wait, expected 300", s.fleet.store.Volumes.CountWaiting())
+	s.require(s.fleet.store.CountTasksAwaitingData() == 300, "%d slots wait, expected 300", s.fleet.store.Volumes.CountWaiting())
 	s.changeAvailability(active)
 	s.requireTaskCount(300)
 }

@@ -476,7 +476,7 @@ func TestManyWaitingSlotsWakeOverSeveralBlocks(t *testing.T) {
 	s.runBlock((*Orchestrator).PrepareRestore)
 	s.deployAndSettle(service)
 	s.runUntil(1000, func() bool { return !s.fleet.store.IsInRestoreGrace() })
-	waitingCount := s.fleet.store.Volumes.CountWaiting()
+	waitingCount := s.fleet.store.CountTasksAwaitingData()
 	s.require(waitingCount >= maxScannedMounts/2 && s.fleet.HasWork(), "%d slots still wait after one block", waitingCount)
 	s.runUntilSettled()
 	s.require(s.getService("db").GetRunningTasks() == maxScannedMounts, "the service is %v", s.getService("db"))

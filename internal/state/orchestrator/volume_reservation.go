@@ -10,7 +10,7 @@ import (
 func (c *replicaController) planReservation(s *store.Service, number uint32, sl *store.Slot) *statepb.ReservationRecord {
 	r := s.GetSlotRevision(sl)
 	demand := r.Template.Demand
-	if c.store.IsBelowLevel4() || sl.Reservation != nil || sl.PredecessorID != 0 || !r.Template.Data.IsPinned() ||
+	if c.store.IsBelowLevel4() || sl.Reservation != nil || sl.PredecessorID != 0 || !c.store.ClassifyData(r.Template).IsPinned ||
 		(demand.CPUMillis == 0 && demand.MemoryMiB == 0) {
 		return nil
 	}

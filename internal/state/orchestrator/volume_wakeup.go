@@ -32,18 +32,7 @@ func (c *replicaController) scanWaiters() {
 
 // reserveWakeupCheck is reserveVolumeCheck for the unplaced slot with number of s.
 func (c *replicaController) reserveWakeupCheck(s *store.Service, number uint32) bool {
-	return c.work.reserveVolumeCheck(s.GetSlotRevision(s.GetSlot(number)).Template, number)
-}
-
-// endVolumeDelays ends the waits of volumes whose time has come.
-func (c *workerController) endVolumeDelays() {
-	if c.store.IsBelowLevel4() {
-		return
-	}
-	c.store.ExpireFences()
-	if endClockMs := c.store.Recovery.EndClockMs; c.work.previousClockMs < endClockMs && endClockMs <= c.store.ClockMs {
-		c.store.Block.HasAffinityChange = true
-	}
+	return c.volumes.reserveVolumeCheck(s.GetSlotRevision(s.GetSlot(number)).Template, number)
 }
 
 // wakeGlobalWriters makes the unplaced slots of global services vacant whose volumes no longer keep them waiting.
@@ -54,7 +43,7 @@ func (c *replicaController) wakeGlobalWriters() (isFinished bool) {
 	scan, start, end := &c.store.Volumes.Scan, store.MakePhaseKey(store.PhaseUnplaced), store.MakePhaseKey(store.PhaseUnplaced+1)
 	for index := range c.store.GlobalServices.All() {
 		s, serviceCursor := c.store.Services.Get(index), store.GlobalScanFlag|uint64(index)<<offsetBits
-		if s.PhaseCounts[store.PhaseUnplaced] == 0 || !s.HasVolumes() || scan.Cursor >= serviceCursor+1<<offsetBits {
+		if s.PhaseCounts[store.PhaseUnplaced] == 0 || !c.store.MountsVolumes(s) || scan.Cursor >= serviceCursor+1<<offsetBits {
 			continue
 		}
 		first := start + max(scan.Cursor, serviceCursor) - serviceCursor

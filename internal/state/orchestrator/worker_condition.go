@@ -11,7 +11,7 @@ import (
 // capacity has fallen below their reservations.
 func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	if condition.GetHasStopped() {
-		o.scheduleFenceExpiry(o.store.ListIndefiniteFencesByKey(condition.GetWorkerKey()))
+		o.volumes.confirmWorkerStop(condition.GetWorkerKey())
 		return
 	}
 	index, found := o.store.WorkersByKey.Get(string(condition.GetWorkerKey()))

@@ -109,33 +109,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	cause := o.acceptCommand(commandID)
 	w = o.store.EditWorker(w.Index)
 	o.replicas.recordWorkerRemoval(w)
-	if !operation.GetForce() {
-		// The operator's statement also covers an earlier worker with this name.
-		o.scheduleFenceExpiry(o.store.ListIndefiniteFences(w.Spec.GetName()))
-	}
-	var writers []*store.Task
-	for _, t := range slices.Clone(w.Tasks) {
-		switch {
-		case o.store.IsBelowLevel4():
-			// The task may have run without a confirmed start.
-			o.tasks.recordVolumes(t)
-		case !w.Down:
-			o.tasks.fenceVolumes(t)
-			o.tasks.fenceVolumesIndefinitely(t)
-		case operation.GetForce():
-			o.tasks.fenceVolumesIndefinitely(t)
-		}
-		if !t.IsStopping() {
-			o.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
-		}
-		o.tasks.deleteStoppedTask(t.ID)
-		if o.store.IsBelowLevel4() && !w.Down && o.store.UsesData(t) && t.Template.Data.WritesShared {
-			writers = append(writers, t)
-		}
-	}
-	for _, t := range writers {
-		o.tasks.delaySuccessor(t, cause)
-	}
+	o.volumes.removeWorkerTasks(w, operation.GetForce(), cause)
 	for serviceIndex := range o.store.GlobalServices.All() {
 		if o.store.Services.Get(serviceIndex).GetSlot(w.Index+1) != nil {
 			o.tasks.removeSlotAndSchedule(o.store.EditService(serviceIndex), w.Index+1, cause)
@@ -148,6 +122,12 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	o.finishTunnelUpgrade()
 	o.store.Block.HasAffinityChange = true
 	return w.Index, nil
+}
+
+// ReleaseRemovedWorker ends the fences of the removed worker that operation names, unless it is forced or a worker has
+// that name again. It reports whether it has ended any.
+func (o *Orchestrator) ReleaseRemovedWorker(operation *api.RemoveWorker) bool {
+	return !operation.GetForce() && !o.store.WorkersByName.Has(operation.GetName()) && o.volumes.releaseRemovedWorker(operation.GetName())
 }
 
 // SetWorkerDown stops placing tasks on a worker, and queues it for eviction after EvictionDelayMs. It ignores an

@@ -18,7 +18,7 @@ func (q *Reader) describeTask(t *store.Task) *api.TaskInfo {
 
 // countPinnedTasks returns the number of tasks that stay on w because of their data, although it is draining or down.
 func (q *Reader) countPinnedTasks(w *store.Worker) uint32 {
-	if w.KeepsTasks() || !q.store.Volumes.HasUsers() {
+	if w.KeepsTasks() || !q.store.HasVolumeUsers() {
 		return 0
 	}
 	return w.CountTasks(q.scheduler.IsPinnedTask)
@@ -46,13 +46,13 @@ func (q *Reader) countTasksAwaitingData() (count uint64) {
 	if q.store.IsBelowLevel3() {
 		return 0
 	}
-	if q.store.Volumes.HasUsers() {
+	if q.store.HasVolumeUsers() {
 		for index := range q.store.WorkerSets.All.All() {
-			// CountWaiting covers the tasks of down workers.
+			// CountTasksAwaitingData covers the tasks of down workers.
 			if !q.store.WorkerSets.Schedulable.Has(index) && !q.store.IsWorkerDown(index) {
 				count += uint64(q.countPinnedTasks(q.store.Workers.Get(index)))
 			}
 		}
 	}
-	return count + uint64(q.store.Volumes.CountWaiting())
+	return count + uint64(q.store.CountTasksAwaitingData())
 }

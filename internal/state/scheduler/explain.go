@@ -88,11 +88,11 @@ func (sc *Scheduler) ExplainBlocked(s *store.Service) string {
 // explainUnplaced says why a slot that depends on one worker has no task.
 func (sc *Scheduler) explainUnplaced(s *store.Service, number uint32) string {
 	if !s.IsGlobal() {
-		return sc.explainAffinity(s, number)
+		return sc.getVolumePlacement().explainAffinity(s, number)
 	}
 	w := sc.store.Workers.Get(number - 1)
 	if sc.FindAffinity(s.GetSlotRevision(s.GetSlot(number)), number).AwaitsOthers() {
-		return sc.explainAffinity(s, number)
+		return sc.getVolumePlacement().explainAffinity(s, number)
 	}
 	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(s.GetSlot(number), w), number); kind != ShortageNone {
 		return fmt.Sprintf("%s on worker %s", shortageDescriptions[kind], w.Spec.GetName())

@@ -43,3 +43,11 @@ func (st *Store) AreEvictionsPaused() bool {
 	total := st.Workers.Len() - st.Totals.drainedDownWorkers
 	return down >= minPauseWorkers && 2*down > total || down > 1 && down == total && !st.IsLevel1()
 }
+
+// RestoreGraceMs replaces RecoveryGraceMs after a restore from a backup.
+const RestoreGraceMs = 300_000
+
+// IsInRestoreGrace reports whether workers may still run the tasks of the cluster from whose backup this one was restored.
+func (st *Store) IsInRestoreGrace() bool {
+	return st.IsRecovering() && st.Recovery.GraceMs == RestoreGraceMs
+}

@@ -122,8 +122,7 @@ func (st *Store) FindPerWorkerClaim(template *Template, number uint32) (claim *C
 	return nil, ""
 }
 
-// IsSlotPinned reports whether a task of template in the slot with number would miss its data on another worker.
-func (st *Store) IsSlotPinned(template *Template, number uint32) bool {
+func (st level4Model) isSlotPinned(template *Template, number uint32) bool {
 	claim, _ := st.FindPerWorkerClaim(template, number)
 	return template.Data.IsPinned() || claim != nil
 }

@@ -195,12 +195,13 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	}
 	st.retainConfig(s, next, 1)
 	st.retainConfig(s, s.Config, -1)
+	previous := s.Config
 	s.Config = next
 	if next != nil {
 		s.name = next.Template.ServiceName
 		st.Log.logConfig(s)
-		st.noteVolumeConfig(s)
 	}
+	st.getVolumeModel().noteConfigWrite(s, previous)
 }
 
 func (st *Store) retainConfig(s *Service, c *ServiceConfig, delta int) {

@@ -128,12 +128,7 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 		st.indexReservation(SlotReservation{after.Reservation, s.ID, number}, true)
 	}
 	s.Slots.Set(number-1, next)
-	if (previous == nil) != (next == nil) || (before.Phase == PhaseFinished) != (after.Phase == PhaseFinished) {
-		st.MarkVolumeUseChanged(s)
-	}
-	if next == nil && st.CountClaims() > 0 {
-		st.ReleaseClaims(s, number, nil)
-	}
+	st.getVolumeModel().noteSlotWrite(s, number, previous, next)
 	st.Block.Cost += SlotWriteCost
 	st.Log.logSlot(s.ID, number, next)
 }
@@ -181,4 +176,14 @@ type RestartState struct {
 	// FailedWorkers holds the workers of the newest consecutive failures after the first. The next task avoids them if
 	// it can: a worker on which every task fails is the least loaded, and would otherwise get each restart.
 	FailedWorkers []uint32
+}
+
+// FindSlotBelow returns the highest slot number of s that is less than limit, or 0.
+func (s *Service) FindSlotBelow(limit uint32) (number uint32) {
+	for bit := uint32(1) << (SlotNumberBits - 1); bit > 0; bit >>= 1 {
+		if index, sl := s.Slots.Seek(number + bit - 1); sl != nil && index+1 < limit {
+			number += bit
+		}
+	}
+	return number
 }

@@ -123,12 +123,7 @@ func (st *Store) WriteTask(previous, next *Task) {
 	if next == nil || after.assigned < before.assigned || mayLowerReplicaCount {
 		st.MarkFreed(w)
 	}
-	if subject.Template.Data.IsStateful() {
-		st.Volumes.replaceUser(previous, next)
-		st.Volumes.indexWriter(previous, w, false)
-		st.Volumes.indexWriter(next, w, true)
-		st.MarkVolumeUseChanged(s)
-	}
+	st.getVolumeModel().noteTaskWrite(s, w, previous, next)
 	if !subject.Template.Global {
 		st.markSlotAffinityChanged(subject.Template.ServiceName, subject.Slot)
 	}

@@ -1,7 +1,6 @@
 package orchestrator
 
 import (
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -29,13 +28,8 @@ func (c *taskController) fenceVolumesIndefinitely(t *store.Task) {
 	}
 }
 
-// ReleaseRemovedWorker ends the indefinite fences of the worker that operation names, unless it is forced or a worker has
-// that name again. It reports whether it has ended any.
-func (o *Orchestrator) ReleaseRemovedWorker(operation *api.RemoveWorker) bool {
-	if operation.GetForce() || o.store.WorkersByName.Has(operation.GetName()) {
-		return false
-	}
-	claims := o.store.ListIndefiniteFences(operation.GetName())
+func (o level4Rules) releaseRemovedWorker(name string) bool {
+	claims := o.store.ListIndefiniteFences(name)
 	for _, claim := range claims {
 		next := claim.Clone()
 		if next.FenceClockMs = 0; claim.IsFencedByUpWorker() {

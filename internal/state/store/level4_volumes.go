@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -14,10 +15,43 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// NoWorker is the Slot.AwaitedWorker of a slot that only a command can release.
-const NoWorker = MaxNarrowWorkers
+// level4Model is the volumeModel of feature levels 1 to 4.
+type level4Model struct{ *Store }
 
-// DataUse says what the mounts of a template demand of the orchestrator.
+func (level4Model) classifyData(template *Template) DataClass {
+	data := &template.Data
+	return DataClass{HasVolumes: len(data.Mounts) > 0, IsPinned: data.IsPinned(), IsExclusive: data.IsExclusive, WritesShared: data.WritesShared}
+}
+
+func (st level4Model) noteTaskWrite(s *Service, w *Worker, previous, next *Task) {
+	if cmp.Or(next, previous).Template.Data.IsStateful() {
+		st.Volumes.replaceUser(previous, next)
+		st.Volumes.indexWriter(previous, w, false)
+		st.Volumes.indexWriter(next, w, true)
+		st.noteUseChange(s)
+	}
+}
+
+func (st level4Model) noteSlotWrite(s *Service, number uint32, previous, next *Slot) {
+	if (previous == nil) != (next == nil) || (next != nil && (previous.Phase == PhaseFinished) != (next.Phase == PhaseFinished)) {
+		st.noteUseChange(s)
+	}
+	if next == nil && st.CountClaims() > 0 {
+		st.ReleaseClaims(s, number, nil)
+	}
+}
+
+func (st level4Model) noteConfigWrite(s *Service, _ *ServiceConfig) {
+	if s.Config != nil {
+		st.noteVolumeConfig(s)
+	}
+}
+
+func (st level4Model) hasUsers() bool { return st.Volumes.users.Len() > 0 }
+
+func (st level4Model) countLostUsers() int { return st.Volumes.lostCount }
+
+// DataUse says what the mounts of a template demand of the orchestrator below feature level 5.
 type DataUse struct {
 	// Mounts holds the mounts that feature level 4 tracks. Level 3 tracks LocalVolumes and SharedVolumes.
 	Mounts []VolumeMount
@@ -119,10 +153,6 @@ func makeSlotPrefix(serviceName string, number uint32) string {
 	return string(binary.BigEndian.AppendUint32([]byte(serviceName+"\x00"), number))
 }
 
-// UsesData reports whether t, which may be nil, is a stateful task of a replicated service that its worker may start.
-// Such a task is never replaced while it may still be running.
-func (st *Store) UsesData(t *Task) bool { return !st.IsBelowLevel3() && isVolumeUser(t) }
-
 func isVolumeUser(t *Task) bool {
 	return t != nil && !t.Held && !t.Template.Global && t.Template.Data.IsStateful()
 }
@@ -163,99 +193,13 @@ func (st *Store) listVolumeUsersWithPrefix(prefix string) iter.Seq[*Task] {
 	}
 }
 
-// HasUsers reports whether any stateful task may have a process.
-func (v *volumes) HasUsers() bool { return v.users.Len() > 0 }
-
-// CountWaiting returns the number of unplaced slots and lost tasks that wait for a worker because of their data.
-func (v *volumes) CountWaiting() int { return v.waiters.Len() + v.lostCount }
-
-func makeWaiterKey(workerIndex, serviceIndex, number uint32) uint64 {
-	return (uint64(workerIndex)<<ServiceIndexBits|uint64(serviceIndex))<<SlotNumberBits | uint64(number)
-}
-
-func (v *volumes) indexWaiter(s *Service, number uint32, sl *Slot, delta int) {
-	if sl.Phase == PhaseUnplaced && !s.IsGlobal() {
-		indexKey(&v.waiters, makeWaiterKey(sl.AwaitedWorker, s.GetIndex(), number), delta)
-	}
-}
-
-// SlotReference identifies a slot of any service.
-type SlotReference struct{ ServiceIndex, Number uint32 }
-
-// ListWaiters returns the unplaced slots that wait for the worker with workerIndex.
-func (v *volumes) ListWaiters(workerIndex uint32) (slots []SlotReference) {
-	end := makeWaiterKey(workerIndex+1, 0, 0)
-	for key := range v.waiters.Ascend(makeWaiterKey(workerIndex, 0, 0)) {
-		if key >= end {
-			break
-		}
-		slots = append(slots, SlotReference{GetServiceIndex(key >> SlotNumberBits), GetSlotNumber(key)})
-	}
-	return slots
-}
-
-// GlobalScanFlag is set in the cursor of a scan while it checks the slots of global services, which precede the others. The
-// lower bits then hold a service index and an offset among the keys of its unplaced slots.
-const GlobalScanFlag uint64 = 1 << 63
-
-// waiterScan is the progress of a check of all unplaced slots, from feature level 4.
-type waiterScan struct {
-	// Cursor is the lowest key of volumes.waiters that is left to check, unless it has GlobalScanFlag. It is 0 between scans.
-	Cursor uint64
-	// IsRequested is set if a scan has to begin.
-	IsRequested bool
-}
-
-// IsPending reports whether the next block checks unplaced slots.
-func (scan waiterScan) IsPending() bool { return scan.Cursor != 0 || scan.IsRequested }
-
-// AdvanceScan returns the next unplaced slot of the scan and the worker that it waits for, or ends the scan.
-func (v *volumes) AdvanceScan() (waiter SlotReference, awaitedWorker uint32, found bool) {
-	key, found := v.waiters.Seek(v.Scan.Cursor)
-	v.Scan.Cursor = (key + 1) * uint64(CountIf(found))
-	waiter = SlotReference{GetServiceIndex(key >> SlotNumberBits), GetSlotNumber(key)}
-	return waiter, uint32(key >> (ServiceIndexBits + SlotNumberBits)), found
-}
-
-// markSlotAffinityChanged sets Block.HasAffinityChange if the slot with number of the service serviceName is unplaced.
-func (st *Store) markSlotAffinityChanged(serviceName string, number uint32) {
-	if st.Volumes.waiters.Len() == 0 {
-		return
-	}
-	index, found := st.ServicesByName.Get(serviceName)
-	if !found {
-		return
-	}
-	if sl := st.Services.Get(index).GetSlot(number); sl != nil && sl.Phase == PhaseUnplaced {
-		st.Block.HasAffinityChange = true
-	}
-}
-
-// MarkVolumeUseChanged sets Block.HasAffinityChange after a write of s, its slots or its tasks that can change HasLeftVolume
+// noteUseChange sets Block.HasAffinityChange after a write of s, its slots or its tasks that can change HasLeftVolume
 // or IsIdle, on which the slots of other services depend.
-func (st *Store) MarkVolumeUseChanged(s *Service) {
+func (st level4Model) noteUseChange(s *Service) {
 	if !st.Block.HasAffinityChange && !st.IsBelowLevel4() && st.CountClaims() > 0 && s.Config != nil {
 		prefix := s.Config.Template.GetOwner().makeKey()
 		st.Block.HasAffinityChange = s.HasVolumes() || seekClaim(&st.Volumes.claims.bySlot, prefix, prefix) != nil
 	}
-}
-
-// MarkPolicyChanged notes that GetRolloutPolicy of s may have changed, which decides whether the next task of an
-// unplaced slot may be held beside its predecessor.
-func (st *Store) MarkPolicyChanged(s *Service) {
-	if !s.IsGlobal() && s.PhaseCounts[PhaseUnplaced] > 0 {
-		st.Block.HasAffinityChange = true
-	}
-}
-
-// ListAwaitedWorkers returns the distinct AwaitedWorker values of all unplaced slots, in ascending order.
-func (v *volumes) ListAwaitedWorkers() (indexes []uint32) {
-	for key, found := v.waiters.Min(); found; {
-		index := uint32(key >> (ServiceIndexBits + SlotNumberBits))
-		indexes = append(indexes, index)
-		key, found = v.waiters.Seek(makeWaiterKey(index+1, 0, 0))
-	}
-	return indexes
 }
 
 // FindLocation returns where a slot has used volume, or nil. The record must not be modified.
@@ -274,12 +218,6 @@ func (st *Store) FindOrphanedLocation(number uint32, volume Volume) *statepb.Vol
 		return nil
 	}
 	return location
-}
-
-// HasService reports whether the service with id exists, and has not been removed.
-func (st *Store) HasService(id uint64) bool {
-	s := st.FindService(id)
-	return s != nil && !s.Removed
 }
 
 // SeekLocatedSlot returns the lowest slot number from first on that has used a local volume, or 0.

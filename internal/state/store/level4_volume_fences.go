@@ -20,8 +20,8 @@ func (st *Store) GetFenceExpiry(c *Claim) int64 {
 	return st.ClockMs + c.FenceClockMs%UpWorkerFenceFlag + RemovalMarginMs
 }
 
-// GetFencedWorkerKeys returns the keys of the removed workers whose claims have an indefinite fence.
-func (st *Store) GetFencedWorkerKeys() map[string]bool {
+// getFencedWorkerKeys returns the keys of the removed workers whose claims have an indefinite fence.
+func (st level4Model) getFencedWorkerKeys() map[string]bool {
 	keys := map[string]bool{}
 	for _, c := range st.Volumes.claims.fenced.All() {
 		if c.FenceClockMs >= IndefiniteFenceClockMs {
@@ -41,8 +41,7 @@ func (st *Store) ListIndefiniteFencesByKey(workerKey []byte) (claims []*Claim) {
 	return claims
 }
 
-// GetRejoinedWorkers maps each key of GetFencedWorkerKeys to the worker that now has its name, if that one runs containers.
-func (st *Store) GetRejoinedWorkers() map[string]*api.WorkerSpec {
+func (st level4Model) getRejoinedWorkers() map[string]*api.WorkerSpec {
 	workers := map[string]*api.WorkerSpec{}
 	for _, c := range st.Volumes.claims.fenced.All() {
 		if index, found := st.WorkersByName.Get(c.WorkerName); found && c.FenceClockMs >= IndefiniteFenceClockMs {

@@ -10,16 +10,6 @@ import (
 // From feature level 4, a task claims each of its volumes at the moment at which its worker may start it. The functions of
 // this file and of volume_takeovers.go are the only writers of claims, apart from their release and the raise.
 
-// chargeVolumeCheck adds the work of checking the volumes of a slot to the block's cost. The scheduler cannot, because queries
-// run the same checks.
-func (c *taskController) chargeVolumeCheck(template *store.Template, number uint32) {
-	if !c.store.IsBelowLevel4() {
-		readCount := c.store.MeasureVolumeCheck(template, number)
-		c.store.Block.Cost += store.SlotWriteCost * readCount
-		c.work.hasExpensiveVolumeCheck = c.work.hasExpensiveVolumeCheck || readCount > maxCheapVolumeReads
-	}
-}
-
 // setVolumeMasks tells the worker of the new task t what the cluster knows about its volumes.
 func (c *taskController) setVolumeMasks(t *store.Task) {
 	if c.store.IsBelowLevel4() {

@@ -133,9 +133,9 @@ func (st *Store) EvictExcessOwner(volume VolumeID) {
 	}
 }
 
-// MeasureVolumeCheck returns the number of mounts of template plus that of their owners, which a check of the slot with number
+// measureCheck returns the number of mounts of template plus that of their owners, which a check of the slot with number
 // may read.
-func (st *Store) MeasureVolumeCheck(template *Template, number uint32) (readCount int) {
+func (st level4Model) measureCheck(template *Template, number uint32) (readCount int) {
 	for index := range template.Data.Mounts {
 		readCount += 1 + st.countOwners(template.Data.Mounts[index].GetID(number))
 	}

@@ -50,7 +50,7 @@ func (c *replicaController) addSlotWithFollowers(s *store.Service, r *store.Pars
 	// Each slot repeats the search, so it counts within the turn.
 	c.store.Block.Cost, c.store.Block.SearchCost = c.store.Block.Cost+c.store.Block.SearchCost-searchCost, searchCost
 	if found {
-		c.tasks.startTask(s, c.selectNewSlot(s), c.makeNewSlot(s, r), workerIndex)
+		c.tasks.startTask(s, c.volumes.selectNewSlot(s), c.makeNewSlot(s, r), workerIndex)
 		finishResizeStep(s)
 	}
 	return found

@@ -8,16 +8,6 @@ import (
 // Several services may have used one name with {{.Task.Slot}} in different slots. The functions of this file select those whose slot
 // numbers a service continues. A pending slot has no claim, so each claim also records the lower slots of its service.
 
-// FindSlotBelow returns the highest slot number of s that is less than limit, or 0.
-func (s *Service) FindSlotBelow(limit uint32) (number uint32) {
-	for bit := uint32(1) << (SlotNumberBits - 1); bit > 0; bit >>= 1 {
-		if index, sl := s.Slots.Seek(number + bit - 1); sl != nil && index+1 < limit {
-			number += bit
-		}
-	}
-	return number
-}
-
 // recordLowerSlots sets LowestSlot and PrecedingSlot in the draft c.
 func (st *Store) recordLowerSlots(c *Claim) {
 	c.LowestSlot, c.PrecedingSlot = 0, 0

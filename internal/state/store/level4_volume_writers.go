@@ -92,11 +92,3 @@ func (st *Store) ListWriters(volume VolumeID, w *Worker, onlyLeaving bool) iter.
 		}
 	}
 }
-
-// RestoreGraceMs replaces RecoveryGraceMs after a restore from a backup.
-const RestoreGraceMs = 300_000
-
-// IsInRestoreGrace reports whether workers may still run the tasks of the cluster from whose backup this one was restored.
-func (st *Store) IsInRestoreGrace() bool {
-	return st.IsRecovering() && st.Recovery.GraceMs == RestoreGraceMs
-}
