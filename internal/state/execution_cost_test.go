@@ -13,8 +13,8 @@ import (
 
 var dryRunOperation = &api.Operation{Kind: &api.Operation_DryRun{DryRun: &api.DryRun{}}}
 
-func newClusterWithDeployer(t *testing.T) *cluster {
-	c := newCluster(t)
+func newClusterWithDeployer(t *testing.T, level uint32) *cluster {
+	c := newClusterAtLevel(t, level)
 	c.applyOperations(buildAddContainerWorker("w0"), buildAddContainerWorker("w1"), buildAddOperator("shop", roleDeployer, "shop"))
 	return c
 }
@@ -89,7 +89,12 @@ func TestWorkOnStoredStateIsLimitedInABlockAndChargedToItsKey(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newClusterWithDeployer(t)
+			level := uint32(FeatureLevel)
+			if name == "move" || name == "rollback to many volumes" {
+				// These operations read the claims of feature level 4.
+				level = 4
+			}
+			c := newClusterWithDeployer(t, level)
 			operation, preconditions := prepareState(c)
 			for code, last := range map[api.ResultCode]*api.Operation{
 				api.ResultCode_RESULT_CODE_DRY_RUN: dryRunOperation, api.ResultCode_RESULT_CODE_NOT_FOUND: buildScale("shop_missing", 1),
@@ -119,7 +124,7 @@ func TestWorkOnStoredStateIsLimitedInABlockAndChargedToItsKey(t *testing.T) {
 }
 
 func TestCommandWithTooManyMovesIsRejected(t *testing.T) {
-	c := newClusterWithDeployer(t)
+	c := newClusterWithDeployer(t, 4)
 	c.applyOperations(buildDeployWithVolumes(1, 64, ""))
 	moves := slices.Repeat([]*api.Operation{{Kind: &api.Operation_MoveTask{MoveTask: &api.MoveTask{Service: "shop_web", Slot: 1}}}}, 4000)
 	c.expectResult("shop", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "in separate commands", moves...)

@@ -1,6 +1,6 @@
 # LOSS-31: nine gaps in the volume claims gave an empty volume or two writers (partly fixed)
 
-Found by an independent tester of the volumes (a model). The tests are in `internal/state/orchestrator/volume_return_test.go`.
+Found by an independent tester of the volumes (a model). The tests are in `internal/state/orchestrator/level4_volume_return_test.go`.
 
 | Trigger | Cause | Fix |
 | --- | --- | --- |

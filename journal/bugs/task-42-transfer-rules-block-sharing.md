@@ -1,7 +1,7 @@
 # TASK-42: the rules of volume transfers blocked services that share a volume on purpose (partly fixed)
 
 Found by an independent tester of the volumes (a model), in the unreleased fixes of LOSS-24, LOSS-25, LOSS-28 and LOSS-31. The tests are in
-`internal/state/orchestrator/volume_sharing_test.go`.
+`internal/state/orchestrator/level4_volume_sharing_test.go`.
 
 | Effect | Cause | Fix |
 | --- | --- | --- |

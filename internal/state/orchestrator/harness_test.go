@@ -346,7 +346,16 @@ func encodeSnapshot(o *Orchestrator) []byte {
 }
 
 func decodeSnapshot(encoded []byte) (*Orchestrator, error) {
-	restored, err := snapshot.Read(table.NewReader(bytes.NewReader(encoded)), newestFeatureLevel)
+	return decodeSnapshotAtLevel(encoded, newestFeatureLevel)
+}
+
+// reloadFleet returns the fleet that the snapshot of o describes.
+func reloadFleet(o *Orchestrator) (*Orchestrator, error) {
+	return decodeSnapshotAtLevel(encodeSnapshot(o), o.store.FeatureLevel)
+}
+
+func decodeSnapshotAtLevel(encoded []byte, level uint32) (*Orchestrator, error) {
+	restored, err := snapshot.Read(table.NewReader(bytes.NewReader(encoded)), level)
 	if err != nil {
 		return nil, err
 	}
@@ -363,3 +372,16 @@ const (
 	byCommand    = api.CauseKind_CAUSE_KIND_COMMAND
 	continuation = api.CauseKind_CAUSE_KIND_CONTINUATION
 )
+
+// pinLevel4 returns level4Reporter{t}, unless t already selects an earlier feature level.
+func pinLevel4(t reporter) reporter {
+	if getFeatureLevel(t) < newestFeatureLevel {
+		return t
+	}
+	return level4Reporter{t}
+}
+
+// newLevel4Simulation is newContainerSimulation for the tests of the volume rules of feature levels 1 to 4.
+func newLevel4Simulation(t reporter, workerCount int) *simulation {
+	return newContainerSimulation(pinLevel4(t), workerCount)
+}

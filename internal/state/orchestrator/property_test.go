@@ -162,6 +162,8 @@ func runRandomBlocks(t *rapid.T, workerCount int, runBlock func(s *simulation, o
 	s := newSimulation(t)
 	if raisesLevel(t) {
 		s = newSimulation(level2Reporter{t})
+	} else if strings.Contains(t.Name(), "AtLevel4") {
+		s = newSimulation(level4Reporter{t})
 	}
 	s.budget, s.secretVersions["key"] = drawOne(t, "budget", &blockBudget, &tinyBudget), 1
 	s.runBlock(func(o *Orchestrator) {
@@ -266,7 +268,7 @@ func TestRestoredAndForkedFleetsContinueIdentically(t *testing.T) {
 			parent, snapshot := s.fleet, encodeSnapshot(s.fleet)
 			if replica == nil || rapid.Bool().Draw(t, "restore") {
 				var err error
-				replica, err = decodeSnapshot(snapshot)
+				replica, err = decodeSnapshotAtLevel(snapshot, s.fleet.store.FeatureLevel)
 				s.requireNoError(err)
 				s.requireEqualFleets(replica)
 			}
@@ -341,4 +343,12 @@ func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRandomHistoriesKeepInvariantsAndConvergeAtLevel4WithVolumes(t *testing.T) {
+	TestRandomHistoriesKeepInvariantsAndConverge(t)
+}
+
+func TestRestoredAndForkedFleetsContinueIdenticallyAtLevel4WithVolumes(t *testing.T) {
+	TestRestoredAndForkedFleetsContinueIdentically(t)
 }

@@ -46,7 +46,7 @@ func TestNoCommandEndsTheFenceOfAnUnconfirmedRemoval(t *testing.T) {
 				s := newDatabaseSimulation(start(t), []*api.Mount{sharedMount, localMount}[:1+store.CountIf(name == "move")]...)
 				removed := s.removeWorkerWithoutConfirmation("worker-0")
 				level3ExpiryMs := s.timeMs + 22_000
-				s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+				s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
 				service := runCommand(s)
 				if level == 4 {
 					s.requireFenceUntilConfirmation(service, removed)
@@ -104,7 +104,7 @@ func TestUnforcedRemovalOfADownWorkerNeedsNoConfirmation(t *testing.T) {
 }
 
 func TestRevisionStaysProvenAfterAnUnconfirmedRemoval(t *testing.T) {
-	s, service := newRolloutSimulation(t, 1, &api.UpdatePolicy{FailureAction: actionRollback})
+	s, service := newRolloutSimulation(pinLevel4(t), 1, &api.UpdatePolicy{FailureAction: actionRollback})
 	s.runSteps(12)
 	s.removeWorkerWithoutConfirmation("worker-0")
 	s.deployImage(service, "crash")
@@ -113,7 +113,7 @@ func TestRevisionStaysProvenAfterAnUnconfirmedRemoval(t *testing.T) {
 }
 
 func TestNewestCopyOfAHostPathAttractsARenameAfterAnUnconfirmedRemoval(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.completeJob(makeGlobalJobSpec(bindMount))
 	s.removeServiceAndSettle("job")
 	s.deployAndSettle(constrainSpec(makeRenamedSpec("db", bindMount), "worker-2"))

@@ -84,7 +84,7 @@ func TestRecreatedServiceKeepsItsInheritedVolumeWhenAnotherServiceStarts(t *test
 }
 
 func TestUnplacedSlotWakesWhenThePauseOfARollbackChangesTheOrder(t *testing.T) {
-	s := newContainerSimulation(t, 1)
+	s := newLevel4Simulation(t, 1)
 	for _, image := range []string{"v1", "v2"} {
 		// The host port keeps a second task off the worker, and a read-only mount permits start-first.
 		service := makeDatabaseSpec(image, 1, readOnlyMount)

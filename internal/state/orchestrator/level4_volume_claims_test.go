@@ -74,7 +74,7 @@ func TestRenameKeepsTheVolumeThatAnotherServiceMountedFirst(t *testing.T) {
 		"backup": makeNamedSpec("backup", readOnlyMount), "job": makeJobSpec(localMount), "second database": makeNamedSpec("other", localMount),
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newContainerSimulation(t, 3)
+			s := newLevel4Simulation(t, 3)
 			s.deployAndSettle(first)
 			if first.Job {
 				s.exitTask(s.requireWorker("job", "worker-0"), 0)
@@ -106,7 +106,7 @@ func TestRenameWaitsForTheWriterOfASharedVolume(t *testing.T) {
 		s.requirePending("postgres", "has not stopped yet")
 	})
 	t.Run("before a confirmed start", func(t *testing.T) {
-		s := newContainerSimulation(t, 3)
+		s := newLevel4Simulation(t, 3)
 		s.deployService(makeNamedSpec("db", sharedMount))
 		s.runBlock(func(o *Orchestrator) { o.SetWorkerDown(0) })
 		s.replaceService("db", makeNamedSpec("postgres", sharedMount))
@@ -206,7 +206,7 @@ func TestOperatorSelectsAmongDifferentCopies(t *testing.T) {
 
 func TestChangeOfModeKeepsTheVolumeAndWaitsForItsWriter(t *testing.T) {
 	for _, names := range [][2]string{{"db", "db"}, {"postgres", "database"}} {
-		s := newContainerSimulation(t, 3)
+		s := newLevel4Simulation(t, 3)
 		s.deployAndSettle(makeGlobalSpec("db", "worker-2", localMount))
 		s.replaceService("db", makeNamedSpec(names[0], localMount))
 		s.requirePending(names[0], "has not stopped yet on worker worker-2")
@@ -241,7 +241,7 @@ func TestScaleDownKeepsTheFirstSharedVolume(t *testing.T) {
 }
 
 func TestTaskWhoseStartIsNeverReportedPinsItsSlot(t *testing.T) {
-	s := newContainerSimulation(t, 2)
+	s := newLevel4Simulation(t, 2)
 	s.deployService(makeDatabaseSpec("v1", 1, localMount))
 	s.scaleService("db", 0)
 	s.runUntilSettled()
@@ -260,7 +260,7 @@ func makeMountsAfterCaches(scope api.MountScope) (mounts []*api.Mount) {
 func TestLastOfAllMountsPinsItsSlot(t *testing.T) {
 	for _, start := range []reporter{t, level3Reporter{t}} {
 		s := newDatabaseSimulation(start, makeMountsAfterCaches(api.MountScope_MOUNT_SCOPE_LOCAL)...)
-		s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+		s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
 		s.scaleService("db", 0)
 		s.runUntilSettled()
 		s.setAvailability("worker-0", drain)
@@ -316,7 +316,7 @@ func TestNoCommandEndsTheWaitAfterAForcedRemoval(t *testing.T) {
 				s := newDatabaseSimulation(start, mounts[:1+store.CountIf(name == "move")]...)
 				s.removeWorker("worker-0")
 				endMs := s.timeMs + 22_000
-				s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+				s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
 				service := runCommand(s)
 				s.runFor(int(endMs-s.timeMs)/1000 - 1)
 				s.requirePending(service, "a task on the removed worker worker-0 may still write volume archive; the wait ends in 1s")
@@ -391,7 +391,7 @@ func TestRaiseKeepsTheVolumesOfRemovedAndGlobalServices(t *testing.T) {
 		s := newDatabaseSimulation(level3Reporter{t}, mount)
 		s.deployAndSettle(makeGlobalSpec("agent", "worker-2", bindMount))
 		s.removeServiceAndSettle("db")
-		s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+		s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
 		s.setAvailability("worker-0", pause)
 		s.deployService(makeDatabaseSpec("v2", 1, mount))
 		s.requirePlacement("1@0")
@@ -405,7 +405,7 @@ func TestRaiseKeepsTheNumberOfASharedSlotBetweenTwoTasks(t *testing.T) {
 	mount := &api.Mount{Source: "data-{{.Task.Slot}}", Target: "/data", VolumeDriver: "nfs"}
 	s := newDatabaseSimulation(level3Reporter{t}, mount)
 	s.exitTask(s.requireWorker("db", "worker-0"), 1)
-	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
 	s.scaleService("db", 2)
 	s.replaceService("db", makeNamedSpec("postgres", mount))
 	s.runUntilSettled()
@@ -437,13 +437,13 @@ func TestPinnedSlotKeepsItsResourcesInTheRestartDelay(t *testing.T) {
 		"port":   func(task *api.TaskSpec) { task.Ports = []*api.Port{{Target: 80, Published: 80}} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newContainerSimulation(t, 1)
+			s := newLevel4Simulation(t, 1)
 			for _, service := range []*api.ServiceSpec{makeNamedSpec("db", localMount), makeNamedSpec("web")} {
 				demand(service.Task)
 				s.deployAndSettle(service)
 			}
 			s.exitTask(s.requireWorker("db", "worker-0"), 1)
-			restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
+			restored, err := reloadFleet(s.fleet)
 			s.requireNoError(err)
 			s.fleet = restored
 			s.runUntilSettled()
@@ -455,7 +455,7 @@ func TestPinnedSlotKeepsItsResourcesInTheRestartDelay(t *testing.T) {
 }
 
 func TestOutageOfTheManagersDoesNotEndTheWaitForAStop(t *testing.T) {
-	s, service := newContainerSimulation(t, 2), makeDatabaseSpec("v1", 1)
+	s, service := newLevel4Simulation(t, 2), makeDatabaseSpec("v1", 1)
 	service.Update = &api.UpdatePolicy{StopFirst: true}
 	s.deployAndSettle(service)
 	s.setAvailability("worker-0", drain)
@@ -469,7 +469,7 @@ func TestOutageOfTheManagersDoesNotEndTheWaitForAStop(t *testing.T) {
 }
 
 func TestManyWaitingSlotsWakeOverSeveralBlocks(t *testing.T) {
-	s := newContainerSimulation(t, 40)
+	s := newLevel4Simulation(t, 40)
 	s.checked = false
 	service := makeNamedSpec("db", sharedMount)
 	service.Replicas, service.Task.CpuMillis, service.Task.MemoryMib = new(uint32(maxScannedMounts)), 0, 0
@@ -496,7 +496,7 @@ func TestScaleDownOfAnotherServiceDoesNotPinAHostPath(t *testing.T) {
 }
 
 func TestServiceBeyondTheLimitOfAVolumeWaitsForARemoval(t *testing.T) {
-	s := newContainerSimulation(t, 1)
+	s := newLevel4Simulation(t, 1)
 	s.checked = false
 	s.runBlock(func(o *Orchestrator) {
 		for index := range store.MaxVolumeOwners {
@@ -527,7 +527,7 @@ func TestNoOtherServiceCreatesAMissingVolumeAgain(t *testing.T) {
 
 func TestWriterThatHadNotStartedInTheBackupWaitsForTheGrace(t *testing.T) {
 	for _, service := range []*api.ServiceSpec{makeNamedSpec("db", sharedMount), makeGlobalSpec("db", "worker-0", sharedMount)} {
-		s := newContainerSimulation(t, 2)
+		s := newLevel4Simulation(t, 2)
 		s.deployService(service)
 		s.runBlock((*Orchestrator).PrepareRestore)
 		s.runFor(restoreGraceMs/1000 - 1)

@@ -7,7 +7,7 @@ import (
 )
 
 func TestTakeoverByAJobKeepsTheSlotNumber(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	for _, replicas := range []uint32{1, 2, 1} {
 		s.deployAndSettle(makeDatabaseSpec("v1", replicas))
 	}
@@ -29,7 +29,7 @@ func TestTakeoverByAJobKeepsTheSlotNumber(t *testing.T) {
 func TestTakeoverWaitsDespiteAServiceThatWasRemovedEarlier(t *testing.T) {
 	for _, mount := range []*api.Mount{localMount, bindMount} {
 		for _, worker := range []string{"worker-0", "worker-1"} {
-			s := newContainerSimulation(t, 3)
+			s := newLevel4Simulation(t, 3)
 			s.deployServices(constrainSpec(makeRenamedSpec("old", mount), "worker-0"), constrainSpec(makeRenamedSpec("db", mount), worker))
 			s.runUntilSettled()
 			s.removeServiceAndSettle("old")
@@ -52,7 +52,7 @@ func TestTakeoverOfAHostPathIgnoresVolumesNamedAfterTheService(t *testing.T) {
 }
 
 func TestTakeoverOfAHostPathByAnEarlierNameWaitsForASelection(t *testing.T) {
-	s, logMount := newContainerSimulation(t, 3), &api.Mount{Source: "{{.Service.Name}}-logs", Target: "/logs"}
+	s, logMount := newLevel4Simulation(t, 3), &api.Mount{Source: "{{.Service.Name}}-logs", Target: "/logs"}
 	s.deployAndSettle(constrainSpec(makeRenamedSpec("db", bindMount, logMount), "worker-0"))
 	s.deployAndSettle(constrainSpec(makeRenamedSpec("next", bindMount, logMount), "worker-1"))
 	s.removeServiceAndSettle("db")
@@ -77,7 +77,7 @@ func (s *simulation) requireWaitForGreen(replicas uint32) {
 func TestTakeoverByFewerReplicasDelaysAllSlots(t *testing.T) {
 	for _, mount := range []*api.Mount{localMount, sharedMount} {
 		t.Run(mount.Source, func(t *testing.T) {
-			s, blue, green := newContainerSimulation(t, 1), makeDatabaseSpec("v1", 2, mount), makeDatabaseSpec("v1", 0, mount)
+			s, blue, green := newLevel4Simulation(t, 1), makeDatabaseSpec("v1", 2, mount), makeDatabaseSpec("v1", 0, mount)
 			blue.Name, green.Name = "blue", "green"
 			s.deployAndSettle(blue)
 			s.deployAndSettle(green)
@@ -91,7 +91,7 @@ func TestTakeoverByFewerReplicasDelaysAllSlots(t *testing.T) {
 }
 
 func TestTakeoverByAServiceOfTheSameDeployDelaysAScaleUp(t *testing.T) {
-	s, green := newContainerSimulation(t, 1), makeDatabaseSpec("v1", 0, localMount)
+	s, green := newLevel4Simulation(t, 1), makeDatabaseSpec("v1", 0, localMount)
 	green.Name = "green"
 	s.deployServices(makeRenamedSpec("blue", localMount), green)
 	s.runUntilSettled()
@@ -102,7 +102,7 @@ func TestTakeoverByAServiceOfTheSameDeployDelaysAScaleUp(t *testing.T) {
 }
 
 func TestTakeoverWithReorderedVariablesDelaysAScaleUp(t *testing.T) {
-	s, blue, green := newContainerSimulation(t, 1), makeRenamedSpec("blue", sharedMount), makeRenamedSpec("green", sharedMount)
+	s, blue, green := newLevel4Simulation(t, 1), makeRenamedSpec("blue", sharedMount), makeRenamedSpec("green", sharedMount)
 	blue.Task.Env, green.Task.Env = []string{"A=1", "B=2"}, []string{"B=2", "A=1"}
 	s.deployAndSettle(blue)
 	s.scaleService("blue", 0)
@@ -124,7 +124,7 @@ func TestTakeoverOutlastsTheFirstSlotOfTheReceiver(t *testing.T) {
 }
 
 func TestTakeoverOfAHostPathByAGlobalServiceWaitsForTheRemoval(t *testing.T) {
-	s, service := newContainerSimulation(t, 1), makeGlobalSpec("agent", "worker-0", bindMount)
+	s, service := newLevel4Simulation(t, 1), makeGlobalSpec("agent", "worker-0", bindMount)
 	s.deployAndSettle(service)
 	sibling := service.CloneVT()
 	sibling.Name, sibling.Task.Env = "sibling", []string{"TENANT=second"}
@@ -138,7 +138,7 @@ func TestTakeoverOfAHostPathByAGlobalServiceWaitsForTheRemoval(t *testing.T) {
 }
 
 func TestTakeoverWithANewArgumentDelaysAScaleUp(t *testing.T) {
-	s, blue, green := newContainerSimulation(t, 1), makeRenamedSpec("blue", localMount), makeRenamedSpec("green", localMount)
+	s, blue, green := newLevel4Simulation(t, 1), makeRenamedSpec("blue", localMount), makeRenamedSpec("green", localMount)
 	green.Replicas = new(uint32(0))
 	s.deployServices(blue, green)
 	s.runUntilSettled()

@@ -12,7 +12,7 @@ func makePerWorkerMount(scope api.MountScope) *api.Mount {
 }
 
 func TestSharedVolumeThatIsNamedAfterItsWorkerNeedsAScope(t *testing.T) {
-	s, mount := newContainerSimulation(t, 2), makePerWorkerMount(api.MountScope_MOUNT_SCOPE_AUTO)
+	s, mount := newLevel4Simulation(t, 2), makePerWorkerMount(api.MountScope_MOUNT_SCOPE_AUTO)
 	s.requireRejection(s.attemptDeploy(makeNamedSpec("db", mount)), api.ResultCode_RESULT_CODE_INVALID, "is another one on each worker")
 	s.requireNoError(s.attemptDeploy(makeGlobalSpec("agent", "worker-0", mount)))
 	s.requireNoError(s.attemptDeploy(makeNamedSpec("logs", makePerWorkerMount(api.MountScope_MOUNT_SCOPE_SHARED))))

@@ -32,7 +32,7 @@ func TestServicesWithSeveralReplicasExchangeTheirVolumes(t *testing.T) {
 	for name, mount := range map[string]*api.Mount{"shared": sharedMount, "global": sharedMount, "per slot": perSlotMount, "local": localMount} {
 		for _, serviceCount := range []int{2, 3} {
 			t.Run(fmt.Sprint(name, " ", serviceCount), func(t *testing.T) {
-				s := newContainerSimulation(t, 3)
+				s := newLevel4Simulation(t, 3)
 				for shift := range 2 {
 					var services []*api.ServiceSpec
 					for index := range serviceCount {
@@ -102,7 +102,7 @@ func (s *simulation) deployVolumeCycle(layout string, shift int, images ...strin
 func (s *simulation) requireExchangeCompletes(serviceCount int) {
 	s.t.Helper()
 	for range 120 {
-		restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
+		restored, err := reloadFleet(s.fleet)
 		s.requireNoError(err)
 		s.fleet = restored
 		s.runFor(1)
@@ -123,7 +123,7 @@ func TestExchangeOfVolumesCompletesInEachLayout(t *testing.T) {
 	for _, layout := range exchangeLayouts {
 		for _, images := range [][]string{{"a1", "b1"}, {"a1", "b1", "c1"}} {
 			t.Run(fmt.Sprint(layout, images), func(t *testing.T) {
-				s := newContainerSimulation(t, 3)
+				s := newLevel4Simulation(t, 3)
 				s.deployVolumeCycle(layout, 0, images...)
 				s.runFor(60)
 				s.deployVolumeCycle(layout, 1, images...)
@@ -137,7 +137,7 @@ func TestExchangeWithOneMissingImageKeepsItsParallelismUntilItIsCorrected(t *tes
 	for _, layout := range exchangeLayouts {
 		for _, images := range [][]string{{"missing", "b1"}, {"a1", "missing"}, {"missing", "b2"}, {"a2", "missing"}} {
 			t.Run(fmt.Sprint(layout, images), func(t *testing.T) {
-				s := newContainerSimulation(t, 3)
+				s := newLevel4Simulation(t, 3)
 				s.deployVolumeCycle(layout, 0, "a1", "b1")
 				s.runFor(60)
 				s.deployVolumeCycle(layout, 1, images...)
@@ -153,7 +153,7 @@ func TestExchangeWithOneMissingImageKeepsItsParallelismUntilItIsCorrected(t *tes
 }
 
 func TestExchangeContinuesAfterTheReturnOfItsWorker(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployVolumeCycle("local on one worker", 0, "a1", "b1")
 	s.runFor(60)
 	s.deployVolumeCycle("local on one worker", 1, "a1", "b1")
@@ -164,7 +164,7 @@ func TestExchangeContinuesAfterTheReturnOfItsWorker(t *testing.T) {
 }
 
 func TestExchangeOfGlobalServicesCompletesWithBatchesOnDifferentWorkers(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployVolumeCycle("local global", 0, "a1", "b1")
 	s.runFor(60)
 	s.deployVolumeCycle("local global", 1, "a1", "b1")
@@ -176,7 +176,7 @@ func TestExchangeOfGlobalServicesCompletesWithBatchesOnDifferentWorkers(t *testi
 }
 
 func beginExchangeInAHigherSlot(t *testing.T) *simulation {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployVolumeCycle("global", 0, "a1", "b1")
 	s.runFor(20)
 	s.deployVolumeCycle("global", 1, "a1", "b1")
@@ -226,7 +226,7 @@ func TestExchangeKeepsItsParallelismIfAPulledImageFails(t *testing.T) {
 		"start":            func(task *store.Task) bool { return !task.Held },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newContainerSimulation(t, 3)
+			s := newLevel4Simulation(t, 3)
 			s.deployVolumeCycle("shared", 0, "a1", "b1")
 			s.runFor(60)
 			s.deployVolumeCycle("shared", 1, "v2", "v2")
@@ -253,7 +253,7 @@ func (s *simulation) requireExchangeParallelism() {
 }
 
 func TestRevertedExchangeWaitsForASlotThatHasNoCounterpart(t *testing.T) {
-	s, otherMount := newContainerSimulation(t, 3), sharedMount.CloneVT()
+	s, otherMount := newLevel4Simulation(t, 3), sharedMount.CloneVT()
 	otherMount.Source = "other"
 	deployBoth := func(smallMount, largeMount *api.Mount) {
 		s.deployServices(makeNamedSpec("small", smallMount), makeDatabaseSpec("v1", 3, largeMount))

@@ -23,7 +23,7 @@ type volumeTeam struct {
 }
 
 func newVolumeTeam(t *testing.T, mount *api.Mount) *volumeTeam {
-	s := newContainerSimulation(t, 2)
+	s := newLevel4Simulation(t, 2)
 	s.checked = false
 	// The allowance of hundreds of commands would hide unbudgeted work at the size of these tests.
 	s.budget = new(blockBudget)
@@ -128,7 +128,7 @@ func TestActivationWakesAllUsersOfCommonVolumesInBoundedBlocks(t *testing.T) {
 	s.reportStatusUpdates()
 	s.changeAvailability(drain)
 	s.deployMembers(300, 300)
-	s.require(s.fleet.store.CountTasksAwaitingData() == 300, "%d slots wait, expected 300", s.fleet.store.Volumes.CountWaiting())
+	s.require(s.fleet.store.CountTasksAwaitingData() == 300, "%d slots wait, expected 300", s.fleet.store.CountTasksAwaitingData())
 	s.changeAvailability(active)
 	s.requireTaskCount(300)
 }

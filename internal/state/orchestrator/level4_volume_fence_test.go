@@ -51,7 +51,7 @@ func TestForcedRemovalOfADownWorkerStartsNoSecondWriter(t *testing.T) {
 }
 
 func TestWaitAfterARestoreNamesTheWorkersThatExtendIt(t *testing.T) {
-	s := newContainerSimulation(t, 9)
+	s := newLevel4Simulation(t, 9)
 	s.runBlock((*Orchestrator).PrepareRestore)
 	s.setWorkersDown(true, 1, 2, 3, 4, 5, 6, 7, 8)
 	s.deployService(makeNamedSpec("db", sharedMount))

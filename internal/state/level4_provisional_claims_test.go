@@ -36,7 +36,7 @@ func TestRestoreKeepsTheClaimOfATaskThatWasStartingAtTheBackup(t *testing.T) {
 	for _, level := range []uint32{2, 3, 4} {
 		t.Run(fmt.Sprint(level), func(t *testing.T) {
 			c, taskID := newClusterWithUnstartedDatabase(t, level)
-			c.restoreWithGenesisLevel(t, FeatureLevel)
+			c.restoreWithGenesisLevel(t, 4)
 			c.advanceTime(500)
 			c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: -1}, 0, 1)
 			c.requireRestartOnWorker(t, taskID, 0)
@@ -45,7 +45,7 @@ func TestRestoreKeepsTheClaimOfATaskThatWasStartingAtTheBackup(t *testing.T) {
 }
 
 func TestRestoreKeepsTheWorkerOfATaskThatWasHeldAtTheBackup(t *testing.T) {
-	c := newClusterAtLevel(t, FeatureLevel)
+	c := newClusterAtLevel(t, 4)
 	c.applyOperations(buildAddContainerWorker("w0"), buildContainerDeploy("db", 1, &api.ContainerSpec{}))
 	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: c.listTaskIDs(0)[0], Started: true, Healthy: true}, 0, 1)
 	c.advanceTime(1000)
@@ -56,7 +56,7 @@ func TestRestoreKeepsTheWorkerOfATaskThatWasHeldAtTheBackup(t *testing.T) {
 	c.applyOperations(buildAddContainerWorker("w1"), &api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{
 		Name: "w0", Availability: api.Availability_AVAILABILITY_PAUSE.Enum(),
 	}}})
-	c.restoreWithGenesisLevel(t, FeatureLevel)
+	c.restoreWithGenesisLevel(t, 4)
 	c.advanceTime(500)
 	for _, taskID := range c.listTaskIDs(0) {
 		c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: -1}, 0, 1)
@@ -72,7 +72,7 @@ func TestRestoreKeepsTheWorkerOfATaskThatWasHeldAtTheBackup(t *testing.T) {
 }
 
 func TestManagerThatOmitsAStartWithdrawsNoVolumeClaim(t *testing.T) {
-	c, taskID := newClusterWithUnstartedDatabase(t, FeatureLevel)
+	c, taskID := newClusterWithUnstartedDatabase(t, 4)
 	exit := &statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Exited: true, ExitCode: -1}
 	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: -1}, 3)
 	c.reportStatusUpdate(exit, 0)
@@ -81,7 +81,7 @@ func TestManagerThatOmitsAStartWithdrawsNoVolumeClaim(t *testing.T) {
 }
 
 func TestManagerThatForgesAStartKeepsNoVolumeClaim(t *testing.T) {
-	c, taskID := newClusterWithUnstartedDatabase(t, FeatureLevel)
+	c, taskID := newClusterWithUnstartedDatabase(t, 4)
 	exit := &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: -1}
 	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Exited: true, ExitCode: -1}, 3)
 	c.reportStatusUpdate(exit, 0)

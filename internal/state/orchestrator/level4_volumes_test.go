@@ -19,7 +19,7 @@ func makeDatabaseSpec(image string, replicas uint32, mounts ...*api.Mount) *api.
 
 // newDatabaseSimulation runs one replica of db on worker-0, of three workers.
 func newDatabaseSimulation(t reporter, mounts ...*api.Mount) *simulation {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployService(makeDatabaseSpec("v1", 1, mounts...))
 	s.runUntilSettled()
 	s.requireAssigned(0, "v1")
@@ -137,7 +137,7 @@ func TestWriterOfASharedVolumeMovesAfterItsStopIsConfirmed(t *testing.T) {
 }
 
 func TestStatedOrderHoldsForTheDrainOfStandIns(t *testing.T) {
-	s, service := newRegionalSimulation(t, 2), makeServiceSpec("db", "v1", 1)
+	s, service := newRegionalSimulation(pinLevel4(t), 2), makeServiceSpec("db", "v1", 1)
 	service.Update = &api.UpdatePolicy{StopFirst: true}
 	s.deployService(service)
 	s.runUntilSettled()
@@ -219,7 +219,7 @@ func TestScalingAndRecreationReturnToTheSameVolumes(t *testing.T) {
 }
 
 func TestTaskThatNeverRanPinsNothing(t *testing.T) {
-	s, service := newContainerSimulation(t, 2), makeDatabaseSpec("missing", 1, localMount)
+	s, service := newLevel4Simulation(t, 2), makeDatabaseSpec("missing", 1, localMount)
 	s.deployService(service)
 	s.runStep(0)
 	service.Task.Image, service.Placement = "v1", &api.Placement{Constraints: []string{"node.hostname==worker-1"}}
@@ -242,7 +242,7 @@ func TestConstraintThatExcludesTheVolumeStopsNothing(t *testing.T) {
 
 func TestStartFirstUpdateOfAWriterStopsFirst(t *testing.T) {
 	for _, isGlobal := range []bool{false, true} {
-		s, service := newContainerSimulation(t, 1), makeDatabaseSpec("v1", 1, localMount)
+		s, service := newLevel4Simulation(t, 1), makeDatabaseSpec("v1", 1, localMount)
 		service.Update = &api.UpdatePolicy{StartFirst: true}
 		if service.Global = isGlobal; isGlobal {
 			service.Replicas = nil
@@ -299,7 +299,7 @@ func TestUpdateOfOnlyAConstraintPullsFirst(t *testing.T) {
 }
 
 func TestSecretRotationsEvictNoOtherRevision(t *testing.T) {
-	s := newRegionalSimulation(t, 1)
+	s := newRegionalSimulation(pinLevel4(t), 1)
 	s.secretVersions["key"] = 1
 	for _, image := range []string{"v1", "v2", "v3"} {
 		service := makeServiceSpec("web", image, 1)
@@ -320,7 +320,7 @@ func TestSecretRotationsEvictNoOtherRevision(t *testing.T) {
 	}
 	s.require(slices.Equal(succeeded, []string{"v1", "v2", "v3"}), "the revisions that succeeded have the images %v",
 		succeeded)
-	restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
+	restored, err := reloadFleet(s.fleet)
 	s.requireNoError(err)
 	s.requireEqualFleets(restored)
 	s.runBlock(func(o *Orchestrator) {
@@ -377,7 +377,7 @@ func TestRestoredClusterDelaysTheRestartOfAWriterOfASharedVolume(t *testing.T) {
 
 func TestTaskPinsItsSlotBeforeItsStartIsConfirmed(t *testing.T) {
 	for _, start := range []reporter{t, level3Reporter{t}} {
-		s, other := newContainerSimulation(start, 2), makeDatabaseSpec("v1", 1)
+		s, other := newLevel4Simulation(start, 2), makeDatabaseSpec("v1", 1)
 		s.deployService(makeDatabaseSpec("v1", 1, readOnlyMount))
 		s.scaleService("db", 0)
 		other.Name = "other"
@@ -388,7 +388,7 @@ func TestTaskPinsItsSlotBeforeItsStartIsConfirmed(t *testing.T) {
 }
 
 func TestUpdateThatFitsOnNoWorkerKeepsTheTaskUntilItFits(t *testing.T) {
-	s, service, other := newContainerSimulation(t, 1), makeDatabaseSpec("v1", 1), makeDatabaseSpec("other", 1)
+	s, service, other := newLevel4Simulation(t, 1), makeDatabaseSpec("v1", 1), makeDatabaseSpec("other", 1)
 	other.Name, service.Task.CpuMillis = "other", 20_000
 	s.deployService(other)
 	s.deployService(service)
@@ -404,7 +404,7 @@ func TestUpdateThatFitsOnNoWorkerKeepsTheTaskUntilItFits(t *testing.T) {
 
 // An evicted task that stayed assigned would run beside its replacement when its worker returned.
 func TestStatedOrderStopsAnEvictedTaskBeforeItsReplacementStarts(t *testing.T) {
-	s, service := newContainerSimulation(t, 3), makeDatabaseSpec("v1", 1)
+	s, service := newLevel4Simulation(t, 3), makeDatabaseSpec("v1", 1)
 	service.Update = &api.UpdatePolicy{StopFirst: true}
 	s.deployService(service)
 	s.runUntilSettled()

@@ -12,7 +12,7 @@ func TestEarlierReaderFollowsTheFirstWriter(t *testing.T) {
 		"replicated": {db}, "global": {makeGlobalSpec("db", "worker-2", localMount)}, "after a job": {constrainSpec(makeJobSpec(localMount), "worker-2"), db},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newContainerSimulation(t, 3)
+			s := newLevel4Simulation(t, 3)
 			s.deployAndSettle(makeNamedSpec("backup", readOnlyMount))
 			for _, writer := range writers {
 				s.deployAndSettle(writer)
@@ -23,7 +23,7 @@ func TestEarlierReaderFollowsTheFirstWriter(t *testing.T) {
 }
 
 func TestEarlierReaderIgnoresAWriterThatNeverStarts(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployAndSettle(makeNamedSpec("backup", readOnlyMount))
 	s.deployService(constrainSpec(makeDatabaseSpec("missing", 1, localMount), "worker-2"))
 	s.runFor(30)

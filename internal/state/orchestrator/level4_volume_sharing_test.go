@@ -15,7 +15,7 @@ func constrainSpec(service *api.ServiceSpec, worker string) *api.ServiceSpec {
 
 func TestSharingDatabaseFollowsAConstrainedUserOfItsDeploy(t *testing.T) {
 	for _, user := range []*api.ServiceSpec{makeNamedSpec("backup", readOnlyMount), makeJobSpec(localMount)} {
-		s := newContainerSimulation(t, 3)
+		s := newLevel4Simulation(t, 3)
 		s.deployServices(makeNamedSpec("db", localMount), constrainSpec(user, "worker-2"))
 		s.requireWorker("db", "worker-2")
 	}
@@ -42,7 +42,7 @@ func TestSharingOfAHostPathBlocksNoSecondDatabase(t *testing.T) {
 
 func TestSharingServicesReturnAfterAJob(t *testing.T) {
 	for _, mount := range []*api.Mount{localMount, sharedMount} {
-		s := newContainerSimulation(t, 1)
+		s := newLevel4Simulation(t, 1)
 		s.deployAndSettle(makeRenamedSpec("web", mount))
 		if s.deployAndSettle(makeRenamedSpec("queue", mount)); mount == localMount {
 			s.moveService("queue", "worker-0")
@@ -61,7 +61,7 @@ func TestSharingServicesReturnAfterAJob(t *testing.T) {
 }
 
 func TestSharingWithACompletedJobPreventsNoRollback(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployAndSettle(makeJobSpec(localMount))
 	s.exitTask(s.requireWorker("job", "worker-0"), 0)
 	s.deployAndSettle(makeDatabaseSpec("v1", 1, localMount))
@@ -73,7 +73,7 @@ func TestSharingWithACompletedJobPreventsNoRollback(t *testing.T) {
 }
 
 func TestSharingAfterAForcedRemovalWaitsForTheStopTimeOfTheOldTask(t *testing.T) {
-	s, db, mount := newContainerSimulation(t, 3), makeRenamedSpec("db", bindMount), bindMount.CloneVT()
+	s, db, mount := newLevel4Simulation(t, 3), makeRenamedSpec("db", bindMount), bindMount.CloneVT()
 	db.Task.StopGracePeriodMs, mount.Scope = new(uint32(90_000)), api.MountScope_MOUNT_SCOPE_SHARED
 	s.deployAndSettle(db)
 	removed := s.fleet.store.Workers.Get(0)
@@ -93,7 +93,7 @@ func TestSharingAfterAForcedRemovalWaitsForTheStopTimeOfTheOldTask(t *testing.T)
 }
 
 func TestSharingServiceStartsAfterItsRename(t *testing.T) {
-	s := newContainerSimulation(t, 1)
+	s := newLevel4Simulation(t, 1)
 	s.deployServices(makeRenamedSpec("web", localMount), makeRenamedSpec("queue", localMount))
 	s.runUntilSettled()
 	s.replaceService("queue", makeRenamedSpec("consumer", localMount))
@@ -103,7 +103,7 @@ func TestSharingServiceStartsAfterItsRename(t *testing.T) {
 
 // exchangeVolumesAndImages returns the service db after an update to image that exchanges its volume with that of another service.
 func exchangeVolumesAndImages(t *testing.T, image string) (*simulation, *api.ServiceInfo) {
-	s, otherMount := newContainerSimulation(t, 3), sharedMount.CloneVT()
+	s, otherMount := newLevel4Simulation(t, 3), sharedMount.CloneVT()
 	otherMount.Source += "-other"
 	deployBoth := func(image string, first, second *api.Mount) {
 		staging := makeDatabaseSpec(image, 3, second)
@@ -131,7 +131,7 @@ func TestSharingWithABackupDoesNotEndTheWaitOfARename(t *testing.T) {
 }
 
 func TestSharingReaderOfAGlobalWriterStaysWithItsCopy(t *testing.T) {
-	s, agent := newContainerSimulation(t, 3), makeGlobalSpec("agent", "", localMount)
+	s, agent := newLevel4Simulation(t, 3), makeGlobalSpec("agent", "", localMount)
 	agent.Placement = nil
 	s.deployAndSettle(agent)
 	s.deployAndSettle(makeNamedSpec("reader", readOnlyMount))
@@ -150,7 +150,7 @@ func TestSharingServiceWithAnotherEnvironmentScalesUpAgain(t *testing.T) {
 
 // newSharingSimulation returns web and queue, which have one program and write the same copy on worker-0, and an empty worker-1.
 func newSharingSimulation(t *testing.T) *simulation {
-	s := newContainerSimulation(t, 2)
+	s := newLevel4Simulation(t, 2)
 	s.deployServices(constrainSpec(makeRenamedSpec("web", localMount), "worker-0"), constrainSpec(makeRenamedSpec("queue", localMount), "worker-0"))
 	s.runUntilSettled()
 	s.deployServices(makeRenamedSpec("web", localMount), makeRenamedSpec("queue", localMount))
@@ -229,7 +229,7 @@ func TestSharingOfAHostPathYieldsToTheNamedVolume(t *testing.T) {
 }
 
 func TestScaleUpBesideAPausedUpdateTakesNoSharedVolumeOver(t *testing.T) {
-	s, batch := newContainerSimulation(t, 3), makeNamedSpec("batch", sharedMount)
+	s, batch := newLevel4Simulation(t, 3), makeNamedSpec("batch", sharedMount)
 	batch.Replicas = new(uint32(2))
 	s.deployServices(makeDatabaseSpec("v1", 3, sharedMount), batch)
 	s.runUntilSettled()
@@ -259,7 +259,7 @@ func TestMoveBeforeThePreviousWriterStopsIsATakeover(t *testing.T) {
 
 func TestMoveBesideAPausedUpdateTakesNoVolumeOver(t *testing.T) {
 	for index, worker := range []string{"worker-1", "worker-0"} {
-		s, batch := newContainerSimulation(t, 2), makeNamedSpec("batch", bindMount)
+		s, batch := newLevel4Simulation(t, 2), makeNamedSpec("batch", bindMount)
 		batch.Replicas = new(uint32(2))
 		s.deployAndSettle(batch)
 		s.deployAndSettle(constrainSpec(makeDatabaseSpec("v1", 3, bindMount), worker))

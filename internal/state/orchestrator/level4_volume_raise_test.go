@@ -50,7 +50,7 @@ func TestRaiseRequiresTheVolumeOfAStoppedService(t *testing.T) {
 }
 
 func (s *simulation) raiseToNewestLevel() {
-	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(newestFeatureLevel) })
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(4) })
 }
 
 func TestRaiseKeepsTheHostPathOfARemovedService(t *testing.T) {

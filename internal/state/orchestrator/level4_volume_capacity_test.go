@@ -14,7 +14,7 @@ func reserveWholeWorker(service *api.ServiceSpec) *api.ServiceSpec {
 
 // newFullSimulation returns one worker that db fills, and a pending service web.
 func newFullSimulation(t *testing.T, db *api.ServiceSpec) *simulation {
-	s := newContainerSimulation(t, 1)
+	s := newLevel4Simulation(t, 1)
 	s.deployAndSettle(reserveWholeWorker(db))
 	s.deployAndSettle(reserveWholeWorker(makeNamedSpec("web")))
 	return s
@@ -56,7 +56,7 @@ func TestCapacityAndConstraintsOfAllUsersSelectTheWorkerOfANewVolume(t *testing.
 	for _, obstacle := range []string{"memory", "constraint"} {
 		for _, user := range []*api.ServiceSpec{makeNamedSpec("backup", readOnlyMount), makeJobSpec(localMount)} {
 			t.Run(obstacle+" "+user.Name, func(t *testing.T) {
-				s, db := newContainerSimulation(t, 4), makeNamedSpec("db", localMount)
+				s, db := newLevel4Simulation(t, 4), makeNamedSpec("db", localMount)
 				existing := constrainSpec(makeNamedSpec("existing"), "worker-0")
 				user.Placement = &api.Placement{Constraints: []string{"node.hostname!=worker-2", "node.hostname!=worker-3"}}
 				if memoryMiB := makeWorkerSpec(0).MemoryMib * 2 / 3; obstacle == "memory" {

@@ -26,7 +26,7 @@ func (s *simulation) completeJob(job *api.ServiceSpec) {
 
 func TestNewestCopyOfAHostPathAttractsARenameWithANewArgument(t *testing.T) {
 	for _, isWorkerRemoved := range []bool{false, true} {
-		s := newContainerSimulation(t, 3)
+		s := newLevel4Simulation(t, 3)
 		s.completeJob(makeGlobalJobSpec(bindMount))
 		s.removeServiceAndSettle("job")
 		s.deployAndSettle(constrainSpec(makeRenamedSpec("db", bindMount), "worker-2"))
@@ -112,7 +112,7 @@ func TestNewestCopyOfAnAddedHostPathDelaysNoUpdate(t *testing.T) {
 func TestUpdateThatReceivesAHostPathDoesNotStartWithoutIt(t *testing.T) {
 	for _, logMount := range []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/srv/logs", Target: "/logs"}, {Source: "logs", Target: "/logs"}} {
 		for _, isPruned := range []bool{false, true} {
-			s := newContainerSimulation(t, 2)
+			s := newLevel4Simulation(t, 2)
 			s.deployServices(makeRenamedSpec("blue", bindMount, logMount), makeRenamedSpec("green", logMount))
 			s.runUntilSettled()
 			s.require(s.listAssignedTasks("blue")[0].GetWorker() != s.listAssignedTasks("green")[0].GetWorker(), "the tasks %v share a worker", s.listTasks(""))

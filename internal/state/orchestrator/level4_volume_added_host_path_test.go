@@ -10,7 +10,7 @@ import (
 
 // newHostPathSimulation has blue with bindMount and green with localMount, on two workers and with one program.
 func newHostPathSimulation(t *testing.T) *simulation {
-	s := newContainerSimulation(t, 2)
+	s := newLevel4Simulation(t, 2)
 	s.deployServices(makeRenamedSpec("blue", bindMount), makeRenamedSpec("green", localMount))
 	s.runUntilSettled()
 	s.requireWorker("blue", "worker-0")
@@ -69,7 +69,7 @@ func TestUpdateAdoptsTheLogDirectoryOfARemovedCanary(t *testing.T) {
 }
 
 func TestUpdateWaitsForTheHostPathOfAReplicaThatWasScaledDown(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	blue, green, receiver := makeRenamedSpec("blue", bindMount), makeRenamedSpec("green", localMount), makeHostPathReceiverSpec()
 	s.deployServices(constrainSpec(blue.CloneVT(), "worker-0"), constrainSpec(green.CloneVT(), "worker-0"))
 	s.runUntilSettled()

@@ -20,7 +20,7 @@ func TestGlobalTaskWaitsForEveryWriterOnAnExcludedWorker(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newContainerSimulation(t, 2)
+			s := newLevel4Simulation(t, 2)
 			s.deployAndSettle(makeGlobalSpec("db", "worker-0", sharedMount))
 			replaceTask(s)
 			s.deployService(makeGlobalSpec("db", "worker-1", sharedMount))
@@ -34,7 +34,7 @@ func TestGlobalTaskWaitsForEveryWriterOnAnExcludedWorker(t *testing.T) {
 }
 
 func TestLostTaskOfAGlobalServiceDoesNotBlockItsSharedVolume(t *testing.T) {
-	s, agent := newContainerSimulation(t, 3), makeGlobalSpec("agent", "", sharedMount)
+	s, agent := newLevel4Simulation(t, 3), makeGlobalSpec("agent", "", sharedMount)
 	agent.Placement = nil
 	s.deployAndSettle(agent)
 	s.setWorkersDown(true, 2)
@@ -45,7 +45,7 @@ func TestLostTaskOfAGlobalServiceDoesNotBlockItsSharedVolume(t *testing.T) {
 
 func TestRecreatedGlobalServiceDoesNotWaitForATaskBesideWhichItHasWritten(t *testing.T) {
 	for _, isEvicted := range []bool{false, true} {
-		s, agent := newContainerSimulation(t, 3), makeGlobalSpec("agent", "", sharedMount)
+		s, agent := newLevel4Simulation(t, 3), makeGlobalSpec("agent", "", sharedMount)
 		agent.Placement = nil
 		s.deployAndSettle(agent)
 		if s.setWorkersDown(true, 2); isEvicted {

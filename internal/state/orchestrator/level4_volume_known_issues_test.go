@@ -31,7 +31,7 @@ func TestHostPathOnARemovedWorkerBlocksNoSecondDatabase(t *testing.T) {
 }
 
 func TestBackupWithASecondVolumeThatPrecedesItsDatabase(t *testing.T) {
-	s, db := newContainerSimulation(t, 3), makeNamedSpec("db", localMount)
+	s, db := newLevel4Simulation(t, 3), makeNamedSpec("db", localMount)
 	db.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-2"}}
 	s.deployAndSettle(makeNamedSpec("backup", readOnlyMount, &api.Mount{Source: "archive", Target: "/archive"}))
 	s.deployAndSettle(db)
@@ -57,7 +57,7 @@ func TestSecondReplicaOfABackupFindsItsDatabase(t *testing.T) {
 }
 
 func TestMoveWithoutAWriterBesideAPausedUpdatePermitsItsRollback(t *testing.T) {
-	s := newContainerSimulation(t, 2)
+	s := newLevel4Simulation(t, 2)
 	s.deployAndSettle(makeNamedSpec("batch", bindMount))
 	s.deployAndSettle(constrainSpec(makeDatabaseSpec("v1", 3, bindMount), "worker-1"))
 	s.requireWorker("batch", "worker-0")

@@ -39,10 +39,10 @@ type volumeHistory struct {
 
 func newVolumeHistory(t reporter, seed uint64) *volumeHistory {
 	h := &volumeHistory{random: rand.New(rand.NewPCG(seed, 2)), isCutOff: map[string]bool{}}
-	if h.raisesLevel = getFeatureLevel(t) == newestFeatureLevel && seed%4 == 1; h.raisesLevel {
+	if h.raisesLevel = getFeatureLevel(pinLevel4(t)) == 4 && seed%4 == 1; h.raisesLevel {
 		t = level3Reporter{t}
 	}
-	h.simulation = newSimulation(t)
+	h.simulation = newSimulation(pinLevel4(t))
 	if h.checked = seed%8 < 2; h.random.IntN(4) == 0 {
 		h.budget = &tinyBudget
 	}
@@ -87,7 +87,7 @@ func (h *volumeHistory) run() {
 		h.runVolumeBlock(func(o *Orchestrator) {
 			if h.raisesLevel && index == blocksPerHistory/4 {
 				h.logf("raise")
-				o.RaiseFeatureLevel(newestFeatureLevel)
+				o.RaiseFeatureLevel(4)
 			}
 			for h.random.IntN(8) == 0 {
 				h.changeWorker(o)
@@ -186,7 +186,7 @@ func (h *volumeHistory) runVolumeBlock(apply func(*Orchestrator)) {
 		return (p.killAtMs != 0 && p.killAtMs <= h.timeMs) || (p.isOmitted && !p.isRunning() && h.fleet.store.FindTask(p.id) == nil)
 	})
 	if h.checked && h.height%16 == 0 && !h.fleet.store.IsBelowLevel4() {
-		restored, err := decodeSnapshot(encodeSnapshot(h.fleet))
+		restored, err := reloadFleet(h.fleet)
 		h.requireNoError(err)
 		h.requireEqualFleets(restored)
 		h.fleet = restored

@@ -10,7 +10,7 @@ import (
 
 // newModeChangeSimulation replaces a global db that excludes worker-2 by one with replicaCount replicas.
 func newModeChangeSimulation(t *testing.T, mount *api.Mount, replicaCount uint32) *simulation {
-	s, global := newContainerSimulation(t, 3), makeRenamedSpec("db", mount)
+	s, global := newLevel4Simulation(t, 3), makeRenamedSpec("db", mount)
 	global.Global, global.Replicas, global.Placement = true, nil, &api.Placement{Constraints: []string{"node.hostname!=worker-2"}}
 	s.deployAndSettle(global)
 	s.replaceService("db", makeDatabaseSpec("v1", replicaCount, mount))
@@ -79,7 +79,7 @@ func TestFurtherReplicasIgnoreARemovedGlobalServiceThatRanBesideThem(t *testing.
 
 func TestFurtherReplicasIgnoreTheGlobalCopiesThatAnotherServiceHasContested(t *testing.T) {
 	for _, agent := range []*api.ServiceSpec{makeNamedSpec("agent", localMount), makeRenamedSpec("agent", localMount)} {
-		s, global := newContainerSimulation(t, 3), agent.CloneVT()
+		s, global := newLevel4Simulation(t, 3), agent.CloneVT()
 		global.Global, global.Replicas = true, nil
 		s.deployServices(makeRenamedSpec("db", localMount), global)
 		s.runUntilSettled()

@@ -312,7 +312,7 @@ func (h *dataHistory) moveTask(o *Orchestrator, slot uint32, worker string) {
 
 func TestRandomHistoriesKeepTheDataInvariants(t *testing.T) {
 	t.Run("level 3", func(t *testing.T) { checkDataHistories(t, func(t *testing.T) reporter { return level3Reporter{t} }) })
-	t.Run("newest level", func(t *testing.T) { checkDataHistories(t, func(t *testing.T) reporter { return t }) })
+	t.Run("level 4", func(t *testing.T) { checkDataHistories(t, func(t *testing.T) reporter { return level4Reporter{t} }) })
 }
 
 func checkDataHistories(t *testing.T, newReporter func(*testing.T) reporter) {

@@ -69,7 +69,7 @@ func TestScaleUpDoesNotUndoAVolumeTransfer(t *testing.T) {
 func TestEarlierRevisionDoesNotReturnToATransferredVolume(t *testing.T) {
 	for _, mount := range []*api.Mount{localMount, sharedMount} {
 		t.Run(mount.Source, func(t *testing.T) {
-			s, receiver := newContainerSimulation(t, 1), makeNamedSpec("receiver", mount)
+			s, receiver := newLevel4Simulation(t, 1), makeNamedSpec("receiver", mount)
 			receiver.Restart = &api.RestartPolicy{DelayMs: new(uint32(5000))}
 			s.deployAndSettle(makeDatabaseSpec("v1", 1, mount))
 			s.deployServices(makeDatabaseSpec("missing", 1), receiver)
@@ -125,7 +125,7 @@ func TestRenameWithoutRemovalWaitsForTheOldService(t *testing.T) {
 }
 
 func TestServicesOfOneDeployKeepTheirOwnCopies(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	for range 2 {
 		s.deployServices(makeRenamedSpec("db", localMount), makeRenamedSpec("db2", localMount))
 		s.runUntilSettled()
@@ -137,7 +137,7 @@ func TestServicesOfOneDeployKeepTheirOwnCopies(t *testing.T) {
 }
 
 func TestRenameToANameWithAnotherCopyWaitsForASelection(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployServices(makeRenamedSpec("db", localMount), makeRenamedSpec("db2", localMount))
 	s.runUntilSettled()
 	s.removeServiceAndSettle("db2")
@@ -172,7 +172,7 @@ func TestRenameThatAddsAMountKeepsItsHostPath(t *testing.T) {
 
 func TestHostPathOfARemovedServiceBlocksNoOtherProgram(t *testing.T) {
 	t.Run("several copies", func(t *testing.T) {
-		s, agent := newContainerSimulation(t, 3), makeGlobalSpec("agent", "", bindMount)
+		s, agent := newLevel4Simulation(t, 3), makeGlobalSpec("agent", "", bindMount)
 		agent.Placement = nil
 		s.deployAndSettle(agent)
 		s.removeServiceAndSettle("agent")
@@ -190,7 +190,7 @@ func TestHostPathOfARemovedServiceBlocksNoOtherProgram(t *testing.T) {
 }
 
 func TestBackupAndJobFollowAConstrainedDatabaseOfTheSameDeploy(t *testing.T) {
-	s, db := newContainerSimulation(t, 3), makeNamedSpec("db", localMount)
+	s, db := newLevel4Simulation(t, 3), makeNamedSpec("db", localMount)
 	db.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-2"}}
 	s.deployServices(makeNamedSpec("backup", readOnlyMount), makeJobSpec(localMount), db)
 	for _, name := range []string{"backup", "job", "db"} {
@@ -209,7 +209,7 @@ func TestChangeOfScopeDoesNotEndTheWaitAfterAForcedRemoval(t *testing.T) {
 }
 
 func TestOnlyTaskOfAGlobalServiceMovesStopFirst(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployAndSettle(makeGlobalSpec("db", "worker-1", sharedMount))
 	for _, worker := range []string{"worker-2", "worker-0", "worker-1"} {
 		s.deployService(makeGlobalSpec("db", worker, sharedMount))
@@ -220,7 +220,7 @@ func TestOnlyTaskOfAGlobalServiceMovesStopFirst(t *testing.T) {
 }
 
 func TestLostTaskOfARemovedReplicaDoesNotBlockItsSharedVolume(t *testing.T) {
-	s := newContainerSimulation(t, 3)
+	s := newLevel4Simulation(t, 3)
 	s.deployAndSettle(makeDatabaseSpec("v1", 3, sharedMount))
 	s.setWorkersDown(true, 2)
 	s.scaleService("db", 2)
@@ -271,7 +271,7 @@ func TestRenameWithAnotherProgramAndWithoutRemoval(t *testing.T) {
 }
 
 func TestBackupThatPrecedesItsConstrainedDatabase(t *testing.T) {
-	s, db := newContainerSimulation(t, 3), makeNamedSpec("db", localMount)
+	s, db := newLevel4Simulation(t, 3), makeNamedSpec("db", localMount)
 	db.Placement = &api.Placement{Constraints: []string{"node.hostname==worker-2"}}
 	s.deployAndSettle(makeNamedSpec("backup", readOnlyMount))
 	s.deployAndSettle(db)
