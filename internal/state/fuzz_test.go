@@ -81,7 +81,8 @@ func drawScalar(field protoreflect.FieldDescriptor, random *rand.Rand) protorefl
 		protoreflect.Int32Kind: int32(number), protoreflect.Int64Kind: int64(number),
 		protoreflect.Sint32Kind: int32(number), protoreflect.Sint64Kind: int64(number),
 		protoreflect.Uint32Kind: uint32(number), protoreflect.Fixed32Kind: uint32(number), protoreflect.Uint64Kind: number,
-		protoreflect.StringKind: text, protoreflect.BytesKind: bytes.Repeat([]byte(text), 16),
+		protoreflect.Fixed64Kind: number,
+		protoreflect.StringKind:  text, protoreflect.BytesKind: bytes.Repeat([]byte(text), 16),
 	}[field.Kind()])
 }
 
