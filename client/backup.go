@@ -136,10 +136,6 @@ func (c *Client) getAgreedSnapshot(ctx context.Context, current *epoch, source b
 			if err != nil {
 				return snapshotClaim{}, err
 			}
-			if source.height == 0 && response.Backup.GetCertificate() != nil {
-				// A release before feature level 4 ignores SalvagedBlocks, and responds with its latest certificate.
-				return snapshotClaim{}, errors.New("runs a release that cannot salvage an uncommitted block: upgrade it")
-			}
 			if len(response.Backup.GetDigest()) != len(certificate.Hash{}) || response.Backup.Size > math.MaxInt64 {
 				return snapshotClaim{}, errors.New("responded without a valid digest and size")
 			}

@@ -34,7 +34,7 @@ func listSalvageSources(base salvageBase, votes managerVotes) []backupSource {
 	sources := []backupSource{first}
 	hasCommands := func(block *api.VotedBlock) bool { return !votes[block.Voter].GetHasNoCommands() }
 	if first.height == 0 && !slices.ContainsFunc(first.blocks, hasCommands) {
-		// Release 0.3.0 vouches only for a certified state. A voter that denies its commands could as well hide its votes.
+		// Without commands, the certified state is as good. A voter that denies its commands could as well hide its votes.
 		others := votes
 		for voter, claim := range votes {
 			if claim.GetHasNoCommands() {

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"context"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,21 +28,4 @@ func TestSalvageAtTheEndOfAnEpochNamesOnlyItsHeight(t *testing.T) {
 	end := certificate.Checkpoint{Epoch: 1, View: 1, Height: 7, NextManagersHash: certificate.Hash{1}}
 	base := salvageBase{verifiedCheckpoint: &verifiedCheckpoint{checkpoint: end}}
 	require.Equal(t, []backupSource{{height: 7}}, listSalvageSources(base, managerVotes{}))
-}
-
-func TestSalvageOfAVotedBlockNamesTheManagerToUpgrade(t *testing.T) {
-	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
-		f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
-			if request.Backup != nil {
-				response.Backup = &api.BackupReply{Certificate: f.epoch.Certify(certificate.Checkpoint{Height: 1}, 0, 1, 2)}
-			}
-			return true
-		}, 0, 1, 2, 3)
-		c := f.dial()
-		err := c.retryInEpoch(t.Context(), func(ctx context.Context, current *epoch) error {
-			_, err := c.downloadBackup(ctx, current, backupSource{blocks: []*api.VotedBlock{{Height: 2}}}, filepath.Join(t.TempDir(), "backup"))
-			return err
-		})
-		require.ErrorContains(t, err, "upgrade it")
-	})
 }

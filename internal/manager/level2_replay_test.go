@@ -13,7 +13,6 @@ import (
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -24,14 +23,6 @@ func newMixedChain(t *testing.T, reportedLevels ...uint32) *managertest.Chain {
 		chain.Execute(state.Block{Reports: []state.Report{{Signer: signer, Body: &statepb.Report{Sequence: 2, FeatureLevel: level}}}})
 	}
 	return chain
-}
-
-// commitUpgradedReports commits one report of this release from each of signers.
-func commitUpgradedReports(chain *managertest.Chain, signers ...int) {
-	for _, signer := range signers {
-		sequence := chain.State.MarkReportSequence(chain.State.GetReportSequence(signer)+1, 0)
-		chain.Execute(state.Block{Reports: []state.Report{{Signer: signer, Body: &statepb.Report{Sequence: sequence, FeatureLevel: state.FeatureLevel}}}})
-	}
 }
 
 func signLevel3Command(chain *managertest.Chain, sequence uint64) *state.Command {
@@ -54,48 +45,6 @@ func TestLiveBlockAtLevel2HasTheStateHashOfTheOtherManagers(t *testing.T) {
 	for _, levels := range [][]uint32{{3, 3, 4, 4}, {3, 3, 2, 4}, {2, 2, 4, 4}, {2, 3, 4, 4}} {
 		require.NoError(t, checkLiveBlockHash(t, levels...))
 	}
-}
-
-// The reports of this release have no mark, as after an upgrade from 0.2.0.
-func TestLiveBlockAtLevel2HasTheStateHashOfASingleManagerOfThePreviousRelease(t *testing.T) {
-	knownissue.ExpectFailure(t, "TOOL-25", checkLiveBlockHash(t, 3, 4, 4, 4))
-}
-
-// OverrideCharge stands for the earlier release.
-func TestPreviousReleaseReplaysALevel2BlockOfFourUpgradedManagers(t *testing.T) {
-	for _, level := range []uint32{2, 3} {
-		chain := newMixedChain(t, level, level, level, level)
-		for count := range 3 * certificate.ManagerCount {
-			commitUpgradedReports(chain, count%certificate.ManagerCount)
-			command := signLevel3Command(chain, uint64(count+1))
-			replayed, _ := chain.State.Execute(state.Block{Height: chain.State.Height() + 1, Commands: []*state.Command{chain.State.OverrideCharge(command, level)}})
-			chain.Execute(state.Block{Commands: []*state.Command{command}})
-			require.Equal(t, replayed.Hash(), chain.State.Hash(), "upgrade from level %d, report %d", level, count)
-		}
-	}
-}
-
-func TestFaultyManagerCannotSelectTheChargeAtLevel2(t *testing.T) {
-	const faultyIndex = 3
-	for _, level := range []uint32{2, 3} {
-		chain := newMixedChain(t, level, level, level, level)
-		commitUpgradedReports(chain, 0, 1, 2, faultyIndex)
-		command := signLevel3Command(chain, 1)
-		expected := chain.State.GetChargedBytes(chain.State.OverrideCharge(command, level))
-		// Each level is reported with an even and an odd sequence.
-		for index, falseLevel := range []uint32{2, 2, 3, 3, 4, 4} {
-			report := &statepb.Report{Sequence: uint64(100 + index), FeatureLevel: falseLevel}
-			chain.Execute(state.Block{Reports: []state.Report{{Signer: faultyIndex, Body: report}}})
-			for signer := range faultyIndex {
-				require.Equal(t, expected, chain.State.GetChargedBytes(command), "upgrade from level %d, false report %v", level, report)
-				commitUpgradedReports(chain, signer)
-			}
-		}
-	}
-}
-
-func TestReportsAtLevel1HaveNoAccidentalMark(t *testing.T) {
-	require.EqualValues(t, 8, managertest.NewChainAtLevel(t, 1).State.MarkReportSequence(7, 0))
 }
 
 func TestReplayAtLevel2FindsTheChargeOfEachBlock(t *testing.T) {

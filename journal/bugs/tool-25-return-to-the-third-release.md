@@ -1,4 +1,4 @@
-# TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0 (partly fixed)
+# TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0
 
 Found by an independent tester of the fixes (a model).
 
@@ -23,3 +23,7 @@ None runs release 0.3.0 itself. `TestFirstBlockAfterAReplacementKeepsTheChargeAt
 
 **Cost.** A single manager that moves to 0.3.0 after an upgrade from 0.2.0 cannot be told from a faulty one, and diverges at such a command.
 The first version handled that case, so `TestLiveBlockAtLevel2HasTheStateHashOfASingleManagerOfThePreviousRelease` keeps it as an expected failure.
+
+**Closed.** A rolling upgrade now starts from 0.4.0, and no manager returns to 0.3.0, so nothing has to agree with its live blocks. Reports no longer
+carry the mark, and the tests above are deleted. The state machine still reads the marks of 0.4.0, because its logs of level 2 must replay:
+`TestReportsSelectTheChargeAtLevel2`. A search for the charge during the replay alone would not do, because a manager that lags fetches such blocks from its peers.

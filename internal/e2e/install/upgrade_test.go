@@ -19,22 +19,9 @@ import (
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
-// runForEachRollingRelease runs test on a cluster of each release from which a rolling upgrade can start.
-func runForEachRollingRelease(t *testing.T, test func(t *testing.T, c *processCluster)) {
-	t.Parallel()
-	for name, commit := range map[string]string{"0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit, "0.4.0": release.Level4Commit} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, startRelease(t, commit))
-		})
-	}
-}
-
 func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
-	runForEachRollingRelease(t, checkRollingUpgrade)
-}
-
-func checkRollingUpgrade(t *testing.T, c *processCluster) {
+	t.Parallel()
+	c := startRelease(t, release.Level4Commit)
 	load, signals := c.startLoad(c.createThroughCLI, c.createThroughClient), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 	for index, name := range slices.Concat(managerNames, workerNames[:1]) {
 		c.upgradeProcess(name, signals[index%2])
@@ -65,10 +52,8 @@ func checkRollingUpgrade(t *testing.T, c *processCluster) {
 
 // One manager of each release loses its data while its three peers run the other release.
 func TestManagersOfBothReleasesCatchUpFromEachOther(t *testing.T) {
-	runForEachRollingRelease(t, checkCatchUpBetweenReleases)
-}
-
-func checkCatchUpBetweenReleases(t *testing.T, c *processCluster) {
+	t.Parallel()
+	c := startRelease(t, release.Level4Commit)
 	load := c.startLoad(c.createThroughClient)
 	// The logs no longer reach back to the genesis after four snapshots.
 	for revision := range 60 {
@@ -102,7 +87,7 @@ func checkCatchUpBetweenReleases(t *testing.T, c *processCluster) {
 
 func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	c := startRelease(t, release.Level2Commit)
+	c := startRelease(t, release.Level4Commit)
 	c.deployProbe(c.oldBinary)
 	c.runProgram(c.newBinary, append([]string{"node", "drain"}, workerNames...)...)
 	for _, name := range workerNames {

@@ -75,7 +75,7 @@ func (r *Reporter) Run(ctx context.Context) {
 			continue
 		}
 		// The clock keeps the sequence above uncommitted reports that were signed before a restart.
-		sequence = committed.State.MarkReportSequence(max(sequence+1, committedSequence+1, uint64(max(0, r.Now().UnixMicro()))), sequence)
+		sequence = max(sequence+1, committedSequence+1, uint64(max(0, r.Now().UnixMicro())))
 		statusUpdates := r.Witness.CollectStatusUpdates(witness.Draft{
 			Committed: committed.State, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
 			IsSmall:              time.Since(waitingSince) >= smallReportDelay,

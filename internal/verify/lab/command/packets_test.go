@@ -31,7 +31,7 @@ func TestRunWithFaultsOnALossyPacketNetwork(t *testing.T) {
 
 func TestRunWithTheComponentsOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	runOnLossyNetwork(t, "--parts "+release.BuildProgram(t, release.ExtractCommit(t, release.Level2Commit), "./cmd/quorate-lab"))
+	runOnLossyNetwork(t, "--parts "+release.BuildProgram(t, release.ExtractCommit(t, release.Level4Commit), "./cmd/quorate-lab"))
 }
 
 func TestRunRefusesInvalidNetworkConditions(t *testing.T) {
