@@ -51,9 +51,6 @@ func (s *commandDelayingStream) Send(message api.Message) {
 }
 
 func TestDelayedReplacementDoesNotTargetTheSuccessor(t *testing.T) {
-	if !testcluster.HasVirtualTime {
-		t.Skip("the delayed command can expire on the real clock")
-	}
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
 		cluster := start(testcluster.Options{})
 		oldName := cluster.Managers[0].Identity.Name
@@ -87,9 +84,6 @@ func TestDelayedReplacementDoesNotTargetTheSuccessor(t *testing.T) {
 
 // runAfterDelayedLevel3Replacement runs test once a replacement without Preconditions.epoch has been delayed past another.
 func runAfterDelayedLevel3Replacement(t *testing.T, threshold uint32, test func(*testing.T, *testcluster.Cluster)) {
-	if !testcluster.HasVirtualTime {
-		t.Skip("the delayed command can expire on the real clock")
-	}
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
 		cluster := start(testcluster.Options{})
 		key := certificate.GenerateKey().Public()

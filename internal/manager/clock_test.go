@@ -63,9 +63,6 @@ func TestManagersWithSkewedClocksExecuteAndReplayTheSameHashes(t *testing.T) {
 }
 
 func TestClusterTimeContinuesAfterTwoClocksAreSetBack(t *testing.T) {
-	if !testcluster.HasVirtualTime {
-		t.Skip("scripts/test runs this test without the race detector")
-	}
 	t.Parallel()
 	for _, jump := range []time.Duration{3 * time.Second, 8 * time.Hour} {
 		t.Run(jump.String(), func(t *testing.T) {

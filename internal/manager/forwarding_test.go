@@ -1,5 +1,3 @@
-//go:build !race
-
 package manager_test
 
 import (

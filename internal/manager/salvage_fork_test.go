@@ -57,9 +57,6 @@ func (f *forkInjector) getFollower(offset int) int {
 
 // Each branch removes "web", and deploys one of serviceNames in the same command.
 func TestSalvageOfAForkWithConflictingCommandsNeedsAChoice(t *testing.T) {
-	if !testcluster.HasVirtualTime {
-		t.Skip("scripts/test runs this test without the race detector")
-	}
 	serviceNames := []string{"api", "db"}
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
 		fork := &forkInjector{}

@@ -55,6 +55,7 @@ func sweepStateMachine(t *testing.T, isComposed bool, expectedEvents ...string) 
 	}
 }
 
+//test:smalllimits
 func TestStateMachineUnderRandomSchedules(t *testing.T) {
 	sweepStateMachine(t, false, "applied commands", "rejected commands", "forwarded commands", "task changes",
 		"snapshot transferred", "rejoin completed", "reconfiguration")

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The script runs with a fake go command, whose `go test` prints the seed that the library rapid would read.
+// The script runs with a fake go command, which prints the seed that the library rapid would read.
 func TestTestScriptFixesTheSeedOfPropertyTests(t *testing.T) {
-	const fakeGo = "#!/bin/sh\nif [ \"$1\" = test ]; then echo \"seed=$RAPID_SEED\"; else echo package; fi\n"
+	const fakeGo = "#!/bin/sh\necho \"seed=$RAPID_SEED\"\n"
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "go"), []byte(fakeGo), 0o700))
 	for callerSeed, expected := range map[string]string{"": "seed=1", "0": "seed=0"} {

@@ -2,38 +2,31 @@ package knownissues
 
 import (
 	"context"
-	"flag"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/release"
 )
 
-var (
-	runsScripts  = flag.Bool("scripts", false, "run the scripts of the known issues, which need root")
-	runsExtended = flag.Bool("extended", false, "with -scripts, also run those that take over 100 s or need QEMU or a loop device")
-)
-
 const (
 	repositoryRoot = "../../.."
-	// totalTimeout bounds all scripts together, with their retries, on referenceCoreCount cores or more.
-	totalTimeout       = 200 * time.Second
-	referenceCoreCount = 32
 	// scriptTimeout bounds one attempt.
 	scriptTimeout = 130 * time.Second
-	// extendedTimeoutFactor multiplies both timeouts under -extended.
+	// extendedTimeoutFactor multiplies scriptTimeout for an extended script.
 	extendedTimeoutFactor = 5
 	coresPerScript        = 2
 )
@@ -65,16 +58,15 @@ func classifyExit(exitCode int, output []byte) outcome {
 type runner struct {
 	binaryDirectory      string
 	oldBinaryDirectories map[string]string // By commit.
-	attemptTimeout       time.Duration
 }
 
-func buildPrograms(t *testing.T) *runner {
-	r := &runner{binaryDirectory: t.TempDir(), oldBinaryDirectories: map[string]string{}, attemptTimeout: scriptTimeout}
+func buildPrograms(t *testing.T, isSelected func(script) bool) *runner {
+	r := &runner{binaryDirectory: t.TempDir(), oldBinaryDirectories: map[string]string{}}
 	output, err := exec.Command("go", "build", "-C", repositoryRoot, "-buildvcs=false", "-o", r.binaryDirectory, "./cmd/...").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	for _, issue := range knownIssues {
 		for _, script := range issue.scripts {
-			if commit := script.oldCommit; commit != "" && script.isEnabled() && r.oldBinaryDirectories[commit] == "" {
+			if commit := script.oldCommit; commit != "" && isSelected(script) && r.oldBinaryDirectories[commit] == "" {
 				r.oldBinaryDirectories[commit] = filepath.Dir(release.BuildProgram(t, release.ExtractCommit(t, commit), "./cmd/quorate"))
 			}
 		}
@@ -82,7 +74,8 @@ func buildPrograms(t *testing.T) *runner {
 	return r
 }
 
-func (s script) isEnabled() bool { return !s.isExtended || *runsExtended }
+// isDependable reports whether s is quick, and shows its bug in every run.
+func (s script) isDependable() bool { return !s.isExtended && !s.dependsOnTiming }
 
 // runAttempt runs script once. The script creates its own network namespace. The PID namespace around it ends all of
 // its processes at a timeout, with the shell as process 1 to reap orphans.
@@ -93,7 +86,7 @@ func (r *runner) runAttempt(ctx context.Context, script script) (outcome, string
 		return inconclusive, err.Error()
 	}
 	defer func() { _ = os.RemoveAll(temporaryDirectory) }()
-	ctx, cancel := context.WithTimeout(ctx, r.attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lo.Ternary(script.isExtended, extendedTimeoutFactor*scriptTimeout, scriptTimeout))
 	defer cancel()
 
 	command := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", `"$@"; exit $?`, "-",
@@ -128,48 +121,34 @@ func (r *runner) runScript(ctx context.Context, script script) (outcome, string)
 	return result, fmt.Sprintf("%s\nsecond attempt: %s", firstOutput, output)
 }
 
-// TestKnownIssues skips the subtest of each script that shows its bug, and fails that of a script that no longer does.
-func TestKnownIssues(t *testing.T) {
-	if !*runsScripts {
-		t.Skip("needs the flag -scripts")
-	}
+// TestKnownIssues runs the dependable scripts. TestKnownIssuesThatDependOnTiming runs the others.
+func TestKnownIssues(t *testing.T) { runScripts(t, script.isDependable) }
+
+// runScripts skips the subtest of each selected script that shows its bug, and fails that of a script that no longer does.
+func runScripts(t *testing.T, isSelected func(script) bool) {
 	for _, program := range []string{"unshare", "nsenter", "ip", "nft", "iptables", "dockerd", "docker", "python3", "jq", "curl", "strace", "promtool", "pgrep", "readelf"} {
 		prerequisite.RequireProgram(t, program)
 	}
 	if output, err := exec.Command("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "true").CombinedOutput(); err != nil {
 		prerequisite.SkipMissing(t, "cannot create namespaces: %v: %s", err, output)
 	}
-	r := buildPrograms(t)
-	coreCount := min(max(runtime.NumCPU(), coresPerScript), referenceCoreCount)
-	timeout := totalTimeout * referenceCoreCount / time.Duration(coreCount)
-	if *runsExtended {
-		timeout *= extendedTimeoutFactor
-		r.attemptTimeout *= extendedTimeoutFactor
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
-	defer cancel()
+	r := buildPrograms(t, isSelected)
 
 	// Concurrent calls of t.Run, unlike t.Parallel, start in the table's order and with a limit of their own.
 	var group errgroup.Group
-	group.SetLimit(coreCount / coresPerScript)
-	var scriptCount, reproducedCount atomic.Int32
+	group.SetLimit(max(1, runtime.NumCPU()/coresPerScript))
 	for _, issue := range knownIssues {
-		if !issue.isReproduced() {
-			t.Run(issue.id, func(t *testing.T) { t.Skipf("%s has no script: %s", issue.id, issue.noScriptReason) })
-		}
 		for _, script := range issue.scripts {
+			if !isSelected(script) {
+				continue
+			}
 			group.Go(func() error {
 				t.Run(issue.id+"/"+filepath.Base(script.path), func(t *testing.T) {
-					if !script.isEnabled() {
-						t.Skipf("%s needs the flag -extended", issue.id)
-					}
-					scriptCount.Add(1)
-					switch result, output := r.runScript(ctx, script); {
+					switch result, output := r.runScript(t.Context(), script); {
 					case result == bugPresent:
-						reproducedCount.Add(1)
-						t.Skipf("expected failure, %s: %s", issue.id, output)
+						knownissue.ExpectFailure(t, issue.id, errors.New(output))
 					case result == inconclusive:
-						t.Skipf("inconclusive, %s: %s", issue.id, output)
+						t.Errorf("the script of %s is inconclusive: %s", issue.id, output)
 					case script.dependsOnTiming:
 						t.Skipf("%s depends on timing, and did not show: %s", issue.id, output)
 					default:
@@ -181,8 +160,6 @@ func TestKnownIssues(t *testing.T) {
 		}
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d of %d scripts showed their bug", reproducedCount.Load(), scriptCount.Load())
-	assert.GreaterOrEqual(t, 2*reproducedCount.Load(), scriptCount.Load(), "fewer than half of the scripts showed their bug")
 }
 
 func TestOnlyAReportedFaultIsAnExpectedFailure(t *testing.T) {

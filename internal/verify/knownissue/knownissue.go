@@ -3,6 +3,9 @@ package knownissue
 
 import "testing"
 
+// SkipPrefix starts the message of an expected failure. No other test may skip in continuous integration.
+const SkipPrefix = "expected failure, "
+
 // ExpectFailure ends a test that reproduces the known issue id. violation describes the broken promise, and skips the
 // test. If violation is nil, the bug is fixed, and the test fails until it asserts the correct behavior instead.
 func ExpectFailure(t testing.TB, id string, violation error) {
@@ -10,6 +13,6 @@ func ExpectFailure(t testing.TB, id string, violation error) {
 	if violation == nil {
 		t.Fatalf("%s is fixed: assert the correct behavior, and remove it from the known issues", id)
 	} else {
-		t.Skipf("expected failure, %s: %v", id, violation)
+		t.Skipf(SkipPrefix+"%s: %v", id, violation)
 	}
 }

@@ -26,6 +26,8 @@ func RunForEachRelease(t *testing.T, test func(t *testing.T, sourceDirectory str
 }
 
 // ExtractCommit returns a temporary directory that holds the source of commit, which is a prerequisite.
+//
+//test:deterministic
 func ExtractCommit(t testing.TB, commit string) string {
 	t.Helper()
 	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
@@ -40,6 +42,8 @@ func ExtractCommit(t testing.TB, commit string) string {
 
 // BuildProgram compiles packagePath, which is relative to sourceDirectory, with environment added to the test's, and
 // returns the path of the executable.
+//
+//test:deterministic
 func BuildProgram(t testing.TB, sourceDirectory, packagePath string, environment ...string) string {
 	t.Helper()
 	executablePath := filepath.Join(t.TempDir(), filepath.Base(packagePath))

@@ -33,6 +33,7 @@ func formatReplayCommand(t *testing.T, seed uint64) string {
 	return fmt.Sprintf("go test%s ./internal/verify/simulation -run %s -first-seed %d -seeds 1 -trace-events", tags, t.Name(), seed)
 }
 
+//test:smalllimits
 func TestRandomSchedules(t *testing.T) {
 	run := func(seed uint64) (Report, error) { return Run(seed, getOptions()) }
 	totals := Sweep(*firstSeed, *seedCount, run, func(seed uint64, err error) {

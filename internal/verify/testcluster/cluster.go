@@ -81,7 +81,8 @@ type Cluster struct {
 	nodes     *inprocess.Cluster
 }
 
-// Start returns once the four managers are ready and the workers are enrolled.
+// Start returns once the four managers are ready and the workers are enrolled. The cluster runs on wall time, so a test
+// that needs no socket and no process should use RunOnVirtualTime.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, directory: t.TempDir(), options: options}

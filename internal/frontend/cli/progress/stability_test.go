@@ -16,9 +16,6 @@ import (
 
 // runWithRunningTask runs test on virtual time, once the only task of the service web has started.
 func runWithRunningTask(t *testing.T, restart *api.RestartPolicy, test func(*testing.T, *testcluster.Cluster, *app.Connection)) {
-	if !testcluster.HasVirtualTime {
-		t.Skip("the order of the exit and the end of the stability period needs virtual time")
-	}
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
 		cluster := start(testcluster.Options{Workers: 1})
 		spec := &api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "web", Command: []string{"serve"}}, Restart: restart}

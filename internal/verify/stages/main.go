@@ -1,0 +1,56 @@
+// Command stages runs the tests of the repository in three stages. scripts/test calls it from the repository's root, and
+// docs/internals/testing.md describes the stages and how a test is assigned to them.
+//
+//	stages [-stage 1,2,3] [-run PATTERN] [-plan] [./PACKAGE ...] [flags of go test]
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	hasPassed, err := runStages(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "FAILED:", err)
+		os.Exit(2)
+	}
+	if !hasPassed {
+		os.Exit(1)
+	}
+}
+
+func runStages(ctx context.Context, arguments []string) (hasPassed bool, err error) {
+	options, err := parseOptions(arguments)
+	if err != nil {
+		return false, err
+	}
+	var tests []test
+	for module, patterns := range options.patterns {
+		moduleTests, err := loadTests(module, patterns)
+		if err != nil {
+			return false, err
+		}
+		tests = append(tests, options.selectTests(moduleTests)...)
+	}
+	coreCount := runtime.GOMAXPROCS(0)
+	jobs := options.selectJobs(planJobs(tests, coreCount))
+	if len(jobs) == 0 {
+		return false, fmt.Errorf("the arguments %q select no test", arguments)
+	}
+	if options.printsPlan {
+		for _, planned := range jobs {
+			fmt.Printf("stage %d: %s\n", planned.stage, planned.formatCommand(options))
+		}
+		return true, nil
+	}
+	results := newResults(os.Stdout, options.isVerbose)
+	runJobs(ctx, jobs, options, coreCount, results)
+	return results.printSummary(os.Getenv("CI") != ""), ctx.Err()
+}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/samber/lo"
+)
+
+const (
+	deterministicStage = iota + 1
+	raceDetectorStage
+	wallTimeStage
+)
+
+const (
+	// The cores that a job reserves. Those on wall time get slack, because their timeouts expire if they share a core.
+	deterministicCoreCount = 2
+	wallTimeCoreCount      = 4
+	// clusterTestsPerJob divides a package's tests with a cluster among processes that have one thread each.
+	clusterTestsPerJob = 3
+	jobTimeout         = "20m"
+)
+
+// buildMode selects how a test binary is compiled.
+type buildMode struct {
+	module                          string
+	hasRaceDetector, hasSmallLimits bool
+}
+
+// runMode is what all tests of a job have in common.
+type runMode struct {
+	buildMode
+	stage       int
+	packagePath string
+	// isSingleThreaded avoids a crash of Go 1.26: all timers of a synctest bubble share one context of the race detector.
+	isSingleThreaded bool
+	isAlone          bool
+}
+
+// job is one call of `go test`.
+type job struct {
+	runMode
+	testNames []string
+	// coreCount is the number of cores that the job reserves.
+	coreCount int
+	// parallelCount is the value of -parallel, or 0 for its default.
+	parallelCount int
+}
+
+// listRunModes returns each way in which t runs. There is at least one.
+func (t test) listRunModes() (modes []runMode) {
+	plain := runMode{buildMode: buildMode{module: t.module}, stage: deterministicStage, packagePath: t.packagePath}
+	detected := plain
+	detected.stage, detected.hasRaceDetector, detected.isSingleThreaded = raceDetectorStage, true, t.traits.has(usesVirtualTime)
+	if t.traits.usesWallTime() {
+		plain.stage, plain.isAlone = wallTimeStage, t.traits.has(runsAlone)
+		detected.stage, detected.isAlone = wallTimeStage, plain.isAlone
+	}
+	if t.needsSmallLimits || t.traits.has(repeatsWithSmallLimits) {
+		small := plain
+		small.hasSmallLimits = true
+		if modes = append(modes, small); t.needsSmallLimits {
+			return modes
+		}
+	}
+	if !t.traits.usesWallTime() || t.traits.has(omitsRaceDetector|repeatsWithoutRaceDetector) {
+		modes = append(modes, plain)
+	}
+	if !t.traits.has(omitsRaceDetector) {
+		modes = append(modes, detected)
+	}
+	return modes
+}
+
+// planJobs returns the jobs for tests on a machine with coreCount cores, in the order of their start.
+func planJobs(tests []test, coreCount int) (jobs []job) {
+	groups := map[runMode][]test{}
+	for _, planned := range tests {
+		for _, mode := range planned.listRunModes() {
+			groups[mode] = append(groups[mode], planned)
+		}
+	}
+	for mode, group := range groups {
+		template, jobCount := job{runMode: mode, coreCount: deterministicCoreCount}, 1
+		switch {
+		case mode.isAlone:
+			template.coreCount = coreCount
+		case mode.stage == wallTimeStage:
+			template.coreCount, template.parallelCount = wallTimeCoreCount, max(2, coreCount/wallTimeCoreCount)
+		case mode.isSingleThreaded:
+			template.coreCount, template.parallelCount = 1, 1
+			clusterTestCount := lo.CountBy(group, func(member test) bool { return member.traits.has(usesCluster) })
+			jobCount = min(1+clusterTestCount/clusterTestsPerJob, coreCount)
+		}
+		template.coreCount = min(template.coreCount, coreCount)
+		shards := slices.Repeat([]job{template}, jobCount)
+		for index, member := range group {
+			shards[index%jobCount].testNames = append(shards[index%jobCount].testNames, member.name)
+		}
+		jobs = append(jobs, shards...)
+	}
+	// Long jobs should start first. The number of a package's tests is an estimate of their duration.
+	testCounts := lo.CountValuesBy(tests, func(member test) string { return member.packagePath })
+	slices.SortFunc(jobs, func(left, right job) int {
+		return cmp.Or(
+			cmp.Compare(left.stage, right.stage),
+			cmp.Compare(lo.Ternary(left.isAlone, 1, 0), lo.Ternary(right.isAlone, 1, 0)),
+			cmp.Compare(testCounts[right.packagePath], testCounts[left.packagePath]),
+			cmp.Compare(left.formatCommand(options{}), right.formatCommand(options{})))
+	})
+	return jobs
+}
+
+// listArguments returns the arguments of go for subcommand.
+func (m buildMode) listArguments(subcommand string) []string {
+	arguments := []string{"-C", m.module, subcommand}
+	if m.hasRaceDetector {
+		arguments = append(arguments, "-race")
+	}
+	if m.hasSmallLimits {
+		arguments = append(arguments, "-tags="+smallLimitsTag)
+	}
+	return arguments
+}
+
+// listTestArguments returns the arguments of go that run j, with extraFlags.
+func (j job) listTestArguments(o options, extraFlags ...string) []string {
+	arguments := append(j.listArguments("test"), extraFlags...)
+	if j.isSingleThreaded {
+		arguments = append(arguments, "-cpu=1")
+	}
+	if j.parallelCount > 0 {
+		arguments = append(arguments, fmt.Sprint("-parallel=", j.parallelCount))
+	}
+	pattern := fmt.Sprintf("^(%s)$%s", strings.Join(j.testNames, "|"), o.subtestPattern)
+	return slices.Concat(arguments, []string{"-timeout=" + jobTimeout, j.packagePath, "-run", pattern}, o.testFlags)
+}
+
+// formatCommand returns a shell command that runs j.
+func (j job) formatCommand(o options) string {
+	arguments := j.listTestArguments(o)
+	patternIndex := slices.Index(arguments, "-run") + 1
+	arguments[patternIndex] = "'" + arguments[patternIndex] + "'"
+	return "go " + strings.Join(arguments, " ")
+}

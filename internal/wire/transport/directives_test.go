@@ -1,0 +1,4 @@
+// A build with the race detector lacks the raw system calls.
+//
+//test:alsonorace
+package transport
