@@ -29,74 +29,76 @@ func newSecretConsumer(name string) *api.ServiceSpec {
 
 func TestReplacementOfDeadManagerResumesAndLosesNoCommand(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 1})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
-	defer cancel()
-	c := cluster.Client
-	require.NoError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
-	require.NoError(t, c.DeployService(ctx, newSecretConsumer("before")).Err)
-	recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
-	require.NoError(t, err)
-	otherKey, err := secret.GenerateSealingKey()
-	require.NoError(t, err)
-	cluster.Managers[3].Stop()
-	options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity}
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{Workers: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
+		defer cancel()
+		c := cluster.Client
+		require.NoError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+		require.NoError(t, c.DeployService(ctx, newSecretConsumer("before")).Err)
+		recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
+		require.NoError(t, err)
+		otherKey, err := secret.GenerateSealingKey()
+		require.NoError(t, err)
+		cluster.Managers[3].Stop()
+		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity}
 
-	for expected, change := range map[string]func(*client.ReplaceOptions){
-		"requires the recovery key": func(*client.ReplaceOptions) {},
-		"not that of cluster":       func(o *client.ReplaceOptions) { o.RecoveryKey = otherKey },
-		"has no manager":            func(o *client.ReplaceOptions) { o.OldName = "absent" },
-	} {
-		invalid := options
-		change(&invalid)
-		if err := c.ReplaceManager(ctx, invalid); err == nil || !strings.Contains(err.Error(), expected) {
-			t.Errorf("error is %v, expected %q", err, expected)
-		}
-	}
-	options.RecoveryKey = recoveryKey
-	unsafe := options
-	unsafe.OldName = cluster.Managers[0].Identity.Name
-	if err := cluster.Dial(cluster.AdminConfig, client.WithReadyTimeout(3*time.Second)).ReplaceManager(ctx, unsafe); !errors.Is(err, client.ErrRefused) {
-		t.Errorf("replacing a healthy manager while another is down gives %v", err)
-	}
-
-	var load sync.WaitGroup
-	loadCtx, stopLoad := context.WithCancel(ctx)
-	defer load.Wait()
-	defer stopLoad()
-	loadClient := cluster.Dial(cluster.AdminConfig)
-	load.Go(func() {
-		for replicas := uint32(0); loadCtx.Err() == nil; replicas++ {
-			if err := loadClient.ScaleService(ctx, "before", replicas%3).Err; err != nil {
-				t.Errorf("a command during the replacement gives %v", err)
+		for expected, change := range map[string]func(*client.ReplaceOptions){
+			"requires the recovery key": func(*client.ReplaceOptions) {},
+			"not that of cluster":       func(o *client.ReplaceOptions) { o.RecoveryKey = otherKey },
+			"has no manager":            func(o *client.ReplaceOptions) { o.OldName = "absent" },
+		} {
+			invalid := options
+			change(&invalid)
+			if err := c.ReplaceManager(ctx, invalid); err == nil || !strings.Contains(err.Error(), expected) {
+				t.Errorf("error is %v, expected %q", err, expected)
 			}
-			time.Sleep(10 * time.Millisecond)
 		}
+		options.RecoveryKey = recoveryKey
+		unsafe := options
+		unsafe.OldName = cluster.Managers[0].Identity.Name
+		if err := cluster.Dial(cluster.AdminConfig, client.WithReadyTimeout(3*time.Second)).ReplaceManager(ctx, unsafe); !errors.Is(err, client.ErrRefused) {
+			t.Errorf("replacing a healthy manager while another is down gives %v", err)
+		}
+
+		var load sync.WaitGroup
+		loadCtx, stopLoad := context.WithCancel(ctx)
+		defer load.Wait()
+		defer stopLoad()
+		loadClient := cluster.Dial(cluster.AdminConfig)
+		load.Go(func() {
+			for replicas := uint32(0); loadCtx.Err() == nil; replicas++ {
+				if err := loadClient.ScaleService(ctx, "before", replicas%3).Err; err != nil {
+					t.Errorf("a command during the replacement gives %v", err)
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+		// Each run is interrupted one step later than the one before.
+		for _, step := range []string{"began", "staged", "split", "has begun"} {
+			stepCtx, interrupt := context.WithCancel(ctx)
+			options.Progress = func(line string) {
+				if t.Log(line); strings.Contains(line, step) {
+					interrupt()
+				}
+			}
+			err := c.ReplaceManager(stepCtx, options)
+			if interrupt(); !errors.Is(err, context.Canceled) {
+				t.Fatalf("the run that ends at %q gives %v", step, err)
+			}
+		}
+		options.Progress = nil
+		startedAt := time.Now()
+		require.NoError(t, c.ReplaceManager(ctx, options))
+		if elapsed, epoch := time.Since(startedAt), c.Trust().Current().Epoch(); elapsed < streampb.LeaseDuration || epoch != 2 {
+			t.Errorf("the last run ended after %s, in epoch %d", elapsed, epoch)
+		}
+
+		// The quorum now needs the learner, and the task needs the new shares.
+		cluster.Managers[0].Stop()
+		require.NoError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
+		cluster.WaitForService("after", 1)
 	})
-	// Each run is interrupted one step later than the one before.
-	for _, step := range []string{"began", "staged", "split", "has begun"} {
-		stepCtx, interrupt := context.WithCancel(ctx)
-		options.Progress = func(line string) {
-			if t.Log(line); strings.Contains(line, step) {
-				interrupt()
-			}
-		}
-		err := c.ReplaceManager(stepCtx, options)
-		if interrupt(); !errors.Is(err, context.Canceled) {
-			t.Fatalf("the run that ends at %q gives %v", step, err)
-		}
-	}
-	options.Progress = nil
-	startedAt := time.Now()
-	require.NoError(t, c.ReplaceManager(ctx, options))
-	if elapsed, epoch := time.Since(startedAt), c.Trust().Current().Epoch(); elapsed < streampb.LeaseDuration || epoch != 2 {
-		t.Errorf("the last run ended after %s, in epoch %d", elapsed, epoch)
-	}
-
-	// The quorum now needs the learner, and the task needs the new shares.
-	cluster.Managers[0].Stop()
-	require.NoError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
-	cluster.WaitForService("after", 1)
 }
 
 func TestJoinTokenAndBackupOnRealManagers(t *testing.T) {
@@ -131,25 +133,27 @@ func TestJoinTokenAndBackupOnRealManagers(t *testing.T) {
 
 func TestReplacementPassesAMalformedSecret(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 1})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
-	defer cancel()
-	c := cluster.Client
-	require.NoError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
-	malformed, err := c.SealSecret("malformed", []byte("value"), api.WriteMode_WRITE_MODE_CREATE, nil)
-	require.NoError(t, err)
-	malformed.GetPutSecret().Payload.RecoverySealedKey[40]++
-	cluster.Apply(malformed)
-	recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
-	require.NoError(t, err)
-	var progress strings.Builder
-	require.NoError(t, c.ReplaceManager(ctx, client.ReplaceOptions{
-		OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity, RecoveryKey: recoveryKey,
-		Progress: func(line string) { fmt.Fprintln(&progress, line) },
-	}))
-	if text := progress.String(); !strings.Contains(text, `secret "malformed"`) || strings.Contains(text, `"db"`) {
-		t.Errorf("the progress is %q, expected it to name only the malformed secret", text)
-	}
-	require.NoError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
-	cluster.WaitForService("after", 1)
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{Workers: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*testcluster.Timeout)
+		defer cancel()
+		c := cluster.Client
+		require.NoError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+		malformed, err := c.SealSecret("malformed", []byte("value"), api.WriteMode_WRITE_MODE_CREATE, nil)
+		require.NoError(t, err)
+		malformed.GetPutSecret().Payload.RecoverySealedKey[40]++
+		cluster.Apply(malformed)
+		recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
+		require.NoError(t, err)
+		var progress strings.Builder
+		require.NoError(t, c.ReplaceManager(ctx, client.ReplaceOptions{
+			OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity, RecoveryKey: recoveryKey,
+			Progress: func(line string) { fmt.Fprintln(&progress, line) },
+		}))
+		if text := progress.String(); !strings.Contains(text, `secret "malformed"`) || strings.Contains(text, `"db"`) {
+			t.Errorf("the progress is %q, expected it to name only the malformed secret", text)
+		}
+		require.NoError(t, c.DeployService(ctx, newSecretConsumer("after")).Err)
+		cluster.WaitForService("after", 1)
+	})
 }

@@ -42,44 +42,46 @@ func expectOnlyEvent(t *testing.T, reader *client.Client, query *api.Query, expe
 
 func TestScalerCannotEraseOrHideEventsWithRepeatedCommands(t *testing.T) {
 	t.Parallel()
-	cluster, key := testcluster.Start(t, testcluster.Options{}), certificate.GenerateKey()
-	publicKey := key.Public()
-	cluster.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{
-		Name: "thief", Key: publicKey[:], Role: api.Role_ROLE_SCALER, ServicePrefix: "shop-",
-	}}})
-	deployReplicas(t, cluster, "shop-web", 5)
-	deployReplicas(t, cluster, "billing", 1)
-	cluster.Apply(newScaleOperation("billing", 2))
-	thief := cluster.Dial(client.Config{Trust: cluster.Trust, Key: key})
-	require.NoError(t, thief.Execute(t.Context(), newScaleOperation("shop-web", 0)).Err)
-	// 8,300 each of repeats, of rejected commands and of real changes.
-	for _, newOperation := range []func(index int) *api.Operation{
-		func(int) *api.Operation { return newScaleOperation("shop-web", 0) },
-		func(int) *api.Operation { return newScaleOperation("billing", 0) },
-		func(index int) *api.Operation { return newScaleOperation("shop-web", 1+index%2) },
-	} {
-		for range 83 {
-			var batch []*client.Pending
-			for index := range 100 {
-				batch = append(batch, thief.Submit(newOperation(index)))
-			}
-			for _, pending := range batch {
-				if outcome := pending.Wait(t.Context()); outcome.Result == nil {
-					t.Fatal(outcome.Err)
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster, key := start(testcluster.Options{}), certificate.GenerateKey()
+		publicKey := key.Public()
+		cluster.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{
+			Name: "thief", Key: publicKey[:], Role: api.Role_ROLE_SCALER, ServicePrefix: "shop-",
+		}}})
+		deployReplicas(t, cluster, "shop-web", 5)
+		deployReplicas(t, cluster, "billing", 1)
+		cluster.Apply(newScaleOperation("billing", 2))
+		thief := cluster.Dial(client.Config{Trust: cluster.Trust, Key: key})
+		require.NoError(t, thief.Execute(t.Context(), newScaleOperation("shop-web", 0)).Err)
+		// 8,300 each of repeats, of rejected commands and of real changes.
+		for _, newOperation := range []func(index int) *api.Operation{
+			func(int) *api.Operation { return newScaleOperation("shop-web", 0) },
+			func(int) *api.Operation { return newScaleOperation("billing", 0) },
+			func(index int) *api.Operation { return newScaleOperation("shop-web", 1+index%2) },
+		} {
+			for range 83 {
+				var batch []*client.Pending
+				for index := range 100 {
+					batch = append(batch, thief.Submit(newOperation(index)))
+				}
+				for _, pending := range batch {
+					if outcome := pending.Wait(t.Context()); outcome.Result == nil {
+						t.Fatal(outcome.Err)
+					}
 				}
 			}
 		}
-	}
-	expectOnlyEvent(t, cluster.Client, &api.Query{Service: "shop-web", Change: "replicas=0"}, "thief: replicas 5 -> 0")
-	expectOnlyEvent(t, cluster.Client, &api.Query{Signer: "admin", Action: "service.scale"}, "admin: replicas 1 -> 2")
-	eventCount := 0
-	for _, err := range cluster.Client.ListEvents(t.Context(), &api.Query{Signer: "thief"}) {
-		require.NoError(t, err)
-		eventCount++
-	}
-	if eventCount != 1+3*8300 {
-		t.Errorf("the scaler has %d events, expected %d", eventCount, 1+3*8300)
-	}
+		expectOnlyEvent(t, cluster.Client, &api.Query{Service: "shop-web", Change: "replicas=0"}, "thief: replicas 5 -> 0")
+		expectOnlyEvent(t, cluster.Client, &api.Query{Signer: "admin", Action: "service.scale"}, "admin: replicas 1 -> 2")
+		eventCount := 0
+		for _, err := range cluster.Client.ListEvents(t.Context(), &api.Query{Signer: "thief"}) {
+			require.NoError(t, err)
+			eventCount++
+		}
+		if eventCount != 1+3*8300 {
+			t.Errorf("the scaler has %d events, expected %d", eventCount, 1+3*8300)
+		}
+	})
 }
 
 // gatedNetwork keeps a manager from copying segments while isClosed is set.
@@ -97,87 +99,91 @@ func (n gatedNetwork) Dial(ctx context.Context, address string, channel transpor
 
 func TestEventsSurviveAFaultyManagerBesideOneThatRejoinedFromASnapshot(t *testing.T) {
 	t.Parallel()
-	const faulty, rejoined = 0, 1
-	var isGateClosed, hasReportedMissingSegment atomic.Bool
-	isGateClosed.Store(true)
-	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
-		return testcluster.EditClientResponses(gatedNetwork{network, &isGateClosed}, func(response *api.ClientResponse) {
-			if index == rejoined && strings.Contains(response.Error, "lacks a segment") {
-				hasReportedMissingSegment.Store(true)
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		const faulty, rejoined = 0, 1
+		var isGateClosed, hasReportedMissingSegment atomic.Bool
+		isGateClosed.Store(true)
+		cluster := start(testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
+			return testcluster.EditClientResponses(gatedNetwork{network, &isGateClosed}, func(response *api.ClientResponse) {
+				if index == rejoined && strings.Contains(response.Error, "lacks a segment") {
+					hasReportedMissingSegment.Store(true)
+				}
+				// The faulty manager claims what an incomplete archive would suggest: that there is no such event.
+				if reply := response.Read; index == faulty && reply != nil {
+					omission := api.Encode(&api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED})
+					digest := sha256.Sum256(omission)
+					reply.Result, reply.Digest = omission, digest[:]
+				}
+			})
+		}})
+		deployReplicas(t, cluster, "web", 5)
+		cluster.Apply(newScaleOperation("web", 0))
+		var flood []*api.Operation
+		for index := range 4096 {
+			flood = append(flood, newScaleOperation("web", 1+index%2))
+		}
+		listSegmentFiles := func(index int) []string {
+			paths, err := filepath.Glob(filepath.Join(cluster.Managers[index].DataDirectory, "events", "*.segment"))
+			require.NoError(t, err)
+			return paths
+		}
+		// The peers must have removed the first blocks from their logs.
+		for len(listSegmentFiles(faulty)) < 40 {
+			cluster.Apply(flood...)
+		}
+		query, expected := &api.Query{Service: "web", Change: "replicas=0"}, "admin: replicas 5 -> 0"
+		cluster.Managers[rejoined].Wipe()
+		cluster.Managers[rejoined].Start()
+		cluster.Managers[rejoined].WaitUntilReady()
+		cluster.WaitUntil(func(context.Context) error {
+			if expectOnlyEvent(t, cluster.Client, query, expected); !hasReportedMissingSegment.Load() {
+				return errors.New("the rejoined manager has not refused the query")
 			}
-			// The faulty manager claims what an incomplete archive would suggest: that there is no such event.
-			if reply := response.Read; index == faulty && reply != nil {
-				omission := api.Encode(&api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED})
-				digest := sha256.Sum256(omission)
-				reply.Result, reply.Digest = omission, digest[:]
-			}
+			return nil
 		})
-	}})
-	deployReplicas(t, cluster, "web", 5)
-	cluster.Apply(newScaleOperation("web", 0))
-	var flood []*api.Operation
-	for index := range 4096 {
-		flood = append(flood, newScaleOperation("web", 1+index%2))
-	}
-	listSegmentFiles := func(index int) []string {
-		paths, err := filepath.Glob(filepath.Join(cluster.Managers[index].DataDirectory, "events", "*.segment"))
-		require.NoError(t, err)
-		return paths
-	}
-	// The peers must have removed the first blocks from their logs.
-	for len(listSegmentFiles(faulty)) < 40 {
-		cluster.Apply(flood...)
-	}
-	query, expected := &api.Query{Service: "web", Change: "replicas=0"}, "admin: replicas 5 -> 0"
-	cluster.Managers[rejoined].Wipe()
-	cluster.Managers[rejoined].Start()
-	cluster.Managers[rejoined].WaitUntilReady()
-	cluster.WaitUntil(func(context.Context) error {
-		if expectOnlyEvent(t, cluster.Client, query, expected); !hasReportedMissingSegment.Load() {
-			return errors.New("the rejoined manager has not refused the query")
-		}
-		return nil
-	})
 
-	// One damaged file of the rejoined manager is copied again, and then every read needs that manager.
-	isGateClosed.Store(false)
-	waitForArchive := func(context.Context) error {
-		if actual, expected := len(listSegmentFiles(rejoined)), len(listSegmentFiles(faulty)); actual < expected {
-			return errors.New("the rejoined manager still lacks segments")
+		// One damaged file of the rejoined manager is copied again, and then every read needs that manager.
+		isGateClosed.Store(false)
+		waitForArchive := func(context.Context) error {
+			if actual, expected := len(listSegmentFiles(rejoined)), len(listSegmentFiles(faulty)); actual < expected {
+				return errors.New("the rejoined manager still lacks segments")
+			}
+			return nil
 		}
-		return nil
-	}
-	cluster.WaitUntil(waitForArchive)
-	require.NoError(t, os.WriteFile(listSegmentFiles(rejoined)[0], make([]byte, 100_000), 0o600))
-	cluster.Managers[2].Stop()
-	cluster.WaitUntil(func(ctx context.Context) error {
-		query.Kind = api.QueryKind_QUERY_KIND_EVENTS
-		result, _, err := cluster.Client.Read(ctx, query)
-		if err == nil && len(result.Events) != 1 {
-			t.Fatalf("the result is %v, expected one event", result)
-		}
-		return err
+		cluster.WaitUntil(waitForArchive)
+		require.NoError(t, os.WriteFile(listSegmentFiles(rejoined)[0], make([]byte, 100_000), 0o600))
+		cluster.Managers[2].Stop()
+		cluster.WaitUntil(func(ctx context.Context) error {
+			query.Kind = api.QueryKind_QUERY_KIND_EVENTS
+			result, _, err := cluster.Client.Read(ctx, query)
+			if err == nil && len(result.Events) != 1 {
+				t.Fatalf("the result is %v, expected one event", result)
+			}
+			return err
+		})
+		expectOnlyEvent(t, cluster.Client, query, expected)
 	})
-	expectOnlyEvent(t, cluster.Client, query, expected)
 }
 
 func TestEventsSurviveARestartOfAllManagers(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
-	deployReplicas(t, cluster, "web", 5)
-	operations := []*api.Operation{newScaleOperation("web", 0)}
-	for range 8 {
-		for len(operations) < 4096 {
-			operations = append(operations, newScaleOperation("web", 1+len(operations)%2))
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{})
+		deployReplicas(t, cluster, "web", 5)
+		operations := []*api.Operation{newScaleOperation("web", 0)}
+		for range 8 {
+			for len(operations) < 4096 {
+				operations = append(operations, newScaleOperation("web", 1+len(operations)%2))
+			}
+			cluster.Apply(operations...)
+			operations = nil
 		}
-		cluster.Apply(operations...)
-		operations = nil
-	}
-	for _, manager := range cluster.Managers {
-		manager.Stop()
-	}
-	for _, manager := range cluster.Managers {
-		manager.Start()
-	}
-	expectOnlyEvent(t, cluster.Client, &api.Query{Change: "replicas=0"}, "admin: replicas 5 -> 0")
+		for _, manager := range cluster.Managers {
+			manager.Stop()
+		}
+		for _, manager := range cluster.Managers {
+			manager.Start()
+		}
+		expectOnlyEvent(t, cluster.Client, &api.Query{Change: "replicas=0"}, "admin: replicas 5 -> 0")
+	})
 }

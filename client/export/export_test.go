@@ -64,9 +64,8 @@ type fixture struct {
 	path    string
 }
 
-func newFixture(t *testing.T) *fixture {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+func newFixture(t *testing.T, start testcluster.StartFunc) *fixture {
+	cluster := start(testcluster.Options{})
 	require.NoError(t, cluster.Client.DeployService(t.Context(), &api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "app", Command: []string{"\u202e\n\"é"}}}).Err)
 	return &fixture{t, cluster, &source{Client: cluster.Client, remainingEvents: -1}, filepath.Join(t.TempDir(), "events.jsonl")}
 }
@@ -116,121 +115,136 @@ func (f *fixture) expectExport(eventCount int, gapSequences ...uint64) {
 }
 
 func TestExportResumesFromAnyPrefixOfItsFile(t *testing.T) {
-	f := newFixture(t)
-	f.addEvents(3)
-	f.expectExport(4)
-	f.addEvents(3)
-	f.expectExport(7)
-	content := f.readFile()
-	for size := bytes.IndexByte(content, '\n') + 1; size < len(content); size += 257 {
-		// A power loss can leave zeros, also before complete lines.
-		for _, damage := range []string{"", "\x00\x00\x00"} {
-			require.NoError(t, os.WriteFile(f.path, append(content[:size:size], damage...), 0o600))
-			f.expectExport(7)
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		f := newFixture(t, start)
+		f.addEvents(3)
+		f.expectExport(4)
+		f.addEvents(3)
+		f.expectExport(7)
+		content := f.readFile()
+		for size := bytes.IndexByte(content, '\n') + 1; size < len(content); size += 257 {
+			// A power loss can leave zeros, also before complete lines.
+			for _, damage := range []string{"", "\x00\x00\x00"} {
+				require.NoError(t, os.WriteFile(f.path, append(content[:size:size], damage...), 0o600))
+				f.expectExport(7)
+			}
 		}
-	}
-	require.NoError(t, os.WriteFile(f.path, append(content, "\x00\x00\n"...), 0o600))
-	f.expectExport(7)
+		require.NoError(t, os.WriteFile(f.path, append(content, "\x00\x00\n"...), 0o600))
+		f.expectExport(7)
+	})
 }
 
 func TestInterruptedExportKeepsItsEventsAndSpansBatches(t *testing.T) {
-	f := newFixture(t)
-	for range 7 {
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		f := newFixture(t, start)
+		for range 7 {
+			f.addEvents(4000)
+		}
+		f.source.remainingEvents = 26_000
+		if err := f.updateFile(); !errors.Is(err, errInterrupted) {
+			t.Fatalf("error is %v, expected the interruption", err)
+		}
+		if _, err := export.Verify(bytes.NewReader(f.readFile()), f.cluster.Trust); err == nil || !strings.Contains(err.Error(), "no checkpoint certifies the last 26000") {
+			t.Errorf("error is %v, expected one about 26,000 uncertified records", err)
+		}
+		f.source.remainingEvents = 2500
+		f.expectExport(28_001)
+		// The search for the last checkpoint crosses several reads.
 		f.addEvents(4000)
-	}
-	f.source.remainingEvents = 26_000
-	if err := f.updateFile(); !errors.Is(err, errInterrupted) {
-		t.Fatalf("error is %v, expected the interruption", err)
-	}
-	if _, err := export.Verify(bytes.NewReader(f.readFile()), f.cluster.Trust); err == nil || !strings.Contains(err.Error(), "no checkpoint certifies the last 26000") {
-		t.Errorf("error is %v, expected one about 26,000 uncertified records", err)
-	}
-	f.source.remainingEvents = 2500
-	f.expectExport(28_001)
-	// The search for the last checkpoint crosses several reads.
-	f.addEvents(4000)
-	f.source.remainingEvents = 3900
-	if err := f.updateFile(); !errors.Is(err, errInterrupted) {
-		t.Fatalf("error is %v, expected the interruption", err)
-	}
-	f.expectExport(32_001)
+		f.source.remainingEvents = 3900
+		if err := f.updateFile(); !errors.Is(err, errInterrupted) {
+			t.Fatalf("error is %v, expected the interruption", err)
+		}
+		f.expectExport(32_001)
+	})
 }
 
 func TestExpiredEventsAreGaps(t *testing.T) {
-	f := newFixture(t)
-	f.expireEvents()
-	f.addEvents(2)
-	f.expectExport(2, 1, 1)
-	f.addEvents(5)
-	f.source.remainingEvents = 2
-	if err := f.updateFile(); !errors.Is(err, errInterrupted) {
-		t.Fatalf("error is %v, expected the interruption", err)
-	}
-	// Nothing can certify the two events of the interrupted round any more.
-	f.expireEvents()
-	f.expectExport(2, 1, 1, 4, 8)
-	f.addEvents(1)
-	f.expectExport(3, 1, 1, 4, 8)
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		f := newFixture(t, start)
+		f.expireEvents()
+		f.addEvents(2)
+		f.expectExport(2, 1, 1)
+		f.addEvents(5)
+		f.source.remainingEvents = 2
+		if err := f.updateFile(); !errors.Is(err, errInterrupted) {
+			t.Fatalf("error is %v, expected the interruption", err)
+		}
+		// Nothing can certify the two events of the interrupted round any more.
+		f.expireEvents()
+		f.expectExport(2, 1, 1, 4, 8)
+		f.addEvents(1)
+		f.expectExport(3, 1, 1, 4, 8)
+	})
 }
 
 func TestExportVerifiesAcrossAManagerReplacement(t *testing.T) {
-	f := newFixture(t)
-	f.expectExport(1)
-	options := client.ReplaceOptions{OldName: f.cluster.Managers[3].Identity.Name, Newcomer: f.cluster.AddLearner().Identity}
-	require.NoError(t, f.cluster.Client.ReplaceManager(t.Context(), options))
-	f.addEvents(2)
-	f.expectExport(3)
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		f := newFixture(t, start)
+		f.expectExport(1)
+		options := client.ReplaceOptions{OldName: f.cluster.Managers[3].Identity.Name, Newcomer: f.cluster.AddLearner().Identity}
+		require.NoError(t, f.cluster.Client.ReplaceManager(t.Context(), options))
+		f.addEvents(2)
+		f.expectExport(3)
+	})
 }
 
 func TestEveryEditOfAnExportFailsVerification(t *testing.T) {
-	f := newFixture(t)
-	f.addEvents(4)
-	f.expectExport(5)
-	content := string(f.readFile())
-	lines := strings.SplitAfter(content, "\n")
-	replaceFirst := func(pattern, replacement string) string {
-		match := regexp.MustCompile(pattern).FindString(content)
-		return strings.Replace(content, match, replacement, 1)
-	}
-	edits := map[string]string{
-		"changed signer":      replaceFirst(`"signer":"admin"`, `"signer":"alice"`),
-		"changed value":       replaceFirst(`"new_value":"0"`, `"new_value":"9"`),
-		"added member":        replaceFirst(`"action":`, `"note":1,"action":`),
-		"repeated member":     replaceFirst(`"signer":`, `"signer":"alice","signer":`),
-		"repeated record":     replaceFirst(`"event":`, `"event":{"action":"operator.remove","signer":"alice"},"event":`),
-		"changed time":        replaceFirst(`"time_ms":\d+,"writes_hash"`, `"time_ms":1,"writes_hash"`),
-		"changed signature":   replaceFirst(`"signature":"\w{8}`, `"signature":"00000000`),
-		"removed stream":      strings.Replace(regexp.MustCompile(`(?m)^\{"event".*\n`).ReplaceAllString(content, ""), `"commands",`, "", 1),
-		"swapped events":      strings.Join(slices.Concat(lines[:1], lines[2:3], lines[1:2], lines[3:]), ""),
-		"gap after an event":  strings.Join(slices.Concat(lines[:2], []string{`{"gap":{"stream":"commands","last":{"sequence":2}}}` + "\n"}, lines[3:]), ""),
-		"gap with wrong hash": strings.Join(slices.Concat(lines[:1], []string{`{"gap":{"stream":"commands","last":{"sequence":1}}}` + "\n"}, lines[2:]), ""),
-		"appended event":      content + strings.Replace(lines[5], `"sequence":5`, `"sequence":6`, 1),
-		"empty file":          "",
-		"swapped streams":     replaceFirst(`"access","commands"`, `"commands","access"`),
-		"repeated stream":     replaceFirst(`"access","commands"`, `"access","access","commands"`),
-	}
-	for index, line := range lines[:len(lines)-1] {
-		edits["removed "+line] = strings.Join(slices.Concat(lines[:index], lines[index+1:]), "")
-	}
-	for name, edited := range edits {
-		if _, err := export.Verify(strings.NewReader(edited), f.cluster.Trust); err == nil {
-			t.Errorf("%s: the file verifies", name)
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		f := newFixture(t, start)
+		f.addEvents(4)
+		f.expectExport(5)
+		content := string(f.readFile())
+		lines := strings.SplitAfter(content, "\n")
+		replaceFirst := func(pattern, replacement string) string {
+			match := regexp.MustCompile(pattern).FindString(content)
+			return strings.Replace(content, match, replacement, 1)
 		}
-	}
-	_, err := export.Verify(strings.NewReader("\ufeff"+strings.ReplaceAll(content, "\n", "\r\n")+"\r\n"), f.cluster.Trust)
-	require.NoError(t, err)
+		edits := map[string]string{
+			"changed signer":      replaceFirst(`"signer":"admin"`, `"signer":"alice"`),
+			"changed value":       replaceFirst(`"new_value":"0"`, `"new_value":"9"`),
+			"added member":        replaceFirst(`"action":`, `"note":1,"action":`),
+			"repeated member":     replaceFirst(`"signer":`, `"signer":"alice","signer":`),
+			"repeated record":     replaceFirst(`"event":`, `"event":{"action":"operator.remove","signer":"alice"},"event":`),
+			"changed time":        replaceFirst(`"time_ms":\d+,"writes_hash"`, `"time_ms":1,"writes_hash"`),
+			"changed signature":   replaceFirst(`"signature":"\w{8}`, `"signature":"00000000`),
+			"removed stream":      strings.Replace(regexp.MustCompile(`(?m)^\{"event".*\n`).ReplaceAllString(content, ""), `"commands",`, "", 1),
+			"swapped events":      strings.Join(slices.Concat(lines[:1], lines[2:3], lines[1:2], lines[3:]), ""),
+			"gap after an event":  strings.Join(slices.Concat(lines[:2], []string{`{"gap":{"stream":"commands","last":{"sequence":2}}}` + "\n"}, lines[3:]), ""),
+			"gap with wrong hash": strings.Join(slices.Concat(lines[:1], []string{`{"gap":{"stream":"commands","last":{"sequence":1}}}` + "\n"}, lines[2:]), ""),
+			"appended event":      content + strings.Replace(lines[5], `"sequence":5`, `"sequence":6`, 1),
+			"empty file":          "",
+			"swapped streams":     replaceFirst(`"access","commands"`, `"commands","access"`),
+			"repeated stream":     replaceFirst(`"access","commands"`, `"access","access","commands"`),
+		}
+		for index, line := range lines[:len(lines)-1] {
+			edits["removed "+line] = strings.Join(slices.Concat(lines[:index], lines[index+1:]), "")
+		}
+		for name, edited := range edits {
+			if _, err := export.Verify(strings.NewReader(edited), f.cluster.Trust); err == nil {
+				t.Errorf("%s: the file verifies", name)
+			}
+		}
+		_, err := export.Verify(strings.NewReader("\ufeff"+strings.ReplaceAll(content, "\n", "\r\n")+"\r\n"), f.cluster.Trust)
+		require.NoError(t, err)
 
-	genesis := f.cluster.Trust.Genesis().CloneVT()
-	genesis.Nonce = []byte("another cluster")
-	otherTrust, err := certificate.NewTrust(api.Encode(genesis))
-	require.NoError(t, err)
-	if _, err := export.Open(f.path, otherTrust); err == nil || !strings.Contains(err.Error(), "those of cluster") || string(f.readFile()) != content {
-		t.Errorf("error is %v, expected one about another cluster, and an unchanged file", err)
-	}
-	file, err := export.Open(f.path, f.cluster.Trust)
-	require.NoError(t, err)
-	defer file.Close()
-	if err := f.updateFile(); err == nil || !strings.Contains(err.Error(), "another process") {
-		t.Errorf("error of a second writer is %v", err)
-	}
+		genesis := f.cluster.Trust.Genesis().CloneVT()
+		genesis.Nonce = []byte("another cluster")
+		otherTrust, err := certificate.NewTrust(api.Encode(genesis))
+		require.NoError(t, err)
+		if _, err := export.Open(f.path, otherTrust); err == nil || !strings.Contains(err.Error(), "those of cluster") || string(f.readFile()) != content {
+			t.Errorf("error is %v, expected one about another cluster, and an unchanged file", err)
+		}
+		file, err := export.Open(f.path, f.cluster.Trust)
+		require.NoError(t, err)
+		defer file.Close()
+		if err := f.updateFile(); err == nil || !strings.Contains(err.Error(), "another process") {
+			t.Errorf("error of a second writer is %v", err)
+		}
+	})
 }

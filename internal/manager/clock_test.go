@@ -17,49 +17,51 @@ import (
 
 func TestManagersWithSkewedClocksExecuteAndReplayTheSameHashes(t *testing.T) {
 	t.Parallel()
-	var mutex sync.Mutex
-	var checkpoints [certificate.ManagerCount]map[uint64]certificate.Checkpoint
-	skews := [...]time.Duration{-24 * time.Hour, -3 * time.Second, 2 * time.Second, 365 * 24 * time.Hour}
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 3, ConfigureManager: func(index int, config *manager.Config) {
-		skew, executed := skews[index], map[uint64]certificate.Checkpoint{}
-		mutex.Lock()
-		defer mutex.Unlock()
-		checkpoints[index] = executed
-		config.Now = func() time.Time { return time.Now().Add(skew) }
-		config.OnCommit = func(commit manager.Commit) {
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		var mutex sync.Mutex
+		var checkpoints [certificate.ManagerCount]map[uint64]certificate.Checkpoint
+		skews := [...]time.Duration{-24 * time.Hour, -3 * time.Second, 2 * time.Second, 365 * 24 * time.Hour}
+		cluster := start(testcluster.Options{Workers: 3, ConfigureManager: func(index int, config *manager.Config) {
+			skew, executed := skews[index], map[uint64]certificate.Checkpoint{}
 			mutex.Lock()
 			defer mutex.Unlock()
-			executed[commit.Checkpoint.Height] = commit.Checkpoint
+			checkpoints[index] = executed
+			config.Now = func() time.Time { return time.Now().Add(skew) }
+			config.OnCommit = func(commit manager.Commit) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				executed[commit.Checkpoint.Height] = commit.Checkpoint
+			}
+		}})
+		var lastHeight uint64
+		for _, replicas := range []uint32{20, 3, 9} {
+			lastHeight = cluster.Apply(newDeployOperation(replicas)).Result.Height
+			cluster.WaitForService("web", replicas)
 		}
-	}})
-	var lastHeight uint64
-	for _, replicas := range []uint32{20, 3, 9} {
-		lastHeight = cluster.Apply(newDeployOperation(replicas)).Result.Height
-		cluster.WaitForService("web", replicas)
-	}
-	waitForEqualHashes := func() {
-		cluster.WaitUntil(func(context.Context) error {
-			mutex.Lock()
-			defer mutex.Unlock()
-			for index, executed := range checkpoints {
-				// A replay starts after the snapshot of height 1.
-				for height := uint64(2); height <= lastHeight; height++ {
-					if checkpoint, found := executed[height]; !found || checkpoint != checkpoints[0][height] {
-						return fmt.Errorf("manager %d has %+v at height %d, and manager 0 %+v", index, checkpoint, height, checkpoints[0][height])
+		waitForEqualHashes := func() {
+			cluster.WaitUntil(func(context.Context) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for index, executed := range checkpoints {
+					// A replay starts after the snapshot of height 1.
+					for height := uint64(2); height <= lastHeight; height++ {
+						if checkpoint, found := executed[height]; !found || checkpoint != checkpoints[0][height] {
+							return fmt.Errorf("manager %d has %+v at height %d, and manager 0 %+v", index, checkpoint, height, checkpoints[0][height])
+						}
 					}
 				}
-			}
-			return nil
-		})
-	}
-	waitForEqualHashes()
+				return nil
+			})
+		}
+		waitForEqualHashes()
 
-	// Each manager replays its log, with the clock of another.
-	skews = [...]time.Duration{skews[3], skews[2], skews[1], skews[0]}
-	for _, member := range cluster.Managers {
-		member.Start()
-	}
-	waitForEqualHashes()
+		// Each manager replays its log, with the clock of another.
+		skews = [...]time.Duration{skews[3], skews[2], skews[1], skews[0]}
+		for _, member := range cluster.Managers {
+			member.Start()
+		}
+		waitForEqualHashes()
+	})
 }
 
 func TestClusterTimeContinuesAfterTwoClocksAreSetBack(t *testing.T) {

@@ -135,9 +135,9 @@ type probedCluster struct {
 	workerKey *certificate.PrivateKey
 }
 
-func startProbedCluster(t *testing.T) *probedCluster {
+func startProbedCluster(t *testing.T, start testcluster.StartFunc) *probedCluster {
 	c := &probedCluster{t: t}
-	c.Cluster = testcluster.Start(t, testcluster.Options{Workers: 1, WrapNetwork: c.wrapNetwork})
+	c.Cluster = start(testcluster.Options{Workers: 1, WrapNetwork: c.wrapNetwork})
 	c.Workers[0].Stop()
 	identity, err := worker.LoadIdentity(c.Workers[0].DataDirectory)
 	if err != nil {
@@ -162,7 +162,7 @@ func (c *probedCluster) sendProbe(index int, probe probe, timeout time.Duration)
 	if probe.channel == transport.ChannelClient {
 		key = c.AdminConfig.Key
 	}
-	stream, err := link.Dial(c.t.Context(), transport.NewNetwork(nil), probe.channel, key, c.Trust, c.Managers[index].Identity)
+	stream, err := link.Dial(c.t.Context(), c.NewNetwork(), probe.channel, key, c.Trust, c.Managers[index].Identity)
 	if err != nil {
 		return err
 	}
@@ -198,15 +198,17 @@ func (c *probedCluster) expectNoResponse(index int, probe probe, reason string) 
 // been for delay.
 func checkVoterWaitsForCommit(t *testing.T, probe probe, delay time.Duration) {
 	t.Parallel()
-	cluster := startProbedCluster(t)
-	cluster.deploySecretConsumer()
-	cluster.waitForResponses(probe)
-	cluster.setRule(func(certificate.Checkpoint) bool { return true })
-	voter := cluster.waitForVoter(cluster.Cluster)
-	time.Sleep(delay)
-	cluster.expectNoResponse(voter, probe, "while its block vote was unresolved")
-	cluster.setRule(nil)
-	cluster.waitForResponses(probe)
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := startProbedCluster(t, start)
+		cluster.deploySecretConsumer()
+		cluster.waitForResponses(probe)
+		cluster.setRule(func(certificate.Checkpoint) bool { return true })
+		voter := cluster.waitForVoter(cluster.Cluster)
+		time.Sleep(delay)
+		cluster.expectNoResponse(voter, probe, "while its block vote was unresolved")
+		cluster.setRule(nil)
+		cluster.waitForResponses(probe)
+	})
 }
 
 func TestReadWaitsForTheCommitOfTheLastVote(t *testing.T) { checkVoterWaitsForCommit(t, readProbe, 0) }
@@ -225,42 +227,46 @@ func TestLeaseNeedsARecentReadWait(t *testing.T) {
 
 func TestVoteForAReconfigurationEndsLeasesAtOnce(t *testing.T) {
 	t.Parallel()
-	cluster := startProbedCluster(t)
-	learner := cluster.AddLearner()
-	cluster.waitForResponses(leaseProbe)
-	cluster.setRule(func(checkpoint certificate.Checkpoint) bool { return checkpoint.EndsEpoch() })
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := startProbedCluster(t, start)
+		learner := cluster.AddLearner()
+		cluster.waitForResponses(leaseProbe)
+		cluster.setRule(func(checkpoint certificate.Checkpoint) bool { return checkpoint.EndsEpoch() })
 
-	ctx, cancel := context.WithCancel(t.Context())
-	var replacement sync.WaitGroup
-	defer replacement.Wait()
-	defer cancel()
-	replacement.Go(func() {
-		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: learner.Identity}
-		if err := cluster.Client.ReplaceManager(ctx, options); ctx.Err() == nil {
-			t.Errorf("the replacement ended with error %v, although no vote for its reconfiguration was delivered", err)
-		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var replacement sync.WaitGroup
+		defer replacement.Wait()
+		defer cancel()
+		replacement.Go(func() {
+			options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: learner.Identity}
+			if err := cluster.Client.ReplaceManager(ctx, options); ctx.Err() == nil {
+				t.Errorf("the replacement ended with error %v, although no vote for its reconfiguration was delivered", err)
+			}
+		})
+		cluster.expectNoResponse(cluster.waitForVoter(cluster.Cluster), leaseProbe, "after its vote for a reconfiguration")
 	})
-	cluster.expectNoResponse(cluster.waitForVoter(cluster.Cluster), leaseProbe, "after its vote for a reconfiguration")
 }
 
 func TestShareIsRefusedOnceTheTaskIsRemoved(t *testing.T) {
 	t.Parallel()
-	cluster := startProbedCluster(t)
-	cluster.deploySecretConsumer()
-	cluster.waitForResponses(shareProbe)
-	if err := cluster.Client.ScaleService(t.Context(), "web", 0).Err; err != nil {
-		t.Fatal(err)
-	}
-	// A manager that took no part in the commit may lag, and is then the only one to open its share.
-	shareCount := 0
-	for index := range certificate.ManagerCount {
-		if err := cluster.sendProbe(index, shareProbe, refusalWindow); err == nil {
-			shareCount++
-		} else if !errors.Is(err, errNoResponse) {
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := startProbedCluster(t, start)
+		cluster.deploySecretConsumer()
+		cluster.waitForResponses(shareProbe)
+		if err := cluster.Client.ScaleService(t.Context(), "web", 0).Err; err != nil {
 			t.Fatal(err)
 		}
-	}
-	if shareCount >= certificate.Witnesses {
-		t.Errorf("%d managers opened their shares for a worker without a task", shareCount)
-	}
+		// A manager that took no part in the commit may lag, and is then the only one to open its share.
+		shareCount := 0
+		for index := range certificate.ManagerCount {
+			if err := cluster.sendProbe(index, shareProbe, refusalWindow); err == nil {
+				shareCount++
+			} else if !errors.Is(err, errNoResponse) {
+				t.Fatal(err)
+			}
+		}
+		if shareCount >= certificate.Witnesses {
+			t.Errorf("%d managers opened their shares for a worker without a task", shareCount)
+		}
+	})
 }

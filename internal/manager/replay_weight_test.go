@@ -12,17 +12,19 @@ import (
 // The workers are stopped, so that the blocks hold almost no bytes.
 func TestSmallCommandThatPlacesManyTasksLeadsToASnapshot(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 6})
-	for _, worker := range cluster.Workers {
-		worker.Stop()
-	}
-	cluster.Apply(newDeployOperation(20_000))
-	cluster.WaitUntil(func(context.Context) error {
-		// The first snapshot is that of height 1.
-		paths, err := filepath.Glob(filepath.Join(cluster.Managers[0].DataDirectory, "replica", "snapshots", "*.snapshot"))
-		if err == nil && len(paths) < 2 {
-			err = fmt.Errorf("the snapshots are %q, expected a second one", paths)
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{Workers: 6})
+		for _, worker := range cluster.Workers {
+			worker.Stop()
 		}
-		return err
+		cluster.Apply(newDeployOperation(20_000))
+		cluster.WaitUntil(func(context.Context) error {
+			// The first snapshot is that of height 1.
+			paths, err := filepath.Glob(filepath.Join(cluster.Managers[0].DataDirectory, "replica", "snapshots", "*.snapshot"))
+			if err == nil && len(paths) < 2 {
+				err = fmt.Errorf("the snapshots are %q, expected a second one", paths)
+			}
+			return err
+		})
 	})
 }

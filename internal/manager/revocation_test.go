@@ -11,47 +11,51 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func TestRemovalOfALogReaderIsPushedToTheWorkers(t *testing.T) {
-	c := startLimitedKeyCluster(t)
-	readerKey, err := secret.GenerateSealingKey()
-	require.NoError(t, err)
-	c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "viewer"}}})
-	operatorKey := c.viewerKey.Public()
-	c.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "reader", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
-	grant := &api.GrantLogAccess{Service: "web", ReaderKey: readerKey.PublicKey().Bytes()}
-	reader := c.Dial(client.Config{Key: c.viewerKey, Trust: c.Trust})
-	require.NoError(t, reader.Execute(t.Context(), &api.Operation{Kind: &api.Operation_GrantLogAccess{GrantLogAccess: grant}}).Err)
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c := startLimitedKeyCluster(t, start)
+		readerKey, err := secret.GenerateSealingKey()
+		require.NoError(t, err)
+		c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "viewer"}}})
+		operatorKey := c.viewerKey.Public()
+		c.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "reader", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
+		grant := &api.GrantLogAccess{Service: "web", ReaderKey: readerKey.PublicKey().Bytes()}
+		reader := c.Dial(client.Config{Key: c.viewerKey, Trust: c.Trust})
+		require.NoError(t, reader.Execute(t.Context(), &api.Operation{Kind: &api.Operation_GrantLogAccess{GrantLogAccess: grant}}).Err)
 
-	stream, err := c.dialFirstManager(transport.ChannelWorker, c.workerKey)
-	require.NoError(t, err)
-	var hasReply, hasNotice, hasEmptyNotice atomic.Bool
-	go func() {
-		for response := new(workerpb.WorkerResponse); stream.Receive(response) == nil; response = new(workerpb.WorkerResponse) {
-			switch {
-			case response.Heartbeat.GetNumber() != 0:
-				hasReply.Store(true)
-			case response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{RevokedLogReaders: [][]byte{operatorKey[:]}}):
-				hasNotice.Store(true)
-			case response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{}):
-				hasEmptyNotice.Store(true)
+		stream, err := c.dialFirstManager(transport.ChannelWorker, c.workerKey)
+		require.NoError(t, err)
+		var hasReply, hasNotice, hasEmptyNotice atomic.Bool
+		go func() {
+			for response := new(workerpb.WorkerResponse); stream.Receive(response) == nil; response = new(workerpb.WorkerResponse) {
+				switch {
+				case response.Heartbeat.GetNumber() != 0:
+					hasReply.Store(true)
+				case response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{RevokedLogReaders: [][]byte{operatorKey[:]}}):
+					hasNotice.Store(true)
+				case response.Heartbeat.EqualVT(&workerpb.HeartbeatReply{}):
+					hasEmptyNotice.Store(true)
+				}
 			}
-		}
-	}()
-	c.WaitUntil(func(context.Context) error {
-		stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1}})
-		return lo.Validate(hasReply.Load(), "the worker has no heartbeat reply")
-	})
-	c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "reader"}}})
-	c.WaitUntil(func(context.Context) error {
-		return lo.Validate(hasNotice.Load(), "the worker has no notice of the removal")
-	})
-	require.False(t, hasEmptyNotice.Load())
-	c.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "reader", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
-	c.WaitUntil(func(context.Context) error {
-		return lo.Validate(hasEmptyNotice.Load(), "the worker has no notice of the restored rights")
+		}()
+		c.WaitUntil(func(context.Context) error {
+			stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1}})
+			return lo.Validate(hasReply.Load(), "the worker has no heartbeat reply")
+		})
+		c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "reader"}}})
+		c.WaitUntil(func(context.Context) error {
+			return lo.Validate(hasNotice.Load(), "the worker has no notice of the removal")
+		})
+		require.False(t, hasEmptyNotice.Load())
+		c.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "reader", Key: operatorKey[:], Role: api.Role_ROLE_DEPLOYER}}})
+		c.WaitUntil(func(context.Context) error {
+			return lo.Validate(hasEmptyNotice.Load(), "the worker has no notice of the restored rights")
+		})
 	})
 }

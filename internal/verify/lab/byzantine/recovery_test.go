@@ -37,10 +37,10 @@ type recoveryFixture struct {
 
 const recoveringIndex, faultyServerIndex = 0, 2
 
-func startRecoveryFixture(t *testing.T, behaviorName string) *recoveryFixture {
+func startRecoveryFixture(t *testing.T, start testcluster.StartFunc, behaviorName string) *recoveryFixture {
 	f := &recoveryFixture{t: t}
 	behavior := byzantine.Behavior{Name: behaviorName, TargetKey: certificate.GenerateKey().Public()}
-	f.Cluster = testcluster.Start(t, testcluster.Options{ConfigureManager: func(index int, config *manager.Config) {
+	f.Cluster = start(testcluster.Options{ConfigureManager: func(index int, config *manager.Config) {
 		if index != faultyServerIndex {
 			return
 		}
@@ -145,41 +145,43 @@ func TestRecoveriesCompleteWhileAManagerAttacks(t *testing.T) {
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startRecoveryFixture(t, name)
-			segments, member := f.sealSegments(), f.Managers[recoveringIndex]
-			ctx, cancel := context.WithTimeout(t.Context(), 5*testcluster.Timeout)
-			defer cancel()
-			recoveryKey, err := bootstrap.LoadRecoveryKey(f.RecoveryKeyPath, f.Trust)
-			require.NoError(t, err)
+			testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+				f := startRecoveryFixture(t, start, name)
+				segments, member := f.sealSegments(), f.Managers[recoveringIndex]
+				ctx, cancel := context.WithTimeout(t.Context(), 5*testcluster.Timeout)
+				defer cancel()
+				recoveryKey, err := bootstrap.LoadRecoveryKey(f.RecoveryKeyPath, f.Trust)
+				require.NoError(t, err)
 
-			t.Log("a rejoin, a snapshot and a backfill")
-			member.Wipe()
-			f.loseJournal(member)
-			member.Start()
-			f.waitForRecovery(member, segments)
+				t.Log("a rejoin, a snapshot and a backfill")
+				member.Wipe()
+				f.loseJournal(member)
+				member.Start()
+				f.waitForRecovery(member, segments)
 
-			t.Log("the replacement of an honest manager")
-			learner := f.AddLearner()
-			options := client.ReplaceOptions{OldName: member.Identity.Name, Newcomer: learner.Identity, RecoveryKey: recoveryKey}
-			require.NoError(t, f.Client.ReplaceManager(ctx, options))
-			f.waitForRecovery(learner, segments)
-			for _, action := range expectedActions[name] {
-				// The honest peers may have served everything before the faulty one was asked.
-				for f.faulty.GetCounts()[action] == 0 {
-					require.NoError(t, ctx.Err(), "the faulty manager has sent no %s", action)
-					learner.Wipe()
-					learner.Start()
-					f.waitForRecovery(learner, segments)
+				t.Log("the replacement of an honest manager")
+				learner := f.AddLearner()
+				options := client.ReplaceOptions{OldName: member.Identity.Name, Newcomer: learner.Identity, RecoveryKey: recoveryKey}
+				require.NoError(t, f.Client.ReplaceManager(ctx, options))
+				f.waitForRecovery(learner, segments)
+				for _, action := range expectedActions[name] {
+					// The honest peers may have served everything before the faulty one was asked.
+					for f.faulty.GetCounts()[action] == 0 {
+						require.NoError(t, ctx.Err(), "the faulty manager has sent no %s", action)
+						learner.Wipe()
+						learner.Start()
+						f.waitForRecovery(learner, segments)
+					}
 				}
-			}
 
-			t.Log("a restore")
-			f.restoreBackup()
-			member.WaitUntilReady()
-			resharedCount, err := f.Client.ReshareSecrets(ctx, recoveryKey)
-			require.NoError(t, err)
-			require.EqualValues(t, 1, resharedCount)
-			f.Apply(&api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: "web", Replicas: 1}}})
+				t.Log("a restore")
+				f.restoreBackup()
+				member.WaitUntilReady()
+				resharedCount, err := f.Client.ReshareSecrets(ctx, recoveryKey)
+				require.NoError(t, err)
+				require.EqualValues(t, 1, resharedCount)
+				f.Apply(&api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: "web", Replicas: 1}}})
+			})
 		})
 	}
 }

@@ -1,0 +1,7 @@
+//go:build !race
+
+package sample
+
+import "testing"
+
+func TestWithoutDetector(*testing.T) {}

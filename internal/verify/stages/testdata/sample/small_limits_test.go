@@ -1,0 +1,7 @@
+//go:build smalllimits
+
+package sample
+
+import "testing"
+
+func TestSmallLimits(*testing.T) {}
