@@ -289,15 +289,12 @@ func runScenario(t *testing.T, flood func(*observer, *rand.Rand)) {
 	flood(o, rand.New(rand.NewPCG(*seed, 0)))
 	o.runEpisode(*o.episode.Load()+", afterwards", func() {
 		time.Sleep(pagePause)
-		ctx, cancel := context.WithTimeout(t.Context(), o.getLatencyLimit())
+		ctx, cancel := context.WithTimeout(t.Context(), latencyLimit)
 		defer cancel()
 		require.NoError(t, o.relayLogRequest(ctx))
 		require.NoError(t, o.readCluster(ctx))
 	})
 	require.Equal(t, panicCount, panics.GetCount(), "recovered panics")
-	if excused := o.excusedViolation.Load(); excused != nil {
-		t.Skipf("inconclusive, because timers were delayed: %s", *excused)
-	}
 }
 
 // floodChannel sends the requests of the key with keyName.
@@ -337,6 +334,30 @@ func TestKeysCannotDelayHonestTraffic(t *testing.T) {
 			})
 		})
 	}
+}
+
+// TestViewerCannotMakeFollowersComplainAboutTheLeader in package manager runs this flood on virtual time, where the work of
+// the managers takes no time.
+func TestConflictingCommandsOfViewersCannotDelayHonestTraffic(t *testing.T) {
+	const viewerCount = 3
+	runScenario(t, func(o *observer, _ *rand.Rand) {
+		var viewers []*testcluster.ConflictingViewer
+		for index := range viewerCount {
+			viewers = append(viewers, o.AddConflictingViewer(fmt.Sprint("conflicting-", index)))
+		}
+		o.runEpisode("conflicting commands", func() {
+			var senders sync.WaitGroup
+			for _, viewer := range viewers {
+				senders.Go(func() {
+					for step := range int(*floodDuration / time.Millisecond) {
+						viewer.SendCommands(step, peerpb.GetLeader(o.Managers[0].GetStatus().View))
+						time.Sleep(time.Millisecond)
+					}
+				})
+			}
+			senders.Wait()
+		})
+	})
 }
 
 func TestRefusedKeysCannotDelayHonestTraffic(t *testing.T) {

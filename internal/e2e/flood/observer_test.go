@@ -7,27 +7,22 @@ import (
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
-	"testing"
 	"time"
 
 	"github.com/samber/lo"
-	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 const (
-	// An honest operation may take baseLatencyLimit, and schedulingDelayFactor times the longest recent delay of a timer.
-	// The second term follows the load of the machine.
-	baseLatencyLimit      = 2 * time.Second
-	schedulingDelayFactor = 20
-	maxLimitForErrors     = baseLatencyLimit + schedulingDelayFactor*300*time.Millisecond
+	// latencyLimit bounds each honest operation. It does not follow the delay of timers, because a flood that exhausts the
+	// CPU time of the process delays them too.
+	latencyLimit = 2 * time.Second
 	// operationTimeout ends an operation that gets no response.
 	operationTimeout = 30 * time.Second
 	probeInterval    = 20 * time.Millisecond
@@ -42,14 +37,10 @@ type observer struct {
 	*fixture
 	// episode names the flood that is running.
 	episode atomic.Pointer[string]
-	// excusedViolation describes the last operation that was no violation only because of schedulingDelay.
-	excusedViolation atomic.Pointer[string]
 
-	mutex sync.Mutex
-	// schedulingDelay is the longest delay of a timer, and halves every five seconds.
-	schedulingDelay time.Duration
-	worstLatencies  map[string]time.Duration
-	reported        map[string]bool
+	mutex          sync.Mutex
+	worstLatencies map[string]time.Duration
+	reported       map[string]bool
 }
 
 // startObserver runs until the test ends.
@@ -58,7 +49,6 @@ func startObserver(f *fixture) *observer {
 	o.episode.Store(new("no flood"))
 	var loops sync.WaitGroup
 	f.t.Cleanup(loops.Wait)
-	loops.Go(o.measureSchedulingDelay)
 	loops.Go(func() { o.repeatOperation("command", o.executeCommand) })
 	loops.Go(func() { o.repeatOperation("effect", o.changeTasks) })
 	loops.Go(func() { o.repeatOperation("read", o.readCluster) })
@@ -80,21 +70,6 @@ func (o *observer) reportViolation(kind, format string, arguments ...any) {
 	}
 }
 
-func (o *observer) measureSchedulingDelay() {
-	const decay = 0.997
-	for sleptAt := time.Now(); wait.Sleep(o.t.Context(), probeInterval) == nil; sleptAt = time.Now() {
-		o.mutex.Lock()
-		o.schedulingDelay = max(time.Duration(decay*float64(o.schedulingDelay)), time.Since(sleptAt)-probeInterval)
-		o.mutex.Unlock()
-	}
-}
-
-func (o *observer) getLatencyLimit() time.Duration {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return baseLatencyLimit + schedulingDelayFactor*o.schedulingDelay
-}
-
 // takeWorstLatencies returns the longest time of each operation since the last call.
 func (o *observer) takeWorstLatencies() (worst map[string]time.Duration) {
 	o.mutex.Lock()
@@ -110,33 +85,16 @@ func (o *observer) repeatOperation(name string, operation func(context.Context) 
 		err := operation(ctx)
 		latency := time.Since(startedAt).Round(time.Millisecond)
 		cancel()
-		// After a pause of the process, this lets measureSchedulingDelay see it first.
-		if wait.Sleep(o.t.Context(), probeInterval) != nil {
+		if o.t.Context().Err() != nil {
 			return
 		}
 		o.mutex.Lock()
 		o.worstLatencies[name] = max(o.worstLatencies[name], latency)
 		o.mutex.Unlock()
-		if limit := o.getLatencyLimit(); isViolation(latency, limit, err) {
-			o.reportViolation(name, "took %v, limit %v, with error %v", latency, limit.Round(time.Millisecond), err)
-		} else if isViolation(latency, baseLatencyLimit, err) {
-			o.excusedViolation.Store(new(fmt.Sprintf("%s: %s took %v, with error %v", *o.episode.Load(), name, latency, err)))
+		if latency > latencyLimit || err != nil {
+			o.reportViolation(name, "took %v, limit %v, with error %v", latency, latencyLimit, err)
 		}
 	}
-}
-
-// isViolation judges an honest operation that has returned err after latency.
-func isViolation(latency, limit time.Duration, err error) bool {
-	// The product's own timeouts can expire on a machine that is so slow that limit reaches maxLimitForErrors.
-	return latency > limit || err != nil && limit < maxLimitForErrors
-}
-
-// A flood that exhausts the CPU time of the process delays its timers, as a busy machine does.
-func TestDelayedTimersExcuseNoSlowOperation(t *testing.T) {
-	const latency = 2 * baseLatencyLimit
-	require.True(t, isViolation(latency, (&observer{}).getLatencyLimit(), nil))
-	limit := (&observer{schedulingDelay: 200 * time.Millisecond}).getLatencyLimit()
-	knownissue.ExpectFailure(t, "TEST-6", lo.Validate(isViolation(latency, limit, nil), "the limit is %v, expected %v", limit, baseLatencyLimit))
 }
 
 func (o *observer) executeCommand(ctx context.Context) error {
