@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -28,13 +29,18 @@ func TestLargeSecretsDoNotTravelBetweenManagers(t *testing.T) {
 			}
 			return true
 		}
-		cluster := start(testcluster.Options{ConfigureManager: func(index int, config *manager.Config) {
-			uplinks[index].SetRate(linkBytesPerSecond)
-			config.Listener = uplinks[index].WrapListener(config.Listener)
-			config.Network = hookedNetwork{transport.NewNetwork(uplinks[index].Dial), func(stream transport.Stream) transport.Stream {
-				return &filteredStream{stream, countBytes}
-			}}
-		}})
+		// The virtual clock stops when the test ends, so the uplinks must have sent their queues by then.
+		t.Cleanup(func() { time.Sleep(time.Hour) })
+		cluster := start(testcluster.Options{
+			WrapDial: func(index int, dial transport.DialFunc) transport.DialFunc { return uplinks[index].WrapDial(dial) },
+			ConfigureManager: func(index int, config *manager.Config) {
+				uplinks[index].SetRate(linkBytesPerSecond)
+				config.Listener = uplinks[index].WrapListener(config.Listener)
+				config.Network = hookedNetwork{config.Network, func(stream transport.Stream) transport.Stream {
+					return &filteredStream{stream, countBytes}
+				}}
+			},
+		})
 		var group sync.WaitGroup
 		for index := range secretCount {
 			group.Go(func() {
