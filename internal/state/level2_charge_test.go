@@ -27,6 +27,10 @@ func TestReportsSelectTheChargeAtLevel2(t *testing.T) {
 		"odd sequences of later release": {[]report{{5, 3}, {5, 3}, {5, 3}, {5, 3}}, 2},
 	} {
 		c := newClusterAtLevel(t, 2)
+		// A replacement clears the reports.
+		c.stageReplacement(3, "m4")
+		nextManagers := c.applyOperations(c.buildComplete()).NextManagers
+		c.state = c.state.EnterEpoch(nextManagers)
 		for signer, sent := range test.reports {
 			c.executeBlock([]Report{{Signer: signer, Body: &statepb.Report{Sequence: 100 + sent.sequence, FeatureLevel: sent.featureLevel}}})
 		}
