@@ -70,6 +70,7 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 	request, err := a.createRequest(identity, encodedSpec)
 	request.Address, request.FeatureLevel = assigned.Address, a.getFeatureLevel()
 	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
+	request.RunsToCompletion = assigned.RunsToCompletion
 	var fetches []*secretFetch
 	if err == nil {
 		fetches = a.fetchSecrets(request.Spec.Secrets)

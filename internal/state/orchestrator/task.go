@@ -116,6 +116,8 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 		Revision: r.Number, UpdatedAtMs: c.store.TimeMs, Slot: number, Rollout: next.Rollout,
 		Address: c.store.AllocateAddress(workerIndex, r.Template.Spec),
 		Held:    c.holdsSuccessor(s, next.PredecessorID, r),
+
+		RunsToCompletion: !c.store.IsBelowLevel5() && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY,
 	}
 	c.volumes.prepareTask(t)
 	c.store.WriteTask(nil, t)

@@ -60,7 +60,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 	*record = statepb.TaskRecord{
 		Id: t.ID, ServiceId: t.Template.ServiceID, SpecHash: t.Template.Hash[:], Slot: t.Slot, Revision: t.Revision,
-		Failing: t.Failing,
+		Failing: t.Failing, RunsToCompletion: t.RunsToCompletion,
 		Rollout: t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
 		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs,
@@ -72,7 +72,7 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 	return &Task{
 		ID: record.GetId(), Slot: record.GetSlot(), Revision: record.GetRevision(), Rollout: record.GetRollout(),
-		Failing: record.GetFailing(),
+		Failing: record.GetFailing(), RunsToCompletion: record.GetRunsToCompletion(),
 		Started: record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
 		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),
 		Held:          record.GetHeld(),

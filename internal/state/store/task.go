@@ -34,6 +34,8 @@ type Task struct {
 	Lost bool
 	// Held is set while the worker may only prepare the task.
 	Held bool
+	// RunsToCompletion is that of workerpb.AssignedTask.
+	RunsToCompletion bool
 	// DataDiscarded is set on a stopping task whose slot an operator has moved away from its local volumes.
 	DataDiscarded bool
 }

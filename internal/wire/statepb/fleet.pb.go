@@ -636,8 +636,10 @@ type TaskRecord struct {
 	ChecksImageVolumes bool               `protobuf:"varint,101,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
 	// The time at which the task of a job is stopped because it has to leave its worker, or 0. From feature level 5.
 	DrainDeadlineClockMs int64 `protobuf:"varint,17,opt,name=drain_deadline_clock_ms,json=drainDeadlineClockMs,proto3" json:"drain_deadline_clock_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// AssignedTask.runs_to_completion. From feature level 5.
+	RunsToCompletion bool `protobuf:"varint,120,opt,name=runs_to_completion,json=runsToCompletion,proto3" json:"runs_to_completion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TaskRecord) Reset() {
@@ -836,6 +838,13 @@ func (x *TaskRecord) GetDrainDeadlineClockMs() int64 {
 		return x.DrainDeadlineClockMs
 	}
 	return 0
+}
+
+func (x *TaskRecord) GetRunsToCompletion() bool {
+	if x != nil {
+		return x.RunsToCompletion
+	}
+	return false
 }
 
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
@@ -2183,7 +2192,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xed\x06\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x9b\a\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2211,7 +2220,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x10updated_clock_ms\x18H \x01(\x03R\x0eupdatedClockMs\x123\n" +
 	"\x06mounts\x18d \x03(\v2\x1b.quorate.v1.TaskMountRecordR\x06mounts\x120\n" +
 	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\x125\n" +
-	"\x17drain_deadline_clock_ms\x18\x11 \x01(\x03R\x14drainDeadlineClockMs\"\xb0\x04\n" +
+	"\x17drain_deadline_clock_ms\x18\x11 \x01(\x03R\x14drainDeadlineClockMs\x12,\n" +
+	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\"\xb0\x04\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +

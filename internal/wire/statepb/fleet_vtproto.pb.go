@@ -184,6 +184,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.UpdatedClockMs = m.UpdatedClockMs
 	r.ChecksImageVolumes = m.ChecksImageVolumes
 	r.DrainDeadlineClockMs = m.DrainDeadlineClockMs
+	r.RunsToCompletion = m.RunsToCompletion
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -883,6 +884,9 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 		}
 	}
 	if this.ChecksImageVolumes != that.ChecksImageVolumes {
+		return false
+	}
+	if this.RunsToCompletion != that.RunsToCompletion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2032,6 +2036,18 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunsToCompletion {
+		i--
+		if m.RunsToCompletion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ChecksImageVolumes {
 		i--
@@ -3675,6 +3691,9 @@ func (m *TaskRecord) SizeVT() (n int) {
 		}
 	}
 	if m.ChecksImageVolumes {
+		n += 3
+	}
+	if m.RunsToCompletion {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6048,6 +6067,26 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksImageVolumes = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunsToCompletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RunsToCompletion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -152,8 +152,10 @@ type AssignedTask struct {
 	// The task fails if its spec has unresolved_image, and the image declares a VOLUME path that no mount covers and for which
 	// a deploy would have added one. From feature level 5.
 	ChecksImageVolumes bool `protobuf:"varint,101,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The restart condition was not "any" at the task's creation, so the exit code decides what happens next. From feature level 5.
+	RunsToCompletion bool `protobuf:"varint,120,opt,name=runs_to_completion,json=runsToCompletion,proto3" json:"runs_to_completion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AssignedTask) Reset() {
@@ -252,6 +254,13 @@ func (x *AssignedTask) GetCopyIds() []uint64 {
 func (x *AssignedTask) GetChecksImageVolumes() bool {
 	if x != nil {
 		return x.ChecksImageVolumes
+	}
+	return false
+}
+
+func (x *AssignedTask) GetRunsToCompletion() bool {
+	if x != nil {
+		return x.RunsToCompletion
 	}
 	return false
 }
@@ -1301,7 +1310,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\vcopy_orders\x18e \x03(\v2\x15.quorate.v1.CopyOrderR\n" +
 	"copyOrders\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18f \x01(\x04R\trestoreId\"\xc6\x02\n" +
+	"restore_id\x18f \x01(\x04R\trestoreId\"\xf4\x02\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -1312,7 +1321,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x14required_volume_mask\x18\x14 \x01(\x04R\x12requiredVolumeMask\x12.\n" +
 	"\x13adopted_volume_mask\x18\x15 \x01(\x04R\x11adoptedVolumeMask\x12\x19\n" +
 	"\bcopy_ids\x18d \x03(\x06R\acopyIds\x120\n" +
-	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\"\xb6\x01\n" +
+	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\x12,\n" +
+	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\"\xb6\x01\n" +
 	"\x10AssignmentUpdate\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\fR\n" +

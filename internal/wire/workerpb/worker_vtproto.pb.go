@@ -78,6 +78,7 @@ func (m *AssignedTask) CloneVT() *AssignedTask {
 	r.RequiredVolumeMask = m.RequiredVolumeMask
 	r.AdoptedVolumeMask = m.AdoptedVolumeMask
 	r.ChecksImageVolumes = m.ChecksImageVolumes
+	r.RunsToCompletion = m.RunsToCompletion
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -551,6 +552,9 @@ func (this *AssignedTask) EqualVT(that *AssignedTask) bool {
 		}
 	}
 	if this.ChecksImageVolumes != that.ChecksImageVolumes {
+		return false
+	}
+	if this.RunsToCompletion != that.RunsToCompletion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1171,6 +1175,18 @@ func (m *AssignedTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunsToCompletion {
+		i--
+		if m.RunsToCompletion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ChecksImageVolumes {
 		i--
@@ -2303,6 +2319,9 @@ func (m *AssignedTask) SizeVT() (n int) {
 	if m.ChecksImageVolumes {
 		n += 3
 	}
+	if m.RunsToCompletion {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3210,6 +3229,26 @@ func (m *AssignedTask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksImageVolumes = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunsToCompletion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RunsToCompletion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
