@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 )
 
@@ -12,16 +13,37 @@ import (
 func (c *Client) countTransfers(current *epoch) (count int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for index, progress := range current.progress {
-		if progress != nil && current.connections[index] != nil && progress.GetIncompleteBytes() >= minTransferBytes {
+	for index := range certificate.ManagerCount {
+		if current.isTransferring(index) {
 			count++
 		}
 	}
 	return count
 }
 
+// isReadDelayedByTransfer reports whether a large message is arriving, and a read can succeed once it has. A single sender
+// may be faulty, so it counts only beside two other managers that serve fresh reads.
+func (c *Client) isReadDelayedByTransfer(current *epoch) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	transferCount, servingCount := 0, 0
+	for index := range certificate.ManagerCount {
+		if current.isTransferring(index) {
+			transferCount++
+		} else if readiness, _ := current.getReadiness(index, time.Now()); readiness.GetReadHeight() != 0 {
+			servingCount++
+		}
+	}
+	return transferCount >= certificate.Witnesses || transferCount == 1 && transferCount+servingCount >= certificate.Quorum
+}
+
+// isTransferring reports whether a large message is arriving from manager index. The caller holds Client.mutex.
+func (e *epoch) isTransferring(index int) bool {
+	return e.progress[index] != nil && e.connections[index] != nil && e.progress[index].GetIncompleteBytes() >= minTransferBytes
+}
+
 // withReadTimeout returns a context that ends after the ready timeout. For up to maxTransferTime, that timeout starts
-// again while a large message is arriving.
+// again while isReadDelayedByTransfer holds.
 func (c *Client) withReadTimeout(ctx context.Context, current *epoch) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	startedAt := time.Now()
@@ -29,7 +51,7 @@ func (c *Client) withReadTimeout(ctx context.Context, current *epoch) (context.C
 	firstCheck := time.AfterFunc(min(transferCheckInterval, c.readyTimeout), func() {
 		defer cancel(errReadyTimeout)
 		for deadline := startedAt.Add(c.readyTimeout); ; {
-			if c.countTransfers(current) > 0 && time.Since(startedAt) < maxTransferTime {
+			if c.isReadDelayedByTransfer(current) && time.Since(startedAt) < maxTransferTime {
 				deadline = time.Now().Add(c.readyTimeout)
 			}
 			if remaining := time.Until(deadline); remaining <= 0 || wait.Sleep(ctx, min(transferCheckInterval, remaining)) != nil {

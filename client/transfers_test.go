@@ -71,3 +71,28 @@ func TestMissingResultAccusesNoManagerOfDisagreement(t *testing.T) {
 		require.NotContains(t, err.Error(), errDigestDiffers.Error())
 	})
 }
+
+func TestOneSlowSenderDoesNotPostponeTheRefusalOfARead(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.update(func() {
+			f.reportsReadHeights = true
+			f.appendState("web")
+		})
+		c, err := Dial(t.Context(), Config{Key: certificate.GenerateKey(), Trust: f.epoch.Trust}, link.WithNetwork[Option](f.network))
+		require.NoError(t, err)
+		defer c.Close()
+		expectServices(t, c, "web")
+
+		f.setFilter(func(*api.ClientRequest, *api.ClientResponse) bool { return false }, 0, 1, 2)
+		endless := &slowStream{}
+		endless.incompleteBytes.Store(1 << 20)
+		current := c.getEpoch()
+		c.mutex.Lock()
+		current.progress[0] = endless
+		c.mutex.Unlock()
+		startedAt := time.Now()
+		_, err = c.ListServices(t.Context(), "")
+		require.ErrorIs(t, err, ErrRefused)
+		require.LessOrEqual(t, time.Since(startedAt), 2*DefaultReadyTimeout)
+	})
+}
