@@ -41,6 +41,9 @@ type ClientRequest struct {
 	SecretComparison *SecretComparison `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
 	// The IDs of earlier requests that the client has abandoned. The manager ends them, and responds to each at once.
 	CanceledIds []uint64 `protobuf:"varint,21,rep,packed,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
+	// The name of a service. The manager responds with tasks_confirmed once the worker of each running task has told it, after
+	// this request, that the task still runs. From feature level 5.
+	ConfirmTasksOf string `protobuf:"bytes,22,opt,name=confirm_tasks_of,json=confirmTasksOf,proto3" json:"confirm_tasks_of,omitempty"`
 	// Asks for ClientResponse.raise_plan, from the manager's committed state. Administrators only.
 	RaisePlan     bool `protobuf:"varint,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -154,6 +157,13 @@ func (x *ClientRequest) GetCanceledIds() []uint64 {
 	return nil
 }
 
+func (x *ClientRequest) GetConfirmTasksOf() string {
+	if x != nil {
+		return x.ConfirmTasksOf
+	}
+	return ""
+}
+
 func (x *ClientRequest) GetRaisePlan() bool {
 	if x != nil {
 		return x.RaisePlan
@@ -243,10 +253,12 @@ type ClientResponse struct {
 	// No block that the manager has helped to commit is higher. The highest of three such heights is therefore fresh.
 	ReadHeight uint64 `protobuf:"varint,11,opt,name=read_height,json=readHeight,proto3" json:"read_height,omitempty"`
 	// SecretComparison.blinded_value times the manager's share. Empty if the manager has no usable share.
-	SecretComparison []byte     `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
-	RaisePlan        *RaisePlan `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SecretComparison []byte `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
+	// The response to ClientRequest.confirm_tasks_of.
+	TasksConfirmed bool       `protobuf:"varint,21,opt,name=tasks_confirmed,json=tasksConfirmed,proto3" json:"tasks_confirmed,omitempty"`
+	RaisePlan      *RaisePlan `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClientResponse) Reset() {
@@ -361,6 +373,13 @@ func (x *ClientResponse) GetSecretComparison() []byte {
 		return x.SecretComparison
 	}
 	return nil
+}
+
+func (x *ClientResponse) GetTasksConfirmed() bool {
+	if x != nil {
+		return x.TasksConfirmed
+	}
+	return false
 }
 
 func (x *ClientResponse) GetRaisePlan() *RaisePlan {
@@ -1279,7 +1298,7 @@ var File_api_client_proto protoreflect.FileDescriptor
 const file_api_client_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/client.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x10api/volume.proto\"\xf8\x03\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x10api/volume.proto\"\xa2\x04\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12+\n" +
@@ -1292,13 +1311,14 @@ const file_api_client_proto_rawDesc = "" +
 	"\vread_height\x18\t \x01(\bR\n" +
 	"readHeight\x12I\n" +
 	"\x11secret_comparison\x18\x14 \x01(\v2\x1c.quorate.v1.SecretComparisonR\x10secretComparison\x12!\n" +
-	"\fcanceled_ids\x18\x15 \x03(\x04R\vcanceledIds\x12\x1d\n" +
+	"\fcanceled_ids\x18\x15 \x03(\x04R\vcanceledIds\x12(\n" +
+	"\x10confirm_tasks_of\x18\x16 \x01(\tR\x0econfirmTasksOf\x12\x1d\n" +
 	"\n" +
 	"raise_plan\x18d \x01(\bR\traisePlan\"e\n" +
 	"\x10SecretComparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\xc4\x04\n" +
+	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\xed\x04\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
@@ -1313,7 +1333,8 @@ const file_api_client_proto_rawDesc = "" +
 	" \x03(\fR\x10executedCommands\x12\x1f\n" +
 	"\vread_height\x18\v \x01(\x04R\n" +
 	"readHeight\x12+\n" +
-	"\x11secret_comparison\x18\x14 \x01(\fR\x10secretComparison\x124\n" +
+	"\x11secret_comparison\x18\x14 \x01(\fR\x10secretComparison\x12'\n" +
+	"\x0ftasks_confirmed\x18\x15 \x01(\bR\x0etasksConfirmed\x124\n" +
 	"\n" +
 	"raise_plan\x18d \x01(\v2\x15.quorate.v1.RaisePlanR\traisePlan\"\x8f\x01\n" +
 	"\tReadiness\x12\x14\n" +

@@ -33,6 +33,7 @@ func (m *ClientRequest) CloneVT() *ClientRequest {
 	r.UnreachedManagers = m.UnreachedManagers
 	r.ReadHeight = m.ReadHeight
 	r.SecretComparison = m.SecretComparison.CloneVT()
+	r.ConfirmTasksOf = m.ConfirmTasksOf
 	r.RaisePlan = m.RaisePlan
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*SignedCommand, len(rhs))
@@ -95,6 +96,7 @@ func (m *ClientResponse) CloneVT() *ClientResponse {
 	r.Relay = m.Relay.CloneVT()
 	r.Backup = m.Backup.CloneVT()
 	r.ReadHeight = m.ReadHeight
+	r.TasksConfirmed = m.TasksConfirmed
 	r.RaisePlan = m.RaisePlan.CloneVT()
 	if rhs := m.ExecutedCommands; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -488,6 +490,9 @@ func (this *ClientRequest) EqualVT(that *ClientRequest) bool {
 			return false
 		}
 	}
+	if this.ConfirmTasksOf != that.ConfirmTasksOf {
+		return false
+	}
 	if this.RaisePlan != that.RaisePlan {
 		return false
 	}
@@ -572,6 +577,9 @@ func (this *ClientResponse) EqualVT(that *ClientResponse) bool {
 		return false
 	}
 	if string(this.SecretComparison) != string(that.SecretComparison) {
+		return false
+	}
+	if this.TasksConfirmed != that.TasksConfirmed {
 		return false
 	}
 	if !this.RaisePlan.EqualVT(that.RaisePlan) {
@@ -1037,6 +1045,15 @@ func (m *ClientRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.ConfirmTasksOf) > 0 {
+		i -= len(m.ConfirmTasksOf)
+		copy(dAtA[i:], m.ConfirmTasksOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConfirmTasksOf)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.CanceledIds) > 0 {
 		var pksize2 int
 		for _, num := range m.CanceledIds {
@@ -1249,6 +1266,18 @@ func (m *ClientResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.TasksConfirmed {
+		i--
+		if m.TasksConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.SecretComparison) > 0 {
 		i -= len(m.SecretComparison)
@@ -2193,6 +2222,10 @@ func (m *ClientRequest) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	l = len(m.ConfirmTasksOf)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.RaisePlan {
 		n += 3
 	}
@@ -2274,6 +2307,9 @@ func (m *ClientResponse) SizeVT() (n int) {
 	l = len(m.SecretComparison)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TasksConfirmed {
+		n += 3
 	}
 	if m.RaisePlan != nil {
 		l = m.RaisePlan.SizeVT()
@@ -2981,6 +3017,38 @@ func (m *ClientRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field CanceledIds", wireType)
 			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmTasksOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmTasksOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaisePlan", wireType)
@@ -3576,6 +3644,26 @@ func (m *ClientResponse) UnmarshalVT(dAtA []byte) error {
 				m.SecretComparison = []byte{}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TasksConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TasksConfirmed = bool(v != 0)
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaisePlan", wireType)

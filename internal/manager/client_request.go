@@ -33,7 +33,7 @@ func (r *clientRequest) decodeQuery() (fieldCount int, err error) {
 
 // estimateRequestTime returns the charge for request, beside its decoding and its commands.
 func estimateRequestTime(request *clientRequest) time.Duration {
-	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil {
+	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil || request.ConfirmTasksOf != "" {
 		return signedRequestTime
 	}
 	return clientMessageTime
@@ -41,7 +41,7 @@ func estimateRequestTime(request *clientRequest) time.Duration {
 
 func needsResponse(request *clientRequest) bool {
 	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil ||
-		request.SecretComparison != nil
+		request.SecretComparison != nil || request.ConfirmTasksOf != ""
 }
 
 // getReadHeight returns 0 if the manager serves no fresh read.
@@ -76,6 +76,9 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 	}
 	if err == nil && request.SecretComparison != nil {
 		response.SecretComparison, err = m.compareSecret(ctx, key, request.SecretComparison)
+	}
+	if err == nil && request.ConfirmTasksOf != "" {
+		err, response.TasksConfirmed = m.dispatcher.ConfirmTasks(ctx, key, request.ConfirmTasksOf), true
 	}
 	if err != nil {
 		return &api.ClientResponse{Id: request.Id, Error: err.Error()}

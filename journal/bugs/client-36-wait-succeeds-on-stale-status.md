@@ -1,4 +1,4 @@
-# CLIENT-36: a wait succeeded on a status from before an outage (partly fixed)
+# CLIENT-36: a wait succeeded on a status from before an outage
 
 Found by an independent tester of the clients (a model). Release 0.3.0 has it too.
 
@@ -36,6 +36,8 @@ without any confirmation.
 was read only if the confirmation was over 0.5 s late. It is now always read, which costs one read per service. A completion that counts toward the
 goal restarts no period. `TestStabilityPeriodRestartsAfterAnImmediateRestart` fails without the fix.
 
-**A disconnected worker, open.** If the managers report after an outage before the task's worker has reconnected, the exit has not committed, and the
-wait exits with 0. That happened in 4 of 43 outages. The managers' clocks prove nothing about a worker, so a fix needs evidence that each task's worker
-has reported after the period. There was no time to build it. `TestWaitFailsIfItsTaskExitsOnADisconnectedWorker` is expected to fail.
+**A disconnected worker, fixed from level 5.** If the managers reported after an outage before the task's worker had reconnected, the exit had not committed, and the
+wait exited with 0. That happened in 4 of 43 outages. The managers' clocks prove nothing about a worker. The wait now calls `Client.ConfirmTasks` after the
+period: each manager probes the service's workers, and responds once each has echoed and still reports its tasks as running. Two such responses include an
+honest one. Waiting for the next heartbeat was the alternative. It needs no probe, but adds up to 2 s to every wait, and a delayed heartbeat proves nothing.
+A manager of 0.4.0 ignores the request, so the wait makes it only at level 5. `TestWaitFailsIfItsTaskExitsOnADisconnectedWorker` was an expected failure before the fix.

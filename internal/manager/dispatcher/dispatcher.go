@@ -10,6 +10,7 @@ package dispatcher
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,6 +62,9 @@ type Dispatcher struct {
 	changedWorkers, bulkWorkers workerSet
 	pushSignal, bulkSignal      wait.Signal
 	pacer                       *pacer.Pacer
+
+	// lastProbeID is that of the newest probe of ConfirmTasks.
+	lastProbeID atomic.Uint64
 
 	logReaders logReaders
 	// revocationNotice is the result of the last PushRevocations.

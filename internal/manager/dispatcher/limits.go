@@ -101,3 +101,18 @@ func getDirectoryKeyLimits(linkBytesPerSecond float64) fairshare.RateLimits {
 	bytesPerSecond := min(workerDirectoryBytesPerSecond, linkBytesPerSecond/directoryKeyDivisor)
 	return fairshare.RateLimits{KeyPerSecond: bytesPerSecond, KeyBurst: bytesPerSecond}
 }
+
+// The limits of ConfirmTasks.
+const (
+	// probeDelay combines the requests for one worker, which thus echoes at most 100 probes a second.
+	probeDelay = 10 * time.Millisecond
+	// confirmationTimeout is how long a request waits for the workers. It covers a round trip on a saturated link.
+	confirmationTimeout = 5 * time.Second
+	// tasksPerWorkerCharge is the number of tasks that cost as much as one probe and its reply.
+	tasksPerWorkerCharge = 64
+)
+
+// confirmedTaskLimits allows one key 4,000 probes a second, and all keys 10,000.
+var confirmedTaskLimits = fairshare.RateLimits{
+	TotalPerSecond: 10_000 * tasksPerWorkerCharge, KeyPerSecond: 4000 * tasksPerWorkerCharge, KeyBurst: 4000 * tasksPerWorkerCharge,
+}

@@ -33,6 +33,8 @@ type resources struct {
 	relayRequests, relayReplyBytes *fairshare.Rate[certificate.PublicKey]
 	// relaySlots names the semaphore in each relayTable.
 	relaySlots fairshare.Resource
+	// confirmedTasks counts the tasks of the requests of each client key to ConfirmTasks.
+	confirmedTasks *fairshare.Rate[certificate.PublicKey]
 }
 
 func newResources(monitor *fairshare.Monitor) resources {
@@ -51,6 +53,7 @@ func newResources(monitor *fairshare.Monitor) resources {
 		relayRequests:   fairshare.NewRate[key](fairshare.Resource{}, relayRequestLimits),
 		relayReplyBytes: fairshare.NewRate[key](fairshare.Resource{}, relayReplyByteLimits),
 		relaySlots:      monitor.NewResource("relay_slots"),
+		confirmedTasks:  fairshare.NewRate[key](monitor.NewResource("confirmed_tasks"), confirmedTaskLimits),
 	}
 }
 

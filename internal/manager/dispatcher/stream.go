@@ -22,6 +22,7 @@ type workerStream struct {
 	index  uint32
 	epoch  uint64
 	relays relayTable
+	probes confirmationProbes
 	// endEpoch ends the stream after a reconfiguration.
 	endEpoch func(*certificate.Trust)
 	// instanceID is that of the workerpb.AgentDescription.
@@ -116,7 +117,7 @@ func (d *Dispatcher) handleWorkerRequest(
 	worker *workerStream, receiver *workerReceiver, request *workerpb.WorkerRequest, requests requestgroup.Group,
 ) error {
 	if request.ProbeReply != 0 {
-		d.pacer.RecordReply(request.ProbeReply)
+		d.recordProbeReply(worker, request.ProbeReply)
 	}
 	if request.Status != nil {
 		// A superseded stream must not overwrite the complete status of its successor.

@@ -63,6 +63,11 @@ func (s *stabilityCheck) confirmPeriod(ctx context.Context, unconfirmed observat
 	}
 	reads.confirmationSemaphore <- struct{}{}
 	defer func() { <-reads.confirmationSemaphore }()
+	if cluster.FeatureLevel >= client.TaskConfirmationFeatureLevel {
+		if err := s.conn.Client.ConfirmTasks(ctx, s.serviceName); err != nil {
+			return observation{}, err
+		}
+	}
 	// The history shows an exit and a restart that the watch has missed. Feature level 1 has none.
 	if cluster.FeatureLevel > 1 {
 		history, err := s.conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: s.serviceName, Limit: 1})

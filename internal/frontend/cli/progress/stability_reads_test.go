@@ -2,7 +2,6 @@ package progress
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -16,7 +15,6 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/worker/driver/memory"
 )
@@ -82,17 +80,14 @@ func TestStabilityPeriodRestartsAfterAnImmediateRestart(t *testing.T) {
 }
 
 func TestWaitFailsIfItsTaskExitsOnADisconnectedWorker(t *testing.T) {
-	var violation error
 	restart := &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE}
 	runWithRunningTask(t, restart, func(t *testing.T, cluster *testcluster.Cluster, conn *app.Connection) {
 		driver := cluster.Workers[0].Driver.(*memory.Driver)
 		cluster.Workers[0].Stop()
 		driver.CrashTasks()
-		if followGoals(t.Context(), []Observer{ObserveDeploy(conn, "web")}, newProgressDisplay(io.Discard), DefaultProgressTimeout) == nil {
-			violation = errors.New("the wait succeeded, although the only task had exited")
-		}
+		require.ErrorContains(t, conn.Client.ConfirmTasks(t.Context(), "web"), "does not respond")
+		require.Error(t, followGoals(t.Context(), []Observer{ObserveDeploy(conn, "web")}, newProgressDisplay(io.Discard), DefaultProgressTimeout))
 	})
-	knownissue.ExpectFailure(t, "CLIENT-36", violation)
 }
 
 func TestGoalsShareAClusterReadThatStartsAfterTheirCalls(t *testing.T) {
