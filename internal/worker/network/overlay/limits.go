@@ -20,6 +20,10 @@ const (
 	// carrierTimeout bounds the wait for a new interface of a task, which is checked every carrierPollInterval.
 	carrierTimeout      = 5 * time.Second
 	carrierPollInterval = time.Millisecond
+	// flushTimeout bounds the wait for the unsent data of exited tasks before the router is removed, which is checked every
+	// flushPollInterval.
+	flushTimeout      = 5 * time.Second
+	flushPollInterval = 20 * time.Millisecond
 	// problemDelay is how long a fault must resist repair before the worker reports it.
 	problemDelay = 3 * time.Second
 

@@ -138,6 +138,9 @@ func (d *dataPath) planOwnSubnets() {
 
 func (d *dataPath) planSubnets() {
 	elements := elementMap{}
+	for _, subnet := range d.ownSubnets {
+		elements[nftables.Element{Set: "own_subnets", Key: subnet.Addr().String()}] = ""
+	}
 	for _, subnet := range slices.Concat(d.ownSubnets, slices.Collect(maps.Keys(d.peers.bySubnet))) {
 		elements[nftables.Element{Set: "subnets", Key: subnet.Addr().String()}] = ""
 		if gateway, found := d.peers.findPreviousGateway(subnet); found {

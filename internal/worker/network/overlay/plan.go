@@ -129,6 +129,7 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	}
 	address := task.Address.String()
 	elements[nftables.Element{Set: "tasks", Key: fmt.Sprintf("%q . %s", getLinkName(task.Address), address)}] = ""
+	elements[nftables.Element{Set: "task_addresses", Key: address}] = ""
 	addAcceptedTag(elements, taskID, task.Address)
 	for index, network := range task.Networks {
 		membership := nftables.Element{Set: "memberships", Key: fmt.Sprintf("%s . %d", address, index)}

@@ -127,8 +127,13 @@ func (r *Router) Close() {
 	r.path.close()
 }
 
-// RemoveAll removes what any router of this worker has created. Later changes have no effect.
+// RemoveAll removes what any router of this worker has created. It first waits up to flushTimeout for the connections of
+// exited tasks. Later changes have no effect.
 func (r *Router) RemoveAll(ctx context.Context) error {
+	flushCtx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	// After flushTimeout, the remaining connections lose their unsent data.
+	_ = wait.Until(flushCtx, flushPollInterval, func() bool { return !r.hasLinkOfExitedTask() })
 	r.pathMutex.Lock()
 	defer r.pathMutex.Unlock()
 	return r.path.removeAll(ctx)
@@ -270,7 +275,8 @@ func (r *Router) AdoptTask(taskID uint64, attachment *Attachment, pid int) error
 	return err
 }
 
-// RemoveTask removes a task that does not run any more. Its interface goes with its namespace.
+// RemoveTask removes a task that does not run any more. Its open TCP connections continue until the kernel removes its
+// namespace, and with it its interface.
 func (r *Router) RemoveTask(taskID uint64) {
 	r.site.hostTasks.removeTask(taskID)
 	r.mutex.Lock()
@@ -278,4 +284,14 @@ func (r *Router) RemoveTask(taskID uint64) {
 	if r.tasks[taskID] != nil {
 		r.setTask(taskID, nil)
 	}
+}
+
+func (r *Router) hasLinkOfExitedTask() bool {
+	linkNames := r.site.listTaskLinks()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, task := range r.tasks {
+		delete(linkNames, getLinkName(task.Address))
+	}
+	return len(linkNames) > 0
 }

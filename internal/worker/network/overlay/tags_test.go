@@ -144,20 +144,20 @@ func TestOutdatedEndpointDoesNotLeadToAnotherTask(t *testing.T) {
 	}
 }
 
-func TestTTLOfAnUntaggedPacketIsNotTakenForATag(t *testing.T) {
+func TestUntaggedPacketOpensNoFlow(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	address := getTaskAddress(1, 9)
 	routers := openRouters(t, setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: address}))
-	// Without this element, the sender writes no tag, like release 0.3.0.
+	// Without this element, the sender writes no tag.
 	routers[0].path.table.SetElement(nftables.Element{Set: "endpoint_ttls", Key: ConvertAddress(address).String()}, nil)
 	client := startTask(t, routers[0], 1, getTaskAddress(0, 2), "red")
 	startServer(t, startTask(t, routers[1], uint64(address), address, "red"))
-	for _, ttl := range []int{64, minTagTTL + 1, 200, 255} {
+	for _, ttl := range []int{64, computeTaskTag(uint64(address)).ttl + 1, 255} {
 		require.NoError(t, dockertest.RunInNetworkNamespace(client, func() error {
 			return namespace.SetSysctls(map[string]string{"ipv4/ip_default_ttl": fmt.Sprint(ttl)})
 		}))
-		require.NoError(t, sendRequest(client, "tcp4", "10.64.0.1:80", 0), "TTL %d", ttl)
-		require.NoError(t, sendRequest(client, "udp4", "10.64.0.1:80", 5000), "TTL %d", ttl)
+		require.ErrorIs(t, sendRequest(client, "tcp4", "10.64.0.1:80", 0), syscall.ECONNREFUSED, "TTL %d", ttl)
+		require.ErrorIs(t, sendRequest(client, "udp4", "10.64.0.1:80", 5000), syscall.ECONNREFUSED, "TTL %d", ttl)
 	}
 }
 

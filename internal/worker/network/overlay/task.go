@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"net/netip"
+	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -57,6 +58,23 @@ func (s *site) findProcess(pid int) (*taskProcess, error) {
 // getLinkName returns the name of the router's end of a task's veth pair.
 func getLinkName(address netip.Addr) string {
 	return fmt.Sprintf("%s%x", taskLinkPrefix, address.AsSlice())
+}
+
+// listTaskLinks returns the names of the router's links to tasks, or none if they cannot be read.
+func (s *site) listTaskLinks() map[string]bool {
+	s.linksMutex.RLock()
+	defer s.linksMutex.RUnlock()
+	if s.links == nil {
+		return nil
+	}
+	links, _ := s.links.LinkList()
+	names := map[string]bool{}
+	for _, link := range links {
+		if name := link.Attrs().Name; strings.HasPrefix(name, taskLinkPrefix) {
+			names[name] = true
+		}
+	}
+	return names
 }
 
 // connectTask replaces the task's veth pair. The task's sockets stay, since it keeps its address.
