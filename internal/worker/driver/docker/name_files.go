@@ -63,7 +63,7 @@ func (d *Driver) mountNameFiles(ctx context.Context, t *task, hostname string, h
 		t.Attachment.DNSServers = servers
 	}
 	search := selectNonEmpty(host.DNSSearch, engine.Search, machine.Search)
-	options := selectNonEmpty(host.DNSOptions, engine.Options, machine.Options)
+	options := selectResolverOptions(host.DNSOptions, selectNonEmpty(engine.Options, machine.Options))
 	hosts, err := formatHosts(t.Attachment.Address, hostname, host.ExtraHosts, d.router.GetHostAddress())
 	if err != nil {
 		return err
@@ -103,6 +103,18 @@ func selectNonEmpty(lists ...[]string) []string {
 		}
 	}
 	return nil
+}
+
+// selectResolverOptions returns a task's own options, or else those inherited ones that cannot hide a service's name.
+// ndots and no-tld-query would try the search domains before the name, and rotate would skip the worker's resolver.
+func selectResolverOptions(own, inherited []string) []string {
+	if len(own) > 0 {
+		return own
+	}
+	return slices.DeleteFunc(slices.Clone(inherited), func(option string) bool {
+		name, _, _ := strings.Cut(option, ":")
+		return slices.Contains([]string{"ndots", "no-tld-query", "no_tld_query", "rotate"}, name)
+	})
 }
 
 func formatResolverConfig(servers []netip.Addr, search, options []string) string {

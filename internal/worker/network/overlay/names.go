@@ -106,9 +106,9 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 			Peers:     listAddresses(selectEndpoints(endpoints, isStaying)),
 			IsServing: slices.ContainsFunc(endpoints, isServing),
 		}
-		record.Services, record.ByService[address] = append(record.Services, address), tasks
-		record.Tasks, record.Peers = append(record.Tasks, tasks.Tasks...), append(record.Peers, tasks.Peers...)
+		record.ByService[address] = tasks
 	}
+	record.CombineServices()
 	if isKnown {
 		records[resolver.GetNameKey(name.Scope, name.Name)] = encodeRecord(record)
 	}

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -33,6 +34,32 @@ func TestLeavesOfALargeServiceAreMerged(t *testing.T) {
 	require.Equal(t, []netip.Addr{ConvertAddress(serving.Address)}, record.Tasks)
 	require.Len(t, record.Services, 1)
 	require.Equal(t, []string{"10.66.0.2"}, p.listValues("service_targets"))
+}
+
+func TestSharedAliasLeadsToTheBestServices(t *testing.T) {
+	endpoints := map[string]*workerpb.DirectoryEndpoint{
+		"serving":  {Address: getTaskAddress(0, 2)},
+		"stopping": {Address: getTaskAddress(0, 3), IsFallback: true, IsLeaving: true},
+		"starting": {Address: getTaskAddress(0, 4), IsFallback: true, IsUnready: true},
+	}
+	for states, expected := range map[[2]string]string{
+		{"none", "serving"}: "[10.64.0.2]", {"serving", "starting"}: "[10.64.0.1]", {"stopping", "serving"}: "[10.64.0.2]",
+		{"stopping", "starting"}: "[10.64.0.1]", {"none", "starting"}: "[10.64.0.2]",
+		{"serving", "serving"}: "[10.64.0.1 10.64.0.2]", {"none", "none"}: "[10.64.0.1 10.64.0.2]",
+	} {
+		var services, tasks *directory.Node
+		for index, state := range states {
+			if tasks = nil; state != "none" {
+				tasks = tasks.Set(directory.EncodeID(uint64(index)), api.Encode(endpoints[state]), nil)
+			}
+			services = services.Set(directory.EncodeID(uint64(1+index)), []byte{1}, tasks)
+		}
+		p := newRecordedPlanner()
+		p.planName(directory.Selection{Scope: "a", Name: "app"}, services, true)
+		var record resolver.Name
+		require.NoError(t, json.Unmarshal([]byte(p.writtenRecords[resolver.GetNameKey("a", "app")]), &record))
+		require.Equal(t, expected, fmt.Sprint(record.Services), states)
+	}
 }
 
 // resolveHostNumbers returns the host numbers of the addresses of name, in the network namespace at path.

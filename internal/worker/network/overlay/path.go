@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -46,6 +47,8 @@ type dataPath struct {
 	uplink  *uplink
 	prober  *prober
 	flows   *flowCleaner
+
+	resolverReplacement sync.Once
 
 	// ownSubnets starts with the current one, and report holds the local tasks.
 	ownSubnets []netip.Prefix
@@ -221,6 +224,11 @@ func (d *dataPath) checkRouter(ctx context.Context) error {
 		}
 		d.site.isRouterNew = false
 	}
+	d.resolverReplacement.Do(func() {
+		if err := d.site.getResolver().ReplaceOutdatedProcess(ctx); err != nil {
+			d.site.Logger.Warn("cannot replace the resolver of the previous agent", "error", err)
+		}
+	})
 	if d.isComplete && !d.table.Check(ctx) {
 		d.site.Logger.Warn("something else has changed the router's nftables table; writing it again")
 	}

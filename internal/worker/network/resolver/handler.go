@@ -70,8 +70,9 @@ func (h *handler) ServeDNS(writer dns.ResponseWriter, query *dns.Msg) {
 	}
 	if response == nil {
 		response = h.runLimited(queryClass{source, true}, query, func() *dns.Msg { return h.fetchResponse(client, query, protocol) })
-	}
-	if protocol == "udp" {
+		// The upstream server has chosen the size. One that exceeds the query's limit may have no TCP to fall back to.
+		response.Compress = true
+	} else if protocol == "udp" {
 		size := dns.MinMsgSize
 		if options := query.IsEdns0(); options != nil {
 			size = int(options.UDPSize())
@@ -183,12 +184,33 @@ type lookup struct {
 	pending []directory.Selection
 }
 
+// findAnswer looks name up on all networks, and then as NAME.NETWORK on that network alone.
 func (l *lookup) findAnswer(name string) *answer {
+	found, hosts := l.findUnqualified(name)
+	for _, network := range l.networks {
+		if prefix, isQualified := strings.CutSuffix(name, "."+strings.ToLower(network)); isQualified && found == nil {
+			single := lookup{directory: l.directory, networks: []string{network}}
+			var qualifiedHosts []netip.Addr
+			found, qualifiedHosts = single.findUnqualified(prefix)
+			if l.pending = append(l.pending, single.pending...); len(hosts) == 0 {
+				hosts = qualifiedHosts
+			}
+		}
+	}
+	// A deployer chooses any host name, so it must hide no other kind of name.
+	if found == nil && len(hosts) > 0 && len(l.pending) == 0 {
+		return &answer{addresses: hosts}
+	}
+	return found
+}
+
+// findUnqualified returns the answer for the name of a service or a task, or else the tasks with name as their host name.
+func (l *lookup) findUnqualified(name string) (_ *answer, hosts []netip.Addr) {
 	record := l.findName(name)
 	if len(record.Services) > 0 {
-		return &answer{addresses: record.Services}
+		return &answer{addresses: record.Services}, nil
 	}
-	hosts := record.Hosts
+	hosts = record.Hosts
 	if label, service, _ := strings.Cut(name, "."); service != "" && (label == "tasks" || label == "peers") {
 		record = l.findName(service)
 		pendingCount := len(l.pending)
@@ -197,22 +219,18 @@ func (l *lookup) findAnswer(name string) *answer {
 		switch {
 		case len(record.Services) == 0:
 		case label == "tasks":
-			return &answer{addresses: record.Tasks, isPartial: isPartial}
+			return &answer{addresses: record.Tasks, isPartial: isPartial}, nil
 		default:
-			return &answer{addresses: record.Peers, isPartial: isPartial}
+			return &answer{addresses: record.Peers, isPartial: isPartial}, nil
 		}
 	}
 	for _, network := range l.networks {
 		var task Name
 		if l.directory.readRecord(GetTaskKey(network, name), &task) {
-			return &answer{addresses: task.Hosts, pointer: task.Pointer}
+			return &answer{addresses: task.Hosts, pointer: task.Pointer}, nil
 		}
 	}
-	// A deployer chooses any host name, so it must hide no other kind of name.
-	if len(hosts) > 0 && len(l.pending) == 0 {
-		return &answer{addresses: hosts}
-	}
-	return nil
+	return nil, hosts
 }
 
 // mergeTasks returns first with the tasks that its services have under name on all networks. Those differ while an update
@@ -236,10 +254,8 @@ func (l *lookup) mergeTasks(name string, first Name) Name {
 			merged[service] = all
 		}
 	}
-	first.Tasks, first.Peers = nil, nil
-	for _, all := range merged {
-		first.Tasks, first.Peers = append(first.Tasks, all.Tasks...), append(first.Peers, all.Peers...)
-	}
+	first.ByService = merged
+	first.CombineServices()
 	return first
 }
 

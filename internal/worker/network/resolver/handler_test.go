@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -94,6 +95,12 @@ func TestResponseDependsOnTheClient(t *testing.T) {
 		{Client{Networks: []string{"b", "a"}}, dns.TypeA, "task-8.", "NOERROR 10.2.0.8"},
 		{Client{Networks: []string{"b"}}, dns.TypeA, "tasks.db.", "NOERROR 10.2.0.6"},
 		{Client{Networks: []string{"large"}}, dns.TypeA, "db.", "NXDOMAIN"},
+		{member, dns.TypeA, "DB.A.", "NOERROR 10.0.0.1"},
+		{member, dns.TypeA, "tasks.db.a.", "NOERROR 10.2.0.2"},
+		{member, dns.TypeA, "task-7.a.", "NOERROR 10.2.0.2"},
+		{member, dns.TypeA, "db.b.", "NXDOMAIN"},
+		{Client{Networks: []string{"a", "b"}}, dns.TypeA, "db.b.", "NOERROR 10.2.0.5"},
+		{Client{Networks: []string{"a", "b"}}, dns.TypeA, "task-7.b.", "NXDOMAIN"},
 		{Client{}, dns.TypeA, "db.", "NXDOMAIN"},
 		{Client{IsInternal: true}, dns.TypeA, "outside.test.", "NXDOMAIN"},
 		{Client{HasNextServer: true}, dns.TypeA, "outside.test.", "REFUSED"},
@@ -115,4 +122,23 @@ func TestSlowUpstreamIsAwaitedWhileTheNextOneIsAsked(t *testing.T) {
 	)
 	require.Equal(t, "NOERROR 192.0.2.1", query(t, Client{}, "outside.test.", dns.TypeA, silent, startUpstream(t, 0)))
 	require.Equal(t, "SERVFAIL", query(t, Client{}, "outside.test.", dns.TypeA))
+}
+
+func TestResponseAboveTheQuerysLimitIsForwarded(t *testing.T) {
+	t.Parallel()
+	const recordCount = 100
+	upstream := serveOnLoopback(t, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+		response := new(dns.Msg).SetReply(query)
+		response.Answer = slices.Repeat([]dns.RR{lo.Must(dns.NewRR("large.test. A 192.0.2.1"))}, recordCount)
+		_ = writer.WriteMsg(response)
+	}))
+	directory := Directory(t.TempDir())
+	writer := NewWriter(directory)
+	writer.SetRecord(GetClientKey(netip.MustParseAddr("127.0.0.1")), new("{}"))
+	require.NoError(t, writer.Flush())
+	server := serveOnLoopback(t, newHandler(directory, func() []string { return []string{upstream} }))
+	createQuery := func() *dns.Msg { return new(dns.Msg).SetQuestion("large.test.", dns.TypeA) }
+	for _, query := range []*dns.Msg{createQuery(), createQuery().SetEdns0(1232, false)} {
+		require.Len(t, lo.Must(exchangeQuery(query, "udp", server)).Answer, recordCount)
+	}
 }

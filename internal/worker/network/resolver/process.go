@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -12,7 +13,11 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
-const programName = "quorate-resolver-v2"
+const (
+	programName = "quorate-resolver-v2"
+	// socketCount is the number of files that EnsureProcess passes to serveSockets.
+	socketCount = 3
+)
 
 // ProbeBytes is the length of a probe, which its response repeats.
 const ProbeBytes = 8
@@ -57,6 +62,11 @@ func (d Directory) EnsureProcess(router namespace.Namespace) error {
 		return fmt.Errorf("open the resolver's sockets: %w", err)
 	}
 	return d.GetProcess().Start(files...)
+}
+
+// ReplaceOutdatedProcess replaces a running resolver of another release, and keeps its sockets open meanwhile.
+func (d Directory) ReplaceOutdatedProcess(ctx context.Context) error {
+	return d.GetProcess().ReplaceIfOutdated(ctx, socketCount)
 }
 
 func serveSockets(directory string) error {

@@ -15,8 +15,8 @@ import (
 	"slices"
 )
 
-// recordsName changes with the format of the records. A new format needs a new programName too, because an agent adopts
-// the running resolver of an earlier release.
+// recordsName changes with the format of the records. The resolver of the previous release reads them until the agent has
+// replaced it.
 const recordsName = "records-v1"
 
 // Key identifies a record. Its first byte is its class. A Writer stores the classes in ascending order, so a reader
@@ -61,7 +61,7 @@ type Name struct {
 	Services []netip.Addr `json:"services,omitempty"`
 	Tasks    []netip.Addr `json:"tasks,omitempty"`
 	Peers    []netip.Addr `json:"peers,omitempty"`
-	// ByService divides Tasks and Peers by virtual address. An agent of release 0.3.0 omits it.
+	// ByService divides Tasks and Peers by virtual address.
 	ByService map[netip.Addr]ServiceTasks `json:"by_service,omitempty"`
 	// Hosts holds the tasks with the host name NAME. A service of that name takes precedence.
 	Hosts []netip.Addr `json:"hosts,omitempty"`
@@ -71,12 +71,42 @@ type Name struct {
 	Pointer string `json:"pointer,omitempty"`
 }
 
+// CombineServices derives Services, Tasks and Peers from ByService. Of several services with one name, Services and Tasks
+// hold only those with the best rank, so a service that is scaled to 0 or still starting gets no clients of a running one.
+func (n *Name) CombineServices() {
+	n.Services, n.Tasks, n.Peers = nil, nil, nil
+	bestRank := 0
+	for _, service := range n.ByService {
+		bestRank = max(bestRank, service.getRank())
+	}
+	for _, address := range slices.SortedFunc(maps.Keys(n.ByService), netip.Addr.Compare) {
+		service := n.ByService[address]
+		if service.getRank() == bestRank {
+			n.Services, n.Tasks = append(n.Services, address), append(n.Tasks, service.Tasks...)
+		}
+		n.Peers = append(n.Peers, service.Peers...)
+	}
+}
+
 // ServiceTasks holds the addresses of tasks.NAME and peers.NAME that belong to one service.
 type ServiceTasks struct {
 	Tasks []netip.Addr `json:"tasks,omitempty"`
 	Peers []netip.Addr `json:"peers,omitempty"`
 	// IsServing is set if Tasks holds serving tasks, and not stopping ones.
 	IsServing bool `json:"is_serving,omitempty"`
+}
+
+// getRank is 3 with a serving task, 2 with a stopping one, 1 with a starting one, and otherwise 0.
+func (s ServiceTasks) getRank() int {
+	switch {
+	case s.IsServing:
+		return 3
+	case len(s.Tasks) > 0:
+		return 2
+	case len(s.Peers) > 0:
+		return 1
+	}
+	return 0
 }
 
 // Directory holds the records, the resolver's log, and the requested names. It need not be durable.

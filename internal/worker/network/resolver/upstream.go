@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -16,6 +17,25 @@ func listSystemServers() (servers []string) {
 	return servers
 }
 
+// exchangeQuery accepts a response of any size, whereas dns.Client reads only as many bytes as query allows.
+func exchangeQuery(query *dns.Msg, protocol, server string) (*dns.Msg, error) {
+	deadline := time.Now().Add(upstreamTimeout)
+	connection, err := dns.DialTimeout(protocol, server, upstreamTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	connection.UDPSize = dns.MaxMsgSize
+	if err := errors.Join(connection.SetDeadline(deadline), connection.WriteMsg(query)); err != nil {
+		return nil, err
+	}
+	for {
+		if response, err := connection.ReadMsg(); err != nil || response.Id == query.Id {
+			return response, err
+		}
+	}
+}
+
 // forwardQuery returns the first usable response of servers, or nil. It asks each server when the previous one has
 // failed or is slow, and still accepts a slow one's response.
 func forwardQuery(query *dns.Msg, protocol string, servers []string) *dns.Msg {
@@ -26,7 +46,7 @@ func forwardQuery(query *dns.Msg, protocol string, servers []string) *dns.Msg {
 			server, copied := servers[0], query.Copy()
 			servers, pendingCount, nextServerDue = servers[1:], pendingCount+1, time.After(upstreamDelay)
 			go func() {
-				response, _, err := (&dns.Client{Net: protocol, Timeout: upstreamTimeout}).Exchange(copied, server)
+				response, err := exchangeQuery(copied, protocol, server)
 				if err != nil || response.Rcode == dns.RcodeServerFailure || response.Rcode == dns.RcodeRefused {
 					response = nil
 				}
