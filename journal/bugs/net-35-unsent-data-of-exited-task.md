@@ -1,0 +1,19 @@
+# NET-35: an update truncates a finished response
+
+Found by an independent tester (a model).
+
+**Symptom.** A slow client got 10,103 of 40,000 bytes, and then a reset, after the server had closed its socket and exited.
+
+**Cause.** The router removed a task's elements at its exit, and then dropped what the closed sockets still sent. The namespace itself was not lost: a closed
+socket holds it until its data is acknowledged.
+
+**Options.** A bind mount of the namespace with a list of draining tasks in the agent needs polling, a timeout, and adoption after a restart. The kernel already has
+that state: the link and its route exist exactly as long as the namespace.
+
+**Fix.** The router forwards established TCP from any task link that has the route to the source address, and skips the tag for the acknowledgments. This covers
+clients, servers, published ports and outbound connections, and needs no agent. An outbound connection of a task that has become internal is reset, so that it
+cannot resume after the exit. Before a worker removes its router, it waits up to 5 s for such links.
+
+**Test.** `TestExitedTaskDeliversItsUnsentData`.
+
+**Limits.** A new task with the same address replaces the link. Workers take their 1,021 addresses in turn.
