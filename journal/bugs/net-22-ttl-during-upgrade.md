@@ -13,6 +13,7 @@ either refuses valid packets or skips the check.
 
 **Fix.** A tagged packet also has the lowest bit of the DSCP, which the receiver clears. The default, class selector, AF and EF codepoints lack that bit, and arrive unchanged.
 
-**Tests.** `TestTTLOfAnUntaggedPacketIsNotTakenForATag` and `TestTagPreservesTheDSCP` run two routers in the kernel.
+**Tests.** `TestTagPreservesTheDSCP` runs two routers in the kernel. Since 0.3.0 is no longer supported beside this release, an untagged packet opens no flow
+(`TestUntaggedPacketOpensNoFlow`).
 
 **Cost.** An odd DSCP arrives as the even one below it, and a task on a 0.3.0 worker sees the bit. A client on 0.3.0 that sets both such a TTL and an odd DSCP is still refused.

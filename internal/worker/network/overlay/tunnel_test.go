@@ -29,8 +29,9 @@ func makeRemoteRoute(workerIndex int) *workerpb.DirectoryRoute {
 }
 
 // encapsulateDatagram returns a VXLAN packet for the worker with route, which holds text for UDP port 80 of destination.
+// It has the tag of task 1.
 func encapsulateDatagram(route *workerpb.DirectoryRoute, sourceMAC net.HardwareAddr, source, destination uint32, text string) []byte {
-	header := []byte{0x45, 0, 0, byte(28 + len(text)), 0, 0, 0, 0, 64, syscall.IPPROTO_UDP, 0, 0}
+	header := []byte{0x45, tagFlag << 2, 0, byte(28 + len(text)), 0, 0, 0, 0, byte(computeTaskTag(1).ttl), syscall.IPPROTO_UDP, 0, 0}
 	header = slices.Concat(header, ConvertAddress(source).AsSlice(), ConvertAddress(destination).AsSlice())
 	sum := uint32(0)
 	for word := range slices.Chunk(header, 2) {
