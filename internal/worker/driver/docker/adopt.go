@@ -23,6 +23,8 @@ type adoption struct {
 	seen    observation
 	// isFinal is set if seen is certain, and shows that the container has no process.
 	isFinal bool
+	// hasNeverRun is set if the command is known not to have run, and cannot run without another start.
+	hasNeverRun bool
 }
 
 func (d *Driver) adoptContainers(ctx context.Context) error {
@@ -55,8 +57,7 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 	for _, adopted := range adoptions {
 		t, state := adopted.task, adopted.seen.state
 		d.tasks[t.ID] = t
-		isPrepared := adopted.isFinal && state != nil && state.Status == container.StateCreated && state.Error == ""
-		t.hasBeenStarted = !isPrepared && !d.isBehindGate(t)
+		t.hasBeenStarted = !adopted.hasNeverRun || t.failure != ""
 		switch {
 		case !t.hasBeenStarted:
 		case adopted.isFinal:
@@ -65,11 +66,12 @@ func (d *Driver) adoptContainers(ctx context.Context) error {
 		default:
 			d.lockFiles(t)
 			d.adoptNetwork(t)
-			t.status.Healthy = d.hasMarker(t, markerHealthy)
+			t.status.Healthy = d.hasStateFile(t, healthyFile)
 			d.superviseTask(t, isRunning(state))
 		}
 	}
-	d.removeOrphanedMarkers()
+	d.removeOrphanedStateFiles()
+	d.removeOrphanedGates()
 	return errors.Join(d.removeOrphanedFiles(), d.removeOrphanedNetworkFiles())
 }
 
@@ -89,7 +91,7 @@ func (d *Driver) checkUnlistedContainers(adoptions []*adoption) error {
 	return nil
 }
 
-// listAdoptions returns the worker's containers, and the started tasks whose container someone else has removed.
+// listAdoptions returns the worker's containers, and the recorded tasks whose container someone else has removed.
 func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -97,7 +99,7 @@ func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ er
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrEngineUnavailable, err)
 	}
-	stored, hasAllMarkers, err := d.loadRecords()
+	stored, hasAllRecords, err := d.loadRecords()
 	if err != nil {
 		return nil, err
 	}
@@ -122,11 +124,11 @@ func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ er
 		}
 		completeLevel2Record(&labelled, summary)
 		// Containers that are not ours have the labels too if they are copies, as after `docker commit`.
-		if saved, isStarted := stored[summary.ID]; isStarted {
+		if saved, isStored := stored[summary.ID]; isStored {
 			addAdoption(saved, summary.ID, summary)
 		} else if slices.Contains(summary.Names, "/"+d.getContainerName(&labelled)) {
 			addAdoption(labelled, summary.ID, summary)
-		} else if !hasAllMarkers && summary.State != container.StateCreated {
+		} else if !hasAllRecords && summary.State != container.StateCreated {
 			uncertain = append(uncertain, adoption{task: &task{record: labelled}, summary: summary})
 		}
 	}
@@ -152,9 +154,16 @@ func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ er
 func (d *Driver) inspectAdoption(ctx context.Context, adopted *adoption) {
 	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
 	defer cancel()
+	if adopted.hasNeverRun = d.hasNeverRun(ctx, adopted.task); adopted.hasNeverRun && adopted.failure == "" {
+		return
+	}
 	seen, err := d.observeContainer(ctx, adopted.task)
 	if err == nil {
-		adopted.seen, adopted.isFinal = seen, !isRunning(seen.state) && !d.mayHaveProcesses(adopted.task)
+		run, hasRun := d.readRun(adopted.task)
+		if adopted.seen, adopted.isFinal = seen, !isRunning(seen.state) && !run.IsLocked && !d.mayHaveProcesses(adopted.task); adopted.isFinal {
+			adopted.seen = d.applyRun(adopted.task, seen)
+			adopted.hasNeverRun = adopted.hasNeverRun || !hasRun && isUnstarted(adopted.summary, seen.state)
+		}
 		return
 	}
 	if adopted.summary.State == container.StateRunning {
@@ -164,4 +173,12 @@ func (d *Driver) inspectAdoption(ctx context.Context, adopted *adoption) {
 			adopted.pid = slices.Min(pids)
 		}
 	}
+}
+
+// isUnstarted reports whether the engine has never tried to start a container. state is nil if it has been removed since summary.
+func isUnstarted(summary container.Summary, state *container.State) bool {
+	if state == nil {
+		return summary.State == container.StateCreated
+	}
+	return state.Status == container.StateCreated && state.Error == ""
 }

@@ -1,8 +1,8 @@
 // Package docker is a driver that runs each task as a container of the Docker Engine on the worker's machine.
 //
-// The engine stores its tasks: record.go describes the labels, and markers.go the files that add to them. prepare.go,
-// image.go, files.go and container.go turn a spec into a container, and start.go starts it. supervise.go, health.go and
-// exit.go follow it until its exit, as watcher.go does while no agent runs, and logs.go copies its output.
+// The engine stores its tasks: record.go describes the labels, and state_files.go the files that add to them. prepare.go,
+// image.go, files.go and container.go turn a spec into a container, and start.go and gate.go start it. supervise.go, health.go
+// and exit.go follow it until its exit, outcome.go decides whether it has completed, and logs.go copies its output.
 package docker
 
 import (
@@ -26,6 +26,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
+	"github.com/quorate/quorate/internal/worker/network/gate"
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
@@ -51,12 +52,10 @@ type Config struct {
 	// procDirectory is /proc.
 	procDirectory string
 	lacksRouter   bool
-	// lacksWatcher keeps a test from starting an exit watcher.
-	lacksWatcher bool
+	// lacksGates is the initial value of Driver.lacksGates in a test.
+	lacksGates bool
 	// runtimeCheckTimeout, unless 0, replaces the constant in a test.
 	runtimeCheckTimeout time.Duration
-	// exitRequestDelay, unless 0, replaces the constant in a test.
-	exitRequestDelay time.Duration
 	// syncPath, unless nil, replaces the function in a test.
 	syncPath func(path string, includesFileSystem bool) error
 }
@@ -69,8 +68,6 @@ type Driver struct {
 	lock   *flock.Flock
 	logs   *logstore.Store
 	router *overlay.Router
-	// watcher is nil if it could not be started.
-	watcher *exitWatcher
 
 	imageAccess  *imageAccessStore
 	pullWatchdog pullWatchdog
@@ -80,6 +77,8 @@ type Driver struct {
 
 	// routerError, if set, is why no container can be attached. It is set if router is nil.
 	routerError error
+	// gatesDirectory holds the gates of new containers.
+	gatesDirectory string
 	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
 	owner  string
 	bootID string
@@ -94,10 +93,9 @@ type Driver struct {
 	problem       atomic.Pointer[api.WorkerProblem]
 	// ungatedStartCount counts the pending and recent requests of startWithoutGate.
 	ungatedStartCount atomic.Int32
-	// runtimeFailedAt is when a start first failed for lack of containerd since the last successful one, or nil.
-	runtimeFailedAt atomic.Pointer[time.Time]
-	// hasSeenContainerd is set once the engine has listed containerd among its components.
-	hasSeenContainerd atomic.Bool
+	runtimeOutage     runtimeOutage
+	// lacksGates is set if a container without an attachment cannot run a gate.
+	lacksGates atomic.Bool
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex
@@ -133,6 +131,8 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		creations: semaphore.NewWeighted(maxConcurrentRequests), removals: semaphore.NewWeighted(maxConcurrentRequests),
 		tasks: map[uint64]*task{}, removedTasks: map[uint64]*task{}, pulls: map[string]chan struct{}{},
 	}
+	d.gatesDirectory = d.getOwnGatesDirectory()
+	d.lacksGates.Store(config.lacksGates || !gate.IsSupported())
 	d.pullWatchdog.timeout = cmp.Or(config.PullTimeout, defaultPullTimeout)
 	if d.bootID, err = driver.ReadBootID(config.procDirectory); err != nil {
 		return nil, err
@@ -153,14 +153,11 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		// The router stays for the ingress ports and the adopted containers.
 		d.routerError = d.checkNamespaces(ctx)
 	}
-	if !config.lacksWatcher {
-		if err := d.startWatcher(); err != nil {
-			config.Logger.Warn("cannot start the exit watcher; a job that completes while the agent is down may run again", "error", err)
-		}
+	if d.routerError == nil {
+		d.gatesDirectory = d.router.GetGatesDirectory()
 	}
 	d.problem.Store(d.findProblem(""))
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
-	d.background.Go(func() { d.watchStopSignals(d.findStartedTask) })
 	d.background.Go(func() { d.removeLevel2Bridge(d.ctx) })
 	return d, nil
 }
@@ -203,9 +200,6 @@ func (d *Driver) Close() error {
 	defer d.mutex.Unlock()
 	for _, t := range d.tasks {
 		t.lockedFiles.Unlock()
-	}
-	if d.watcher != nil {
-		d.releaseWatcher()
 	}
 	var routerErr error
 	if d.router != nil {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/moby/moby/api/types/system"
 	"github.com/moby/moby/client"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorate/quorate/internal/async/wait"
@@ -84,18 +83,19 @@ func (d *Driver) reportEngineState(lacksEngine bool, cause error) {
 }
 
 // checkRuntime fails if containerd hangs or has stopped. The engine then still responds to pings, but waits for containerd's
-// version or omits it. An engine that has never listed that version may have another runtime.
+// version or omits it. Docker Engine lists it whenever it has it, unlike other engines with its API.
 func (d *Driver) checkRuntime(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(d.config.runtimeCheckTimeout, runtimeCheckTimeout))
 	defer cancel()
 	version, err := d.getEngine().ServerVersion(ctx, client.ServerVersionOptions{})
+	hasComponent := func(name string) bool {
+		return slices.ContainsFunc(version.Components, func(component system.ComponentVersion) bool { return component.Name == name })
+	}
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		return fmt.Errorf("read the version of the engine's runtime: %w", err)
-	case slices.ContainsFunc(version.Components, func(component system.ComponentVersion) bool { return component.Name == "containerd" }):
-		d.hasSeenContainerd.Store(true)
-	case err == nil && d.hasSeenContainerd.Load():
-		return errors.New("the engine has lost its connection to containerd")
+	case hasComponent("Engine") && !hasComponent("containerd"):
+		return errors.New("the engine has no connection to containerd")
 	}
 	return nil
 }
@@ -155,22 +155,6 @@ func (d *Driver) identifyEngine(ctx context.Context) (instance string, _ error) 
 		instance = fmt.Sprint(stat.PID, "/", stat.Starttime)
 	}
 	return instance, nil
-}
-
-// readEngineStartTime returns when instance, a result of identifyEngine, has started. It is up to 1 s early, because the kernel
-// truncates the boot time.
-func (d *Driver) readEngineStartTime(instance string) (time.Time, error) {
-	const tickDuration = 10 * time.Millisecond // USER_HZ is 100.
-	var pid, tickCount int64
-	if _, err := fmt.Sscanf(instance, "%d/%d", &pid, &tickCount); err != nil {
-		return time.Time{}, err
-	}
-	proc, err := procfs.NewFS(d.config.procDirectory)
-	if err != nil {
-		return time.Time{}, err
-	}
-	stat, err := proc.Stat()
-	return time.Unix(int64(stat.BootTime), 0).Add(time.Duration(tickCount) * tickDuration), err
 }
 
 // isOtherInstance reports whether two results of identifyEngine are known to differ.

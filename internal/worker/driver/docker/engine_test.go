@@ -30,3 +30,10 @@ func TestRuntimeCheckFailsWhileContainerdIsStopped(t *testing.T) {
 	e.setVersionResponse(http.StatusForbidden)
 	require.NoError(t, e.checkRuntime(t.Context()), "a refused request")
 }
+
+func TestRuntimeCheckFailsIfContainerdStoppedBeforeTheAgentStarted(t *testing.T) {
+	e := newFakeEngine(t)
+	e.setVersionResponse(http.StatusOK, "Engine", "runc")
+	e.restartAgent()
+	require.ErrorContains(t, e.checkRuntime(t.Context()), "containerd")
+}

@@ -49,49 +49,26 @@ func TestExitCodeZeroIsACompletionOnlyWithoutAnInterruption(t *testing.T) {
 	}
 }
 
-// exitAroundEngineRestart closes the driver and restarts the engine with live restore. Task 1 then has the exit code 0, and
-// an exit time of exitOffset after the start of the new engine.
-func exitAroundEngineRestart(t *testing.T, engineVersion string, exitOffset time.Duration, hasExitEvent bool) *fakeEngine {
-	e := newFakeEngine(t)
-	c := e.launchTask(createTask(1))
-	e.closeDriver()
-	e.writeProcFile("stat", "btime 1000000\n")
-	e.setStartTime(5000)
-	e.configure(func() {
-		e.info.LiveRestoreEnabled, e.info.ServerVersion = true, engineVersion
-		e.exitContainer(c, 0)
-		c.state.FinishedAt = time.Unix(1000050, 0).Add(exitOffset).Format(time.RFC3339Nano)
-		if !hasExitEvent {
-			clear(e.exitEvents)
-		}
-	})
-	return e
-}
-
-func TestExitCodeZeroFromEngineStartupIsNoCompletion(t *testing.T) {
-	for name, test := range map[string]struct {
-		engineVersion   string
-		exitOffset      time.Duration
-		hasExitEvent    bool
-		expectedMessage string
-	}{
-		"stored during the startup":  {"20.10.24+dfsg1", 200 * time.Millisecond, false, unobservedExitMessage},
-		"confirmed by an event":      {"20.10.24+dfsg1", 200 * time.Millisecond, true, "exit status 0"},
-		"exit before the startup":    {"20.10.24+dfsg1", -time.Millisecond, false, "exit status 0"},
-		"exit after the startup":     {"20.10.24+dfsg1", 3 * time.Minute, false, "exit status 0"},
-		"engine with reliable codes": {"29.0.0", 200 * time.Millisecond, false, "exit status 0"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			e := exitAroundEngineRestart(t, test.engineVersion, test.exitOffset, test.hasExitEvent)
-			// The result outlasts another restart of the engine and the agent.
-			for range 2 {
-				e.restartAgent()
-				status := e.waitForExit(1)
-				require.Equal(t, test.expectedMessage, status.Message)
-				require.Equal(t, test.expectedMessage == "exit status 0", status.ExitCode == 0)
-				e.setStartTime(9000)
+func TestExitCodeZeroFromARestartedEngineNeedsAnEvent(t *testing.T) {
+	for _, hasExitEvent := range []bool{false, true} {
+		e := newFakeEngine(t)
+		c := e.launchTask(createTask(1))
+		e.closeDriver()
+		e.configure(func() {
+			e.info.LiveRestoreEnabled = true
+			if e.exitContainer(c, 0); !hasExitEvent {
+				clear(e.exitEvents)
 			}
 		})
+		// Both the first verdict after two restarts of the engine, and its repetition after a third, need no engine version.
+		for _, startTicks := range []int{9000, 12000} {
+			e.setStartTime(startTicks)
+			e.restartAgent()
+			status := e.waitForExit(1)
+			require.Equal(t, hasExitEvent, status.ExitCode == 0)
+			require.Equal(t, hasExitEvent, status.Completed)
+			e.configure(func() { clear(e.exitEvents) })
+		}
 	}
 }
 
@@ -107,7 +84,7 @@ func TestSeenCompletionOutlastsARebootAndAPrune(t *testing.T) {
 	e.restartAgent()
 	require.Equal(t, "exit status 0", e.getStatus(1).Message)
 	e.Remove(1)
-	e.waitUntil("the removal", func() bool { return !e.hasMarker(&task{containerID: c.id}, markerCompleted) })
+	e.waitUntil("the removal", func() bool { return !e.hasStateFile(&task{containerID: c.id}, completedFile) })
 	require.Empty(t, e.restartAgent())
 }
 

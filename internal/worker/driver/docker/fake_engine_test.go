@@ -38,6 +38,8 @@ type fakeContainer struct {
 	state    container.State
 	// exited is closed by exitContainer.
 	exited chan struct{}
+	// run is the record that the container's gate holds, or nil.
+	run *os.File
 }
 
 // fakeEngine serves the part of the Docker Engine API that the driver uses, and has a directory in the place of /proc.
@@ -83,7 +85,7 @@ func newFakeEngine(t *testing.T) *fakeEngine {
 		images: map[string]image.InspectResponse{localImageName: {ID: "sha256:local"}}, info: system.Info{DockerRootDir: t.TempDir()},
 		config: Config{
 			Directory: filepath.Join(t.TempDir(), "containers"), Host: "unix://" + socketDirectory + "/socket", SecretsDirectory: t.TempDir(),
-			procDirectory: t.TempDir(), lacksRouter: true, lacksWatcher: true,
+			procDirectory: t.TempDir(), lacksRouter: true, lacksGates: true,
 		},
 	}
 	e.setBootID("first boot")
@@ -235,6 +237,7 @@ func (e *fakeEngine) addRoutes() {
 		"GET /exec/probe/json":       func(*http.Request) (int, any) { return http.StatusOK, e.execInspection },
 		"POST /containers/{id}/start": withContainer(func(c *fakeContainer) any {
 			c.state.Status, c.state.Running = container.StateRunning, true
+			e.startFakeGate(c)
 			return nil
 		}),
 		"POST /containers/{id}/kill": withContainer(func(c *fakeContainer) any { e.exitContainer(c, 143); return nil }),
@@ -269,6 +272,7 @@ func (e *fakeEngine) exitContainer(c *fakeContainer, exitCode int) {
 		e.exitEvents[c.id] = append(e.exitEvents[c.id], events.Message{
 			Action: events.ActionDie, Actor: events.Actor{Attributes: map[string]string{"exitCode": strconv.Itoa(exitCode)}},
 		})
+		_ = c.run.Close()
 		close(c.exited)
 	}
 }
@@ -345,7 +349,7 @@ func (e *fakeEngine) getStatus(taskID uint64) (status driver.Status) {
 func createTask(taskID uint64, mounts ...*api.Mount) driver.Task {
 	return driver.Task{
 		Identity: driver.Identity{ID: taskID, Service: "web", Slot: 1},
-		Spec:     &api.TaskSpec{Image: localImageName, UnresolvedImage: true, Container: &api.ContainerSpec{Mounts: mounts}},
+		Spec:     &api.TaskSpec{Image: localImageName, Command: []string{"/app"}, UnresolvedImage: true, Container: &api.ContainerSpec{Mounts: mounts}},
 	}
 }
 

@@ -3,6 +3,7 @@ package docker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,35 +15,28 @@ import (
 	"github.com/moby/moby/api/types/mount"
 	"github.com/moby/moby/client"
 
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/network/gate"
 )
 
-// The engine runs the gate in the place of a task's command. Until the driver releases it, the command is known not to
-// have run, whatever becomes of the start request.
-
-// unreleasedFileName exists in a gate's directory from the container's creation until the gate's release.
-const unreleasedFileName = "unreleased"
+// The engine runs the gate in the place of a task's command. The gate's record shows whether the command has run, whatever
+// becomes of the start request, the engine or the agent.
 
 // defaultSearchPath is the engine's $PATH for an image without one.
 const defaultSearchPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
 // gatedCommand is what the start of a prepared task with a gate needs.
 type gatedCommand struct {
-	name, searchPath string
-	// hasInit is set below docker-init, which runs a script without an interpreter line through /bin/sh.
-	hasInit bool
+	gate.Command
 	// routerVersion is 0 for a task without an attachment.
 	routerVersion uint64
 }
 
-// canUseGate reports whether the engine can see a directory for the gate of t, and the driver the gate's process.
-func (d *Driver) canUseGate(t *task) bool {
-	enginePID, _, isVisible := strings.Cut(t.EngineInstance, "/")
-	return d.router != nil && isVisible && !d.lacksRouterDirectory(enginePID)
-}
+// errGateInvisible means that the engine has another mount namespace, as for an agent in a container.
+var errGateInvisible = errors.New("the engine does not see the directory of the task's gate")
 
-// addGate makes the gate the entrypoint of the container in options.
-func (d *Driver) addGate(t *task, image *localImage, options *client.ContainerCreateOptions) error {
+// addGate makes the gate the entrypoint of the container in options. With remainsInit, the gate replaces docker-init.
+func (d *Driver) addGate(t *task, image *localImage, remainsInit bool, options *client.ContainerCreateOptions) error {
 	config, host, directory := options.Config, options.HostConfig, d.getGateDirectory(t)
 	command := resolveCommand(config, image)
 	if len(command) == 0 {
@@ -53,13 +47,28 @@ func (d *Driver) addGate(t *task, image *localImage, options *client.ContainerCr
 		BindOptions: &mount.BindOptions{NonRecursive: true},
 	})
 	config.Entrypoint, config.Cmd = []string{gate.ProgramPath}, command
-	t.command = &gatedCommand{name: command[0], searchPath: findSearchPath(slices.Concat(image.config.Env, config.Env))}
-	t.command.hasInit = host.Init != nil && *host.Init
-	return markUnreleased(directory)
+	t.command = &gatedCommand{Command: gate.Command{
+		Name: command[0], SearchPath: findSearchPath(slices.Concat(image.config.Env, config.Env)), RemainsInit: remainsInit,
+		// docker-init runs a script without an interpreter line through /bin/sh.
+		HasShellFallback: remainsInit || host.Init != nil && *host.Init,
+	}}
+	if t.HasInitGate = remainsInit; remainsInit {
+		host.Init = new(false)
+		if host.PidsLimit != nil {
+			*host.PidsLimit++
+		}
+	}
+	return os.MkdirAll(directory, 0o700)
 }
 
-func markUnreleased(directory string) error {
-	return errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, unreleasedFileName), nil, 0o600))
+// createRun creates the files from which a later driver learns whether the command of t, a new container with a gate, has run.
+func (d *Driver) createRun(t *task) error {
+	t.command.RecordPath = d.getStatePath(t.containerID, runFile)
+	if err := errors.Join(os.MkdirAll(d.getStateDirectory(), 0o700), gate.CreateRecord(t.command.RecordPath)); err != nil {
+		return fmt.Errorf("create the record of the task's gate: %w", err)
+	}
+	d.saveRecord(t)
+	return nil
 }
 
 // resolveCommand combines the entrypoint and the arguments of config with those of the image, as the engine would.
@@ -91,17 +100,20 @@ func findSearchPath(environment []string) string {
 	return defaultSearchPath
 }
 
+// getOwnGatesDirectory holds the gates of a worker that cannot use the router's directory, which is in memory.
+func (d *Driver) getOwnGatesDirectory() string { return filepath.Join(d.config.Directory, "gates") }
+
 func (d *Driver) getGateDirectory(t *task) string {
-	return filepath.Join(d.router.GetGatesDirectory(), strconv.FormatUint(t.ID, 10))
+	return filepath.Join(d.gatesDirectory, strconv.FormatUint(t.ID, 10))
 }
 
 // startBehindGate calls requestStart, and connect when the gate in directory runs. It releases the gate only after both
 // have succeeded: until the engine has responded, it has not stored that the container runs. The end of ctx does not
 // interrupt a release that has begun.
 func startBehindGate(
-	ctx context.Context, directory string, command gatedCommand, requestStart func() error, connect func(ctx context.Context, pid int) error,
+	ctx context.Context, directory string, command gate.Command, requestStart func() error, connect func(ctx context.Context, pid int) error,
 ) (result startResult) {
-	if err := errors.Join(gate.Install(directory), markUnreleased(directory)); err != nil {
+	if err := gate.Install(directory); err != nil {
 		return startResult{err: err}
 	}
 	listener, err := gate.Listen(directory)
@@ -114,22 +126,21 @@ func startBehindGate(
 	defer stopCancellation()
 	started, released := make(chan struct{}), make(chan error, 1)
 	go func() {
-		released <- listener.Release(releaseCtx, command.name, command.searchPath, func(pid int) error {
-			listener.HasShellFallback = command.hasInit || isChildOfInit(pid)
+		released <- listener.Release(releaseCtx, func(pid int) (gate.Command, error) {
+			command.HasShellFallback = command.HasShellFallback || isChildOfInit(pid)
 			if err := connect(releaseCtx, pid); err != nil {
-				return err
+				return command, err
 			}
 			select {
 			case <-started:
 			case <-releaseCtx.Done():
-				return releaseCtx.Err()
+				return command, releaseCtx.Err()
 			}
 			if !stopCancellation() {
-				return ctx.Err()
+				return command, ctx.Err()
 			}
-			err := os.Remove(filepath.Join(directory, unreleasedFileName))
-			result.pid, result.mayHaveRun = pid, err == nil
-			return err
+			result.pid, result.mayHaveRun = pid, true
+			return command, nil
 		})
 	}()
 	if err := requestStart(); err != nil {
@@ -142,27 +153,39 @@ func startBehindGate(
 	err = <-released
 	// Without a timeout, an error of the released gate means that it could not execute the command, or has exited.
 	result.err, result.mayHaveRun = err, result.mayHaveRun && (err == nil || releaseCtx.Err() != nil)
-	if !result.mayHaveRun {
-		// If this driver exits before saveFailure, the next one repeats the start. Without the file, it reports the gate's exit code.
-		_ = markUnreleased(directory)
-	}
 	return result
 }
 
-// isBehindGate reports whether t has a gate that no driver has released.
-func (d *Driver) isBehindGate(t *task) bool {
-	if d.router == nil {
-		return false
-	}
-	_, err := os.Stat(filepath.Join(d.getGateDirectory(t), unreleasedFileName))
-	return err == nil
+// hasNeverRun reports whether the gate of t, which an earlier driver has prepared, has not run the command and never will. A
+// gate that was released just before that driver's exit decides within ctx.
+func (d *Driver) hasNeverRun(ctx context.Context, t *task) bool {
+	var run gate.Record
+	var isFound bool
+	_ = wait.Until(ctx, retryInterval, func() bool {
+		run, isFound = d.readRun(t)
+		return run.HasStarted || !run.IsLocked
+	})
+	return isFound && !run.HasStarted && !run.IsLocked || d.isBehindLevel4Gate(t)
 }
 
+// removeGate covers both directories, because the driver that has prepared t may have used the other one.
 func (d *Driver) removeGate(t *task) {
-	if d.router == nil {
-		return
+	name := strconv.FormatUint(t.ID, 10)
+	err := os.RemoveAll(filepath.Join(d.getOwnGatesDirectory(), name))
+	if d.router != nil {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(d.router.GetGatesDirectory(), name)))
 	}
-	if err := os.RemoveAll(d.getGateDirectory(t)); err != nil {
+	if err != nil {
 		d.config.Logger.Error("cannot remove the gate of a task", "task", t.ID, "error", err)
+	}
+}
+
+// removeOrphanedGates removes the gates in getOwnGatesDirectory that belong to no task. The next Open retries after a failure.
+func (d *Driver) removeOrphanedGates() {
+	entries, _ := os.ReadDir(d.getOwnGatesDirectory())
+	for _, entry := range entries {
+		if taskID, _ := strconv.ParseUint(entry.Name(), 10, 64); d.tasks[taskID] == nil {
+			_ = os.RemoveAll(filepath.Join(d.getOwnGatesDirectory(), entry.Name()))
+		}
 	}
 }

@@ -56,7 +56,7 @@ func (d *Driver) runHealthCheck(t *task, isHealthy bool) {
 		probe = p.probeCommand
 	}
 	err := driver.RunHealthCheck(t.ctx, d.shortenStartPeriod(t), probe, isHealthy, func() {
-		d.writeMarker(t, markerHealthy)
+		d.createEmptyStateFile(t, healthyFile)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		if !t.status.Exited {

@@ -24,12 +24,6 @@ const (
 	defaultEngineTimeout = 30 * time.Second
 	// pingInterval is the time between checks of the engine.
 	pingInterval = time.Second
-	// firstSignalCheckDelay is the first interval of trackIgnoredSignals. Later ones grow to pingInterval.
-	firstSignalCheckDelay = 20 * time.Millisecond
-	// exitEventDelay covers the engine's rounding of a grace period, and its cleanup before it logs an exit.
-	exitEventDelay = 5 * time.Second
-	// exitRequestDelay is the time from an exit to requestExitCode. An engine that is only slow may process the exit twice after that.
-	exitRequestDelay = 10 * time.Second
 	// gateTimeout is how long after a container's start its gate must have been released.
 	gateTimeout = 30 * time.Second
 	// A disk with less than these counts as full.

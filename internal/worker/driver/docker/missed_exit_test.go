@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/moby/moby/api/types/events"
 	"github.com/stretchr/testify/require"
 )
 
@@ -54,27 +53,34 @@ func TestNextAgentDetectsAnExitThatTheEngineHasMissed(t *testing.T) {
 }
 
 func TestInvisibleProcessDoesNotCountAsExited(t *testing.T) {
+	wipeDirectory := func(e *fakeEngine) { require.NoError(e.t, os.RemoveAll(e.config.Directory)) }
 	for name, test := range map[string]struct {
-		pid       int
-		change    func(*fakeEngine)
-		hasExited bool
+		pid                   int
+		change                func(*fakeEngine)
+		seesEngine, hasExited bool
 	}{
-		"exited process":      {unusedPID, func(*fakeEngine) {}, true},
-		"hidepid":             {1, func(*fakeEngine) {}, false},
-		"other PID namespace": {unusedPID, func(e *fakeEngine) { e.setPIDNamespace("pid:[2]") }, false},
-		"other boot":          {unusedPID, func(e *fakeEngine) { e.setBootID("second boot") }, false},
-		"no record":           {unusedPID, func(e *fakeEngine) { require.NoError(e.t, os.RemoveAll(e.config.Directory)) }, false},
+		"exited process":      {unusedPID, func(*fakeEngine) {}, false, true},
+		"hidepid":             {1, func(*fakeEngine) {}, false, false},
+		"other PID namespace": {unusedPID, func(e *fakeEngine) { e.setPIDNamespace("pid:[2]") }, false, false},
+		"other boot":          {unusedPID, func(e *fakeEngine) { e.setBootID("second boot") }, false, false},
+		"no record":           {unusedPID, wipeDirectory, false, false},
 		"other main process": {unusedPID, func(e *fakeEngine) {
 			c := e.getContainer(1)
 			e.configure(func() { c.state.Pid++ })
-		}, false},
+		}, false, false},
+		"visible engine, no record":                                {unusedPID, wipeDirectory, true, true},
+		"visible engine, reused PID":                               {1, func(*fakeEngine) {}, true, true},
+		"visible engine, control group without the container's ID": {1, wipeDirectory, true, false},
+		"visible engine in a nested PID namespace":                 {unusedPID, func(e *fakeEngine) { e.startProcess(e.getContainer(1)) }, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := newFakeEngine(t)
 			e.launchTaskWithPID(test.pid)
 			e.closeDriver()
 			e.removeProcEntry(test.pid)
-			test.change(e)
+			if test.change(e); !test.seesEngine {
+				e.removeProcEntry(os.Getpid())
+			}
 			e.restartAgent()
 			adoptions, err := e.listAdoptions(t.Context())
 			require.NoError(t, err)
@@ -83,69 +89,4 @@ func TestInvisibleProcessDoesNotCountAsExited(t *testing.T) {
 			require.Equal(t, test.hasExited, e.disconnectIfExited(adoptions[0].task))
 		})
 	}
-}
-
-// The exit times are far from the present, so that no result depends on the wall clock.
-var pastExitTime, futureExitTime = time.Unix(1000, 0), time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
-
-// exitAtSignal makes the engine store exitCode and exitedAt for c at a request for a signal.
-func (e *fakeEngine) exitAtSignal(c *fakeContainer, exitCode int, exitedAt time.Time) {
-	e.configure(func() {
-		e.routes["POST /containers/{id}/kill"] = func(*http.Request) (int, any) {
-			e.exitContainer(c, exitCode)
-			c.state.FinishedAt = exitedAt.Format(time.RFC3339Nano)
-			return http.StatusOK, nil
-		}
-	})
-}
-
-func TestExitCodeOutlastsAnOutageOfContainerd(t *testing.T) {
-	for name, test := range map[string]struct {
-		exitCode        int
-		exitedAt        time.Time
-		hasStopSignal   bool
-		expectedMessage string
-	}{
-		"completion":           {0, pastExitTime, false, "exit status 0"},
-		"failure":              {7, pastExitTime, false, "exit status 7"},
-		"unreadable exit code": {0, futureExitTime, false, unobservedExitMessage},
-		"no exit time":         {0, time.Time{}, false, unobservedExitMessage},
-		"docker stop":          {0, pastExitTime, true, externalStopMessage},
-	} {
-		t.Run(name, func(t *testing.T) {
-			e := newFakeEngine(t)
-			e.config.EngineTimeout, e.config.exitRequestDelay = time.Hour, time.Millisecond
-			e.restartAgent()
-			c := e.launchTaskWithPID(unusedPID)
-			e.exitAtSignal(c, test.exitCode, test.exitedAt)
-			var requestCount atomic.Int32
-			e.interceptRequests("/kill", func(*http.Request) {
-				if requestCount.Add(1) == 1 {
-					panic(http.ErrAbortHandler)
-				}
-			})
-			if test.hasStopSignal {
-				signal, lateExit := createStopEvent(c.id), events.Message{Action: events.ActionDie, TimeNano: pastExitTime.Add(time.Minute).UnixNano()}
-				signal.TimeNano = pastExitTime.Add(-time.Second).UnixNano()
-				e.configure(func() {
-					e.routes["GET /events"] = func(*http.Request) (int, any) { return http.StatusOK, []events.Message{signal, lateExit} }
-				})
-			}
-			e.removeProcEntry(unusedPID)
-			status := e.waitForExit(1)
-			require.Equal(t, test.expectedMessage, status.Message)
-			require.Equal(t, test.expectedMessage == "exit status 0", status.ExitCode == 0)
-			e.restartAgent()
-			require.Equal(t, test.expectedMessage, e.waitForExit(1).Message, "the status of the next agent")
-		})
-	}
-}
-
-func TestExitCodeIsRequestedOnlyIfItCanBeVerified(t *testing.T) {
-	e := newFakeEngine(t)
-	c := e.prepareTask(createTask(1))
-	require.False(t, e.requestExitCode(t.Context(), &task{containerID: c.id}), "a container that may have processes")
-	require.False(t, e.requestExitCode(t.Context(), &task{containerID: c.id, isDisconnected: true, hasExitedBeforeAdoption: true}), "an exit before the adoption")
-	require.NoError(t, os.RemoveAll(e.getMarkerDirectory()))
-	require.False(t, e.requestExitCode(t.Context(), &task{containerID: c.id, isDisconnected: true}), "a marker that cannot be written")
 }

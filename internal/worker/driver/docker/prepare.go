@@ -11,11 +11,13 @@ import (
 
 	"github.com/containerd/errdefs"
 
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/spec/taskspec"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 // Prepare implements driver.Driver. It pulls the image, writes the task's files, and creates its volumes and container.
+// A restart of the engine or of containerd is no failure of the task.
 func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 	for {
 		if isPrepared, err := d.waitForEarlierContainer(ctx, request.ID); isPrepared || err != nil {
@@ -28,9 +30,16 @@ func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 		if err != nil {
 			return err
 		}
-		// A restart of the engine is no failure of the task.
-		err = d.prepareContainer(ctx, request, instance)
-		if err == nil || ctx.Err() != nil || d.checkEngineInstance(ctx, instance) == nil {
+		switch err = d.prepareContainer(ctx, request, instance); {
+		case err == nil || ctx.Err() != nil:
+			return err
+		case errors.Is(err, errGateInvisible):
+			d.lacksGates.Store(true)
+			d.config.Logger.Warn("the engine does not see the worker's data directory at the same path, so containers run without a gate, "+
+				"and a job may run again after a restart of the engine", "directory", d.config.Directory)
+		case d.trackRuntimeOutage(err):
+			_ = wait.Sleep(ctx, retryInterval)
+		case d.checkEngineInstance(ctx, instance) == nil:
 			return err
 		}
 	}
@@ -120,8 +129,8 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {
 		return err
 	}
-	if t.Attachment != nil || d.canUseGate(t) {
-		if err := d.addGate(t, image, &options); err != nil {
+	if t.Attachment != nil || !d.lacksGates.Load() {
+		if err := d.addGate(t, image, request.RunsToCompletion, &options); err != nil {
 			return err
 		}
 	}
@@ -142,9 +151,16 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		if !errdefs.IsConflict(err) {
 			t.containerID = options.Name
 		}
+		if t.Attachment == nil && t.command != nil && errdefs.IsInvalidArgument(err) && strings.HasSuffix(err.Error(), d.getGateDirectory(t)) {
+			return errGateInvisible
+		}
 		return errors.New(describeEngineError(err))
 	}
-	t.containerID = created.ID
+	if t.containerID = created.ID; t.command != nil {
+		if err := d.createRun(t); err != nil {
+			return err
+		}
+	}
 	for _, warning := range created.Warnings {
 		// The engine only warns if the kernel cannot enforce a limit.
 		if strings.Contains(warning, "discarded") {

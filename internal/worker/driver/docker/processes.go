@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -74,10 +75,29 @@ func (d *Driver) identifyProcess(pid int) string {
 	return d.bootID + "/" + namespace + "/" + strconv.Itoa(pid)
 }
 
-// hasRecordedProcessExited reports whether pid is t.MainProcess, and no longer exists. Its absence from /proc would not prove
-// that, because of hidepid, which does not affect signal 0.
-func (d *Driver) hasRecordedProcessExited(t *task, pid int) bool {
-	return t.MainProcess != "" && t.MainProcess == d.identifyProcess(pid) && errors.Is(syscall.Kill(pid, 0), syscall.ESRCH)
+// hasMainProcessExited judges pid, which the engine names as the main process of t, and which is not in its control group. That alone
+// proves no exit: pid may be of another PID namespace or hidden by hidepid, or the runtime may name its control groups differently.
+func (d *Driver) hasMainProcessExited(t *task, pid int, engineInstance string) bool {
+	if pid <= 0 {
+		return false
+	}
+	// A driver has found pid in the control group, in this boot and PID namespace.
+	wasSeen := t.MainProcess != "" && t.MainProcess == d.identifyProcess(pid)
+	// hidepid does not affect signal 0.
+	isUnused := errors.Is(syscall.Kill(pid, 0), syscall.ESRCH)
+	if !d.seesEngine(engineInstance) {
+		return wasSeen && isUnused
+	}
+	// An agent that sees the engine also sees the processes of its containers.
+	return (wasSeen || isUnused) && !d.mayHaveProcesses(t)
+}
+
+// seesEngine reports whether instance, a result of identifyEngine, is dockerd itself and not a proxy.
+func (d *Driver) seesEngine(instance string) bool {
+	text, _, _ := strings.Cut(instance, "/")
+	pid, _ := strconv.Atoi(text)
+	stat, err := d.readProcessStat(pid)
+	return err == nil && stat.Comm == "dockerd"
 }
 
 // listProcesses returns the live processes in the container's control group that the agent can see.

@@ -47,6 +47,8 @@ type record struct {
 	Volumes []string `json:"volumes,omitempty"`
 	// WritesSharedVolume is the result of driver.WritesSharedVolume. Releases up to 0.3.0 omit it.
 	WritesSharedVolume *bool `json:"writes_shared_volume,omitempty"`
+	// HasInitGate is set if the gate remains as the container's init.
+	HasInitGate bool `json:"has_init_gate,omitempty"`
 	// BootID and EngineInstance are those with which the container was started or, in saveRecord's copy, last seen
 	// running. Each is empty if it is unknown.
 	BootID         string `json:"boot_id,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"sync"
 	"time"
 
 	"github.com/moby/moby/client"
@@ -82,7 +83,7 @@ func (d *Driver) attemptStart(t *task, cancelled <-chan struct{}) (_ startResult
 	}
 	result := d.startContainer(ctx, t)
 	isRuntimeRestart := d.trackRuntimeOutage(result.err)
-	if result.err == nil || result.pendingStart != nil || result.pid != 0 && result.mayHaveRun {
+	if result.err == nil || result.pendingStart != nil || t.command != nil && result.mayHaveRun {
 		return result, false
 	}
 	// A timeout is the task's own failure if the runtime responds, as when one of its mounts blocks.
@@ -102,20 +103,31 @@ func (d *Driver) attemptStart(t *task, cancelled <-chan struct{}) (_ startResult
 }
 
 // runtimeOutagePattern matches the engine's error after a loss of its connection to containerd.
-var runtimeOutagePattern = regexp.MustCompile(`(transport|connection error|error reading from server).*: unavailable`)
+var runtimeOutagePattern = regexp.MustCompile(`(transport|connection error|error reading from server).*: [uU]navailable|code = Unavailable`)
 
-// trackRuntimeOutage reports whether startErr shows an outage of containerd that began less than Config.EngineTimeout ago.
-// After that, tasks fail, so that they can move.
-func (d *Driver) trackRuntimeOutage(startErr error) (isRecent bool) {
-	if startErr == nil {
-		d.runtimeFailedAt.Store(nil)
+// runtimeOutage is a series of errors that match runtimeOutagePattern.
+type runtimeOutage struct {
+	mutex                       sync.Mutex
+	firstErrorAt, latestErrorAt time.Time
+}
+
+// trackRuntimeOutage reports whether err shows an outage of containerd that began less than Config.EngineTimeout ago. After
+// that, tasks fail, so that they can move. An outage ends with a successful start, or with that much time without an error.
+func (d *Driver) trackRuntimeOutage(err error) (isRecent bool) {
+	outage := &d.runtimeOutage
+	outage.mutex.Lock()
+	defer outage.mutex.Unlock()
+	if err == nil {
+		outage.latestErrorAt = time.Time{}
 	}
-	if startErr == nil || !runtimeOutagePattern.MatchString(startErr.Error()) {
+	if err == nil || !runtimeOutagePattern.MatchString(err.Error()) {
 		return false
 	}
-	d.runtimeFailedAt.CompareAndSwap(nil, new(time.Now()))
-	failedAt := d.runtimeFailedAt.Load()
-	return failedAt == nil || time.Since(*failedAt) < d.config.EngineTimeout
+	if time.Since(outage.latestErrorAt) > d.config.EngineTimeout {
+		outage.firstErrorAt = time.Now()
+	}
+	outage.latestErrorAt = time.Now()
+	return time.Since(outage.firstErrorAt) < d.config.EngineTimeout
 }
 
 func (d *Driver) requestStart(ctx context.Context, t *task) error {
@@ -129,7 +141,7 @@ func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
 		return d.startWithoutGate(ctx, t)
 	}
 	requestStart := func() error { return d.requestStart(ctx, t) }
-	return startBehindGate(ctx, d.getGateDirectory(t), *t.command, requestStart, func(ctx context.Context, pid int) error {
+	return startBehindGate(ctx, d.getGateDirectory(t), t.command.Command, requestStart, func(ctx context.Context, pid int) error {
 		switch {
 		case d.startHold.IsActive():
 			return errStartHeld

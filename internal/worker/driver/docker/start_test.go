@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/network/gate"
 )
 
 func TestGateIsReleasedOnlyAfterTheEngineHasConfirmedTheStart(t *testing.T) {
@@ -28,23 +29,23 @@ func TestGateIsReleasedOnlyAfterTheEngineHasConfirmedTheStart(t *testing.T) {
 		requestStart := func() error {
 			connection := lo.Must(net.Dial("unixpacket", filepath.Join(directory, "socket")))
 			go func() {
-				defer connection.Close()
-				buffer := make([]byte, 64)
-				length, _ := connection.Read(buffer)
-				command <- string(buffer[:length])
+				run, path := serveFakeGate(connection.(*net.UnixConn))
+				_ = run.Close()
+				command <- path
 			}()
 			<-connected
 			return startErr
 		}
-		result := startBehindGate(t.Context(), directory, gatedCommand{name: "/app"}, requestStart, func(context.Context, int) error {
+		recordPath := filepath.Join(directory, "record")
+		require.NoError(t, gate.CreateRecord(recordPath))
+		result := startBehindGate(t.Context(), directory, gate.Command{Name: "/app", RecordPath: recordPath}, requestStart, func(context.Context, int) error {
 			close(connected)
 			return nil
 		})
 		require.Equal(t, startErr, result.err)
 		require.Equal(t, startErr == nil, result.mayHaveRun)
 		require.Equal(t, lo.Ternary(startErr == nil, "/app\x00", ""), <-command)
-		// A later driver reads from this file that the command has not run.
-		require.Len(t, lo.Must(filepath.Glob(filepath.Join(directory, unreleasedFileName))), lo.Ternary(startErr == nil, 0, 1))
+		require.Equal(t, startErr == nil, lo.Must(gate.ReadRecord(recordPath)).HasStarted)
 	}
 }
 
@@ -200,16 +201,18 @@ func TestLostResponseToAnUngatedStartIsNoFailure(t *testing.T) {
 	require.Equal(t, "exit status 0", e.waitForExit(1).Message)
 }
 
-func TestGateThatCannotExecuteItsCommandCountsAsUnreleased(t *testing.T) {
+func TestGateThatCannotExecuteItsCommandHasNotRun(t *testing.T) {
 	directory := t.TempDir()
+	command := gate.Command{Name: "/app", RecordPath: filepath.Join(directory, "record")}
+	require.NoError(t, gate.CreateRecord(command.RecordPath))
 	requestStart := func() error {
 		connection := lo.Must(net.Dial("unixpacket", filepath.Join(directory, "socket")))
 		t.Cleanup(func() { _ = connection.Close() })
 		return binary.Write(connection, binary.NativeEndian, -int64(syscall.ENOENT))
 	}
-	result := startBehindGate(t.Context(), directory, gatedCommand{name: "/app"}, requestStart, func(context.Context, int) error { return nil })
+	result := startBehindGate(t.Context(), directory, command, requestStart, func(context.Context, int) error { return nil })
 	require.ErrorIs(t, result.err, syscall.ENOENT)
-	require.FileExists(t, filepath.Join(directory, unreleasedFileName))
+	require.False(t, result.mayHaveRun)
 }
 
 func TestStartsAreRepeatedOnlyUntilAnOutageOfContainerdTimesOut(t *testing.T) {
@@ -220,5 +223,39 @@ func TestStartsAreRepeatedOnlyUntilAnOutageOfContainerdTimesOut(t *testing.T) {
 		require.False(t, d.trackRuntimeOutage(startErr))
 		require.False(t, d.trackRuntimeOutage(nil))
 		require.True(t, d.trackRuntimeOutage(startErr))
+		time.Sleep(time.Hour)
+		require.True(t, d.trackRuntimeOutage(startErr), "a second outage without a start in between")
 	})
+}
+
+func TestPullIsRepeatedAfterARestartOfContainerd(t *testing.T) {
+	e := newFakeEngine(t)
+	e.configure(func() {
+		pulledImage, requestCount := e.images[localImageName], 0
+		clear(e.images)
+		e.routes["POST /images/create"] = func(*http.Request) (int, any) {
+			if requestCount++; requestCount == 1 {
+				return http.StatusInternalServerError, "error creating temporary lease: transport is closing: unavailable"
+			}
+			e.images[localImageName] = pulledImage
+			return http.StatusOK, nil
+		}
+	})
+	require.NoError(t, e.Prepare(t.Context(), createTask(1)))
+}
+
+func TestTaskRunsWithoutAGateIfTheEngineDoesNotSeeIt(t *testing.T) {
+	e := newFakeEngine(t)
+	e.enableGates()
+	e.configure(func() {
+		create, requestCount := e.routes["POST /containers/create"], 0
+		e.routes["POST /containers/create"] = func(request *http.Request) (int, any) {
+			if requestCount++; requestCount == 1 {
+				return http.StatusBadRequest, "bind source path does not exist: " + filepath.Join(e.config.Directory, "gates/1")
+			}
+			return create(request)
+		}
+	})
+	require.Empty(t, e.launchTask(createTask(1)).Entrypoint)
+	require.True(t, e.getStatus(1).Healthy)
 }

@@ -2,7 +2,6 @@ package docker
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/containerd/errdefs"
@@ -35,15 +34,8 @@ type task struct {
 	pendingStart <-chan struct{}
 	// pid is that of the container's main process, or 0 if no agent has seen it. waitForExit owns it.
 	pid int
-	// hasExitedBeforeAdoption is set if pid comes from the record. The driver may then have missed a stop signal. waitForExit owns it.
-	hasExitedBeforeAdoption bool
-	// exitRequestedAt is when this driver wrote markerExitRequested, or zero. waitForExit owns it.
-	exitRequestedAt time.Time
 	// isDisconnected is set by disconnectIfExited. Only waitForExit writes it.
 	isDisconnected bool
-	// ignoredSignalMask has the signals that are known to have no effect on the main process.
-	ignoredSignalMask atomic.Uint64
-	stopSignalTimes   signalTimes
 
 	// hasBeenStarted is set before the engine is asked to start the container.
 	hasBeenStarted, isStopping bool
@@ -105,7 +97,7 @@ func (d *Driver) markRunning(t *task) {
 func (d *Driver) releaseTask(t *task) {
 	d.removeFiles(t)
 	d.releaseNetwork(t)
-	// While the container of an interrupted start exists, the next driver needs the proof that its command has not run.
+	// A start that is still in progress mounts the directory.
 	if t.status.Exited || t.containerID == "" {
 		d.removeGate(t)
 	}
@@ -208,7 +200,7 @@ func (d *Driver) removeTask(t *task) {
 		})
 		if d.ctx.Err() == nil {
 			d.removeFailure(t)
-			d.removeMarkers(t)
+			d.removeStateFiles(t)
 			d.removeGate(t)
 		}
 		if t.Attachment != nil && t.Attachment.IsOfEngine {

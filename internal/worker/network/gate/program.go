@@ -29,14 +29,61 @@ const (
 	scriptPathOffset = len(shellMessagePrefix) //nolint:unused // Only the assembly reads it.
 	// exitCode is that of a gate that has not executed the command.
 	exitCode = 125
+	// signalExitCodeBase plus a signal's number is the exit code of a command that the signal has killed.
+	signalExitCodeBase = 128
 )
+
+// The agent's first message is one of these bytes, with the descriptor of the record.
+const (
+	modeExecute = iota
+	modeInit
+)
+
+// These are the arguments of the gate's system calls.
+//
+//nolint:unused // Only the assembly reads them.
+const (
+	controlBytes       = unix.SizeofCmsghdr + 8
+	receiveFlags       = unix.MSG_CMSG_CLOEXEC
+	mapProtection      = unix.PROT_READ | unix.PROT_WRITE
+	mapFlags           = unix.MAP_SHARED
+	syncFlags          = unix.MS_SYNC
+	setSignalMask      = unix.SIG_SETMASK
+	setForegroundGroup = unix.TIOCSPGRP
+	childSignal        = int(unix.SIGCHLD)
+	waitFlags          = unix.WNOHANG
+)
+
+// variables is the layout of the gate's memory on a 64-bit machine.
+//
+//nolint:unused // Only the assembly reads it.
+type variables struct {
+	// struct msghdr
+	name, nameLength, vectors, vectorCount, control, controlLength, _ uint64
+	// struct iovec
+	vectorBase, vectorLength uint64
+	// struct cmsghdr, and its data
+	controlHeader [unix.SizeofCmsghdr]byte
+	descriptor, _ int32
+	// sigset_t
+	allSignals, previousSignals uint64
+	// siginfo_t
+	signalNumber, _, _, _, senderPID int32
+	_                                [108]byte
+
+	processGroup, waitStatus int32
+	mode                     byte
+}
 
 // shellMessagePrefix makes the gate execute /bin/sh, with the path that follows in place of the command's name. The gate
 // recognizes it by its first byte.
 const shellMessagePrefix = "\x00/bin/sh\x00"
 
 // maxCodeBytes is at least the length of the code on every architecture.
-const maxCodeBytes = 256
+const maxCodeBytes = 1024
+
+// IsSupported reports whether this architecture has a gate.
+func IsSupported() bool { return getCode() != nil }
 
 func buildProgram() ([]byte, error) {
 	code := getCode()

@@ -11,7 +11,7 @@ import (
 func TestAdoptionKeepsARecordThatIsBeingWritten(t *testing.T) {
 	e := newFakeEngine(t)
 	c := e.launchTask(createTask(1))
-	pending := lo.Must(renameio.NewPendingFile(e.getMarkerPath(c.id, markerStarted), renameio.WithTempDir(e.getMarkerDirectory())))
+	pending := lo.Must(renameio.NewPendingFile(e.getStatePath(c.id, recordFile), renameio.WithTempDir(e.getStateDirectory())))
 	e.restartAgent()
 	require.NoError(t, pending.CloseAtomicallyReplace())
 }
