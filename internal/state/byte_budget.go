@@ -19,7 +19,7 @@ func (s *State) GetChargedBytes(command *Command) int {
 
 func (c sessionController) getChargedBytes(command *Command) int {
 	charged := command.computeCharge(cmp.Or(command.chargeLevel, c.getChargeLevel()))
-	if charged == 0 && !c.IsBelowLevel4() && hasScanCost(command.Body) {
+	if charged == 0 && !c.IsBelowLevel4() && hasScanCost(command.interpretAtLevel(c.getSchemaLevel()).Body) {
 		// Only its execution shows its cost, but it must wait for the budget.
 		return 1
 	}

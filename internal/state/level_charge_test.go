@@ -66,3 +66,15 @@ func TestFieldCountOfEachLevelEqualsThatOfItsDecoding(t *testing.T) {
 		}
 	}
 }
+
+// A later field can be malformed at its own level, whose decoding then keeps only the fields of level 1.
+func TestLaterFieldDoesNotChangeTheChargeForScanCost(t *testing.T) {
+	for _, suffix := range listLaterFieldEncodings(4) {
+		c := newClusterAtLevel(t, 4)
+		body := c.openSession("root").buildCommand(buildDeploy("web", 1)).Body
+		body.Preconditions = &api.Preconditions{Secrets: []*api.ObjectDigest{{Name: "key"}}}
+		command, err := DecodeCommand(c.state.ClusterID(), &api.SignedCommand{Command: slices.Concat(api.Encode(body), suffix)})
+		require.NoError(t, err)
+		require.Equal(t, 1, c.state.GetChargedBytes(command), "charge for the field %x", suffix)
+	}
+}
