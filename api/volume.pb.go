@@ -140,9 +140,11 @@ type VolumeDefinition struct {
 	// The scope is shared: the volume has the one instance 1, which has no copy and is on no store.
 	IsShared bool `protobuf:"varint,6,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// As in Mount.
-	External      bool     `protobuf:"varint,7,opt,name=external,proto3" json:"external,omitempty"`
-	Driver        string   `protobuf:"bytes,8,opt,name=driver,proto3" json:"driver,omitempty"`
-	Options       []*Label `protobuf:"bytes,9,rep,name=options,proto3" json:"options,omitempty"`
+	External bool     `protobuf:"varint,7,opt,name=external,proto3" json:"external,omitempty"`
+	Driver   string   `protobuf:"bytes,8,opt,name=driver,proto3" json:"driver,omitempty"`
+	Options  []*Label `protobuf:"bytes,9,rep,name=options,proto3" json:"options,omitempty"`
+	// The name with {{.Task.Slot}} unexpanded, if each slot has a volume of its own. Otherwise empty.
+	Pattern       string `protobuf:"bytes,10,opt,name=pattern,proto3" json:"pattern,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +240,13 @@ func (x *VolumeDefinition) GetOptions() []*Label {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *VolumeDefinition) GetPattern() string {
+	if x != nil {
+		return x.Pattern
+	}
+	return ""
 }
 
 // SelectVolume makes an instance name an existing copy, and stops the tasks that mount another. It needs the role admin.
@@ -1049,7 +1058,7 @@ var File_api_volume_proto protoreflect.FileDescriptor
 const file_api_volume_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/volume.proto\x12\n" +
-	"quorate.v1\x1a\x0eapi/spec.proto\"\x96\x02\n" +
+	"quorate.v1\x1a\x0eapi/spec.proto\"\xb0\x02\n" +
 	"\x10VolumeDefinition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.quorate.v1.VolumeKindR\x04kind\x12\x16\n" +
@@ -1059,7 +1068,9 @@ const file_api_volume_proto_rawDesc = "" +
 	"\tis_shared\x18\x06 \x01(\bR\bisShared\x12\x1a\n" +
 	"\bexternal\x18\a \x01(\bR\bexternal\x12\x16\n" +
 	"\x06driver\x18\b \x01(\tR\x06driver\x12+\n" +
-	"\aoptions\x18\t \x03(\v2\x11.quorate.v1.LabelR\aoptions\"[\n" +
+	"\aoptions\x18\t \x03(\v2\x11.quorate.v1.LabelR\aoptions\x12\x18\n" +
+	"\apattern\x18\n" +
+	" \x01(\tR\apattern\"[\n" +
 	"\fSelectVolume\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\rR\binstance\x12\x17\n" +

@@ -25,6 +25,7 @@ import (
 //	the keys of removed workers, as many as FleetRecord.removal_count implies
 //	VolumeLocationRecords, as many as FleetRecord.volume_location_count
 //	VolumeClaimRecords, as many as FleetRecord.volume_claim_count
+//	the stores, volumes, copies, instances, fences and reported markers, as many as FleetRecord.volumes says
 const formatVersion = 1
 
 // templateKey identifies a template in a snapshot.
@@ -72,6 +73,7 @@ func Write(st *store.Store, writer *table.Writer) {
 	}
 	st.Trees.Removals.WriteSnapshot(writer)
 	st.Volumes.WriteSnapshot(writer)
+	st.Catalog.WriteSnapshot(writer)
 }
 
 // loader rebuilds a fleet, and shares equal templates and causes between its tasks.
@@ -101,6 +103,7 @@ func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
 	}
 	l.store.Trees.Removals.ReadSnapshot(reader)
 	l.store.Volumes.ReadSnapshot(reader, &record)
+	l.store.ReadCatalog(reader, record.GetVolumes())
 	if reader.Err() == nil {
 		reader.Fail(l.checkAllSlots())
 	}

@@ -22,7 +22,7 @@ var safeFields = map[string]string{
 	"ContainerSpec": `user groups hostname labels cpu_limit_millis memory_limit_bytes pids_limit ulimits cap_drop read_only
 		no_new_privileges init tty open_stdin mounts configs extra_hosts dns_servers dns_search dns_options shm_size_bytes`,
 	"Ulimit":            "soft",
-	"Mount":             "target no_copy tmpfs_size_bytes tmpfs_mode scope",
+	"Mount":             "target no_copy tmpfs_size_bytes tmpfs_mode scope instance instance_mode sharing_all",
 	"ConfigFile":        "name target content uid gid mode",
 	"NetworkAttachment": "aliases internal",
 	"SecretReference":   "target version digest directory uid gid mode registry_credentials",
@@ -36,7 +36,7 @@ var safeFields = map[string]string{
 }
 
 // scopedFields hold names that the signer's prefix must cover. Package state checks them.
-var scopedFields = strings.Fields("ServiceSpec.name ServiceSpec.stack SecretReference.name NetworkAttachment.name")
+var scopedFields = strings.Fields("ServiceSpec.name ServiceSpec.stack SecretReference.name NetworkAttachment.name Mount.volume")
 
 // grantedFields has, for each field that can need a grant, a task in which it decides which permission is missing.
 var grantedFields = map[string]struct{ task, permission string }{

@@ -82,6 +82,10 @@ func checkMount(mount *api.Mount) error {
 	if mount.GetType() != api.MountType_MOUNT_TYPE_TMPFS {
 		allowed.Scope = mount.GetScope()
 	}
+	if err := checkVolumeKeys(mount); err != nil {
+		return err
+	}
+	allowed.Volume, allowed.Instance, allowed.InstanceMode, allowed.SharingAll = mount.GetVolume(), mount.GetInstance(), mount.GetInstanceMode(), mount.GetSharingAll()
 	var err error
 	switch mount.GetType() {
 	case api.MountType_MOUNT_TYPE_VOLUME:

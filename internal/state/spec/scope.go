@@ -29,3 +29,12 @@ func (s Scope) ExcludesPartialMatches() bool { return !s.Covers(s.Prefix + "0") 
 func (s Scope) CoversStack(stack string) bool { return s.Covers(stack + "_") }
 
 func isSeparator(character byte) bool { return strings.IndexByte(nameSeparators, character) >= 0 }
+
+// CoversVolume reports whether s covers the volume with name. The name of a host path's volume starts with a stack or a
+// service and ":", and the raise to feature level 5 appends "@" and a service to some names.
+func (s Scope) CoversVolume(name string) bool {
+	if end := strings.IndexAny(name, ":@"); end >= 0 {
+		return s.Covers(name[:end]) || name[end] == ':' && s.CoversStack(name[:end])
+	}
+	return s.Covers(name)
+}

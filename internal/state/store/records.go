@@ -20,6 +20,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
+		Volumes: st.Catalog.makeFleetRecord(),
 	}
 }
 
@@ -41,7 +42,7 @@ func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
 		Tunnel: w.Tunnel, Problem: w.Problem, Exclusions: w.Exclusions,
-		DownAtMs: w.DownAtMs,
+		DownAtMs: w.DownAtMs, VolumeStore: w.StoreStatus,
 	}
 }
 
@@ -52,7 +53,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 		ReconcileCause: record.GetReviewCause(), Relabeled: record.GetRelabeled(), EvictionClockMs: record.GetEvictionClockMs(),
 		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
 		Tunnel: record.GetTunnel(), Problem: record.GetProblem(), Exclusions: record.GetExclusions(),
-		DownAtMs: record.GetDownAtMs(),
+		DownAtMs: record.GetDownAtMs(), StoreStatus: record.GetVolumeStore(),
 	}
 }
 
@@ -65,6 +66,7 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
 		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs,
 		RequiredVolumeMask: t.RequiredVolumeMask, AdoptedVolumeMask: t.AdoptedVolumeMask,
+		Mounts: t.Volumes.ListMounts(), ChecksImageVolumes: t.ChecksImageVolumes,
 	}
 }
 
@@ -78,6 +80,7 @@ func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 		Held:          record.GetHeld(),
 		DataDiscarded: record.GetDataDiscarded(), UpdatedClockMs: record.GetUpdatedClockMs(),
 		RequiredVolumeMask: record.GetRequiredVolumeMask(), AdoptedVolumeMask: record.GetAdoptedVolumeMask(),
+		Volumes: NewTaskVolumes(record.GetMounts()), ChecksImageVolumes: record.GetChecksImageVolumes(),
 	}
 }
 

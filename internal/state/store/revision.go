@@ -16,11 +16,13 @@ type ParsedRevision struct {
 	Number    uint64
 	Template  *Template
 	Placement spec.Placement
+	// Bindings holds the mounts that have a volume from feature level 5.
+	Bindings []Binding
 }
 
 // ParseRevision parses a revision whose spec has been validated.
 func ParseRevision(serviceID uint64, stored *api.Revision) *ParsedRevision {
-	r := &ParsedRevision{Spec: stored.GetSpec(), Number: stored.GetRevision()}
+	r := &ParsedRevision{Spec: stored.GetSpec(), Number: stored.GetRevision(), Bindings: ListBindings(stored.GetSpec())}
 	r.Template = NewTemplate(serviceID, r.Spec.GetName(), r.Spec.GetGlobal(), r.Spec.GetTask())
 	r.Placement, _ = spec.ParsePlacement(r.Spec.GetPlacement())
 	r.Placement.Constraints = append(r.Placement.Constraints, spec.GetRuntimeConstraint(r.Spec.GetTask()))
@@ -177,13 +179,16 @@ func (s *Service) IsNextSlotInRollout() bool {
 
 // ReplacesTasks reports whether a change from one spec to another needs a rollout.
 func ReplacesTasks(previous, next *api.ServiceSpec) bool {
-	return !spec.ClearCredentialsVersion(next.GetTask()).EqualVT(spec.ClearCredentialsVersion(previous.GetTask())) || !RestrictsEqually(next, previous)
+	getRunSpec := func(service *api.ServiceSpec) *api.TaskSpec {
+		return spec.ClearCredentialsVersion(spec.ClearVolumeKeys(service.GetTask()))
+	}
+	return !getRunSpec(next).EqualVT(getRunSpec(previous)) || !RestrictsEqually(next, previous)
 }
 
-// RestrictsEqually reports whether two specs have the same rules on where a task may run.
+// RestrictsEqually reports whether two specs have the same rules on where a task may run, and on which instances it mounts.
 func RestrictsEqually(a, b *api.ServiceSpec) bool {
 	return slices.Equal(a.GetPlacement().GetConstraints(), b.GetPlacement().GetConstraints()) &&
-		a.GetPlacement().GetMaxReplicasPerWorker() == b.GetPlacement().GetMaxReplicasPerWorker()
+		a.GetPlacement().GetMaxReplicasPerWorker() == b.GetPlacement().GetMaxReplicasPerWorker() && BindsEqually(a, b)
 }
 
 // SetConfig replaces the config of a service. Either may be nil.

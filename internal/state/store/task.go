@@ -9,6 +9,8 @@ type Task struct {
 	// ID is a sequence number followed by the worker's index, so finding a task needs no table of tasks.
 	ID       uint64
 	Template *Template
+	// Volumes is nil unless the task mounts a volume at feature level 5.
+	Volumes *TaskVolumes
 	// Cause is why the task was started or, once it is stopping, why it was stopped.
 	Cause    *api.Cause
 	Revision uint64
@@ -38,6 +40,8 @@ type Task struct {
 	RunsToCompletion bool
 	// DataDiscarded is set on a stopping task whose slot an operator has moved away from its local volumes.
 	DataDiscarded bool
+	// ChecksImageVolumes is that of workerpb.AssignedTask.
+	ChecksImageVolumes bool
 }
 
 // IsStopping reports whether t has left its worker's assignment.

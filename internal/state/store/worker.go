@@ -26,6 +26,8 @@ type Worker struct {
 	Terms          []spec.Term
 	Reserved, Free Resources
 	AssignedCount  uint32
+	// StoreID is the ID of the VolumeStore that the worker has, or 0.
+	StoreID uint32
 	// Reservations is immutable and in no particular order. Reserved includes it.
 	Reservations []SlotReservation
 	// reservedPorts counts the Reservations of each host port. In the result of CopyWithoutReservation, it still includes the
@@ -64,6 +66,8 @@ type WorkerStatus struct {
 	// Tunnel and Problem are of that condition too. They are immutable, and may be nil.
 	Tunnel  *api.WorkerTunnel
 	Problem *api.WorkerProblem
+	// StoreStatus is the newest confirmed statement about the store. It is immutable, and may be nil.
+	StoreStatus *api.VolumeStoreStatus
 }
 
 // IsDraining reports whether an operator has asked for all tasks to leave the worker.

@@ -409,11 +409,10 @@ func (x *VolumeUpdate) GetMarkerCount() uint32 {
 // VolumeFleetRecord holds the scalars of the volume tables.
 type VolumeFleetRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest IDs that have been used.
-	VolumeSequence uint32 `protobuf:"varint,1,opt,name=volume_sequence,json=volumeSequence,proto3" json:"volume_sequence,omitempty"`
-	StoreSequence  uint32 `protobuf:"varint,2,opt,name=store_sequence,json=storeSequence,proto3" json:"store_sequence,omitempty"`
-	CopySequence   uint64 `protobuf:"fixed64,3,opt,name=copy_sequence,json=copySequence,proto3" json:"copy_sequence,omitempty"`
+	// The highest ID that a copy has had.
+	CopySequence uint64 `protobuf:"fixed64,1,opt,name=copy_sequence,json=copySequence,proto3" json:"copy_sequence,omitempty"`
 	// The numbers of the records of each type.
+	FenceCount    uint64 `protobuf:"varint,3,opt,name=fence_count,json=fenceCount,proto3" json:"fence_count,omitempty"`
 	VolumeCount   uint64 `protobuf:"varint,4,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	InstanceCount uint64 `protobuf:"varint,5,opt,name=instance_count,json=instanceCount,proto3" json:"instance_count,omitempty"`
 	CopyCount     uint64 `protobuf:"varint,6,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
@@ -461,23 +460,16 @@ func (*VolumeFleetRecord) Descriptor() ([]byte, []int) {
 	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *VolumeFleetRecord) GetVolumeSequence() uint32 {
-	if x != nil {
-		return x.VolumeSequence
-	}
-	return 0
-}
-
-func (x *VolumeFleetRecord) GetStoreSequence() uint32 {
-	if x != nil {
-		return x.StoreSequence
-	}
-	return 0
-}
-
 func (x *VolumeFleetRecord) GetCopySequence() uint64 {
 	if x != nil {
 		return x.CopySequence
+	}
+	return 0
+}
+
+func (x *VolumeFleetRecord) GetFenceCount() uint64 {
+	if x != nil {
+		return x.FenceCount
 	}
 	return 0
 }
@@ -561,8 +553,6 @@ type VolumeRecord struct {
 	WriterServiceIds []uint64 `protobuf:"varint,3,rep,packed,name=writer_service_ids,json=writerServiceIds,proto3" json:"writer_service_ids,omitempty"`
 	// Includes every service of which a revision in use mounts the volume. An entry may outlast that use.
 	Users []*VolumeUser `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
-	// The tasks on workers that were removed by force, and that may still write the shared volume.
-	Fences []*VolumeFence `protobuf:"bytes,5,rep,name=fences,proto3" json:"fences,omitempty"`
 	// A task is known to have run with the shared volume.
 	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -623,13 +613,6 @@ func (x *VolumeRecord) GetWriterServiceIds() []uint64 {
 func (x *VolumeRecord) GetUsers() []*VolumeUser {
 	if x != nil {
 		return x.Users
-	}
-	return nil
-}
-
-func (x *VolumeRecord) GetFences() []*VolumeFence {
-	if x != nil {
-		return x.Fences
 	}
 	return nil
 }
@@ -695,34 +678,34 @@ func (x *VolumeUser) GetSlot() uint32 {
 	return 0
 }
 
-// VolumeFence is a task whose exit is not confirmed, although its worker has been removed.
-type VolumeFence struct {
+// VolumeFenceRecord lists the shared volumes that a worker may still write, because it was removed by force. A record without
+// writers is a deletion.
+type VolumeFenceRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	WorkerKey  []byte                 `protobuf:"bytes,1,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
 	WorkerName string                 `protobuf:"bytes,2,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
-	StoreId    uint32                 `protobuf:"varint,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	ServiceId  uint64                 `protobuf:"varint,4,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	Slot       uint32                 `protobuf:"varint,5,opt,name=slot,proto3" json:"slot,omitempty"`
-	// The writer set does not apply to the task's mount.
-	IsExempt      bool `protobuf:"varint,6,opt,name=is_exempt,json=isExempt,proto3" json:"is_exempt,omitempty"`
+	// The key of the worker's store, if it had reported one.
+	StoreKey []byte `protobuf:"bytes,3,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
+	// Sorted by their fields.
+	Writers       []*FencedWriter `protobuf:"bytes,4,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VolumeFence) Reset() {
-	*x = VolumeFence{}
+func (x *VolumeFenceRecord) Reset() {
+	*x = VolumeFenceRecord{}
 	mi := &file_internal_wire_statepb_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VolumeFence) String() string {
+func (x *VolumeFenceRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VolumeFence) ProtoMessage() {}
+func (*VolumeFenceRecord) ProtoMessage() {}
 
-func (x *VolumeFence) ProtoReflect() protoreflect.Message {
+func (x *VolumeFenceRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_statepb_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -734,60 +717,108 @@ func (x *VolumeFence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VolumeFence.ProtoReflect.Descriptor instead.
-func (*VolumeFence) Descriptor() ([]byte, []int) {
+// Deprecated: Use VolumeFenceRecord.ProtoReflect.Descriptor instead.
+func (*VolumeFenceRecord) Descriptor() ([]byte, []int) {
 	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *VolumeFence) GetWorkerKey() []byte {
+func (x *VolumeFenceRecord) GetWorkerKey() []byte {
 	if x != nil {
 		return x.WorkerKey
 	}
 	return nil
 }
 
-func (x *VolumeFence) GetWorkerName() string {
+func (x *VolumeFenceRecord) GetWorkerName() string {
 	if x != nil {
 		return x.WorkerName
 	}
 	return ""
 }
 
-func (x *VolumeFence) GetStoreId() uint32 {
+func (x *VolumeFenceRecord) GetStoreKey() []byte {
 	if x != nil {
-		return x.StoreId
+		return x.StoreKey
+	}
+	return nil
+}
+
+func (x *VolumeFenceRecord) GetWriters() []*FencedWriter {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// FencedWriter is a writable mount of a task whose exit is not confirmed.
+type FencedWriter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	ServiceId     uint64                 `protobuf:"varint,2,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	Slot          uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencedWriter) Reset() {
+	*x = FencedWriter{}
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencedWriter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencedWriter) ProtoMessage() {}
+
+func (x *FencedWriter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencedWriter.ProtoReflect.Descriptor instead.
+func (*FencedWriter) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FencedWriter) GetVolumeId() uint32 {
+	if x != nil {
+		return x.VolumeId
 	}
 	return 0
 }
 
-func (x *VolumeFence) GetServiceId() uint64 {
+func (x *FencedWriter) GetServiceId() uint64 {
 	if x != nil {
 		return x.ServiceId
 	}
 	return 0
 }
 
-func (x *VolumeFence) GetSlot() uint32 {
+func (x *FencedWriter) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
 	}
 	return 0
 }
 
-func (x *VolumeFence) GetIsExempt() bool {
-	if x != nil {
-		return x.IsExempt
-	}
-	return false
-}
-
 // InstanceRecord is an instance. A record with only a key is a deletion.
 type InstanceRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The volume's ID in the upper 32 bits. The lower ones hold the number or, if unnumbered, the store's ID plus 2^31.
-	Key    uint64            `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	State  api.InstanceState `protobuf:"varint,2,opt,name=state,proto3,enum=quorate.v1.InstanceState" json:"state,omitempty"`
-	CopyId uint64            `protobuf:"fixed64,3,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	Key   uint64            `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	State api.InstanceState `protobuf:"varint,2,opt,name=state,proto3,enum=quorate.v1.InstanceState" json:"state,omitempty"`
+	// 0 for a shared volume, and between a failed creation and the next placement.
+	CopyId uint64 `protobuf:"fixed64,3,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	// The earlier copies, and those that a restore has found.
 	OtherCopyIds []uint64 `protobuf:"fixed64,4,rep,packed,name=other_copy_ids,json=otherCopyIds,proto3" json:"other_copy_ids,omitempty"`
 	// Why the instance is lost, or why its creation has failed.
@@ -800,7 +831,7 @@ type InstanceRecord struct {
 
 func (x *InstanceRecord) Reset() {
 	*x = InstanceRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +843,7 @@ func (x *InstanceRecord) String() string {
 func (*InstanceRecord) ProtoMessage() {}
 
 func (x *InstanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +856,7 @@ func (x *InstanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceRecord.ProtoReflect.Descriptor instead.
 func (*InstanceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InstanceRecord) GetKey() uint64 {
@@ -875,22 +906,23 @@ type CopyRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	StoreId uint32                 `protobuf:"varint,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// As in CopyMarker and CopyOrder.
-	Version   uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	IsActive  bool   `protobuf:"varint,4,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
-	MayCreate bool   `protobuf:"varint,5,opt,name=may_create,json=mayCreate,proto3" json:"may_create,omitempty"`
-	MayAdopt  bool   `protobuf:"varint,6,opt,name=may_adopt,json=mayAdopt,proto3" json:"may_adopt,omitempty"`
-	Deletes   bool   `protobuf:"varint,7,opt,name=deletes,proto3" json:"deletes,omitempty"`
-	// The assignment of the store's worker has an order for the copy.
-	HasOrder      bool `protobuf:"varint,8,opt,name=has_order,json=hasOrder,proto3" json:"has_order,omitempty"`
-	IsMissing     bool `protobuf:"varint,9,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// VolumeDefinition.source of the volumes that list the copy.
+	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// As in the newest order's marker.
+	Version   uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	IsActive  bool   `protobuf:"varint,5,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	IsMissing bool   `protobuf:"varint,6,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
+	// Set until its outcome is confirmed.
+	Order *CopyOrder `protobuf:"bytes,7,opt,name=order,proto3" json:"order,omitempty"`
+	// The time at which the creation counts as failed, or 0.
+	DeadlineClockMs int64 `protobuf:"varint,8,opt,name=deadline_clock_ms,json=deadlineClockMs,proto3" json:"deadline_clock_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyRecord) Reset() {
 	*x = CopyRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +934,7 @@ func (x *CopyRecord) String() string {
 func (*CopyRecord) ProtoMessage() {}
 
 func (x *CopyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +947,7 @@ func (x *CopyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRecord.ProtoReflect.Descriptor instead.
 func (*CopyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyRecord) GetId() uint64 {
@@ -932,6 +964,13 @@ func (x *CopyRecord) GetStoreId() uint32 {
 	return 0
 }
 
+func (x *CopyRecord) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 func (x *CopyRecord) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
@@ -946,39 +985,25 @@ func (x *CopyRecord) GetIsActive() bool {
 	return false
 }
 
-func (x *CopyRecord) GetMayCreate() bool {
-	if x != nil {
-		return x.MayCreate
-	}
-	return false
-}
-
-func (x *CopyRecord) GetMayAdopt() bool {
-	if x != nil {
-		return x.MayAdopt
-	}
-	return false
-}
-
-func (x *CopyRecord) GetDeletes() bool {
-	if x != nil {
-		return x.Deletes
-	}
-	return false
-}
-
-func (x *CopyRecord) GetHasOrder() bool {
-	if x != nil {
-		return x.HasOrder
-	}
-	return false
-}
-
 func (x *CopyRecord) GetIsMissing() bool {
 	if x != nil {
 		return x.IsMissing
 	}
 	return false
+}
+
+func (x *CopyRecord) GetOrder() *CopyOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *CopyRecord) GetDeadlineClockMs() int64 {
+	if x != nil {
+		return x.DeadlineClockMs
+	}
+	return 0
 }
 
 // VolumeStoreRecord is a store. A record with only an ID is a deletion.
@@ -999,7 +1024,7 @@ type VolumeStoreRecord struct {
 
 func (x *VolumeStoreRecord) Reset() {
 	*x = VolumeStoreRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1036,7 @@ func (x *VolumeStoreRecord) String() string {
 func (*VolumeStoreRecord) ProtoMessage() {}
 
 func (x *VolumeStoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1049,7 @@ func (x *VolumeStoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStoreRecord.ProtoReflect.Descriptor instead.
 func (*VolumeStoreRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VolumeStoreRecord) GetId() uint32 {
@@ -1082,7 +1107,7 @@ type ReportedMarkerRecord struct {
 
 func (x *ReportedMarkerRecord) Reset() {
 	*x = ReportedMarkerRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1119,7 @@ func (x *ReportedMarkerRecord) String() string {
 func (*ReportedMarkerRecord) ProtoMessage() {}
 
 func (x *ReportedMarkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1132,7 @@ func (x *ReportedMarkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedMarkerRecord.ProtoReflect.Descriptor instead.
 func (*ReportedMarkerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportedMarkerRecord) GetStoreId() uint32 {
@@ -1153,7 +1178,7 @@ type TaskMountRecord struct {
 
 func (x *TaskMountRecord) Reset() {
 	*x = TaskMountRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1190,7 @@ func (x *TaskMountRecord) String() string {
 func (*TaskMountRecord) ProtoMessage() {}
 
 func (x *TaskMountRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1203,7 @@ func (x *TaskMountRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskMountRecord.ProtoReflect.Descriptor instead.
 func (*TaskMountRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TaskMountRecord) GetIndex() uint32 {
@@ -1235,11 +1260,11 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\a \x01(\x04R\trestoreId\x12.\n" +
 	"\x06marker\x18\b \x01(\v2\x16.quorate.v1.CopyMarkerR\x06marker\x12!\n" +
-	"\fmarker_count\x18\t \x01(\rR\vmarkerCount\"\xfb\x03\n" +
-	"\x11VolumeFleetRecord\x12'\n" +
-	"\x0fvolume_sequence\x18\x01 \x01(\rR\x0evolumeSequence\x12%\n" +
-	"\x0estore_sequence\x18\x02 \x01(\rR\rstoreSequence\x12#\n" +
-	"\rcopy_sequence\x18\x03 \x01(\x06R\fcopySequence\x12!\n" +
+	"\fmarker_count\x18\t \x01(\rR\vmarkerCount\"\xcc\x03\n" +
+	"\x11VolumeFleetRecord\x12#\n" +
+	"\rcopy_sequence\x18\x01 \x01(\x06R\fcopySequence\x12\x1f\n" +
+	"\vfence_count\x18\x03 \x01(\x04R\n" +
+	"fenceCount\x12!\n" +
 	"\fvolume_count\x18\x04 \x01(\x04R\vvolumeCount\x12%\n" +
 	"\x0einstance_count\x18\x05 \x01(\x04R\rinstanceCount\x12\x1d\n" +
 	"\n" +
@@ -1253,51 +1278,50 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	" \x01(\bR\x12isFinishingRestore\x12%\n" +
 	"\x0erestore_cursor\x18\v \x01(\fR\rrestoreCursor\x12!\n" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
-	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\"\x8c\x02\n" +
+	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\"\xdb\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12<\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1c.quorate.v1.VolumeDefinitionR\n" +
 	"definition\x12,\n" +
 	"\x12writer_service_ids\x18\x03 \x03(\x04R\x10writerServiceIds\x12,\n" +
-	"\x05users\x18\x04 \x03(\v2\x16.quorate.v1.VolumeUserR\x05users\x12/\n" +
-	"\x06fences\x18\x05 \x03(\v2\x17.quorate.v1.VolumeFenceR\x06fences\x12!\n" +
+	"\x05users\x18\x04 \x03(\v2\x16.quorate.v1.VolumeUserR\x05users\x12!\n" +
 	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"?\n" +
 	"\n" +
 	"VolumeUser\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x04R\tserviceId\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xb8\x01\n" +
-	"\vVolumeFence\x12\x1d\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\xa4\x01\n" +
+	"\x11VolumeFenceRecord\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
-	"workerName\x12\x19\n" +
-	"\bstore_id\x18\x03 \x01(\rR\astoreId\x12\x1d\n" +
+	"workerName\x12\x1b\n" +
+	"\tstore_key\x18\x03 \x01(\fR\bstoreKey\x122\n" +
+	"\awriters\x18\x04 \x03(\v2\x18.quorate.v1.FencedWriterR\awriters\"^\n" +
+	"\fFencedWriter\x12\x1b\n" +
+	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x04R\tserviceId\x12\x12\n" +
-	"\x04slot\x18\x05 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tis_exempt\x18\x06 \x01(\bR\bisExempt\"\xd6\x01\n" +
+	"service_id\x18\x02 \x01(\x04R\tserviceId\x12\x12\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xd6\x01\n" +
 	"\x0eInstanceRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.quorate.v1.InstanceStateR\x05state\x12\x17\n" +
 	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\x12$\n" +
 	"\x0eother_copy_ids\x18\x04 \x03(\x06R\fotherCopyIds\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12(\n" +
-	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\"\x80\x02\n" +
+	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\"\xfe\x01\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\rR\astoreId\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1b\n" +
-	"\tis_active\x18\x04 \x01(\bR\bisActive\x12\x1d\n" +
+	"\bstore_id\x18\x02 \x01(\rR\astoreId\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x1b\n" +
+	"\tis_active\x18\x05 \x01(\bR\bisActive\x12\x1d\n" +
 	"\n" +
-	"may_create\x18\x05 \x01(\bR\tmayCreate\x12\x1b\n" +
-	"\tmay_adopt\x18\x06 \x01(\bR\bmayAdopt\x12\x18\n" +
-	"\adeletes\x18\a \x01(\bR\adeletes\x12\x1b\n" +
-	"\thas_order\x18\b \x01(\bR\bhasOrder\x12\x1d\n" +
-	"\n" +
-	"is_missing\x18\t \x01(\bR\tisMissing\"\xc6\x01\n" +
+	"is_missing\x18\x06 \x01(\bR\tisMissing\x12+\n" +
+	"\x05order\x18\a \x01(\v2\x15.quorate.v1.CopyOrderR\x05order\x12*\n" +
+	"\x11deadline_clock_ms\x18\b \x01(\x03R\x0fdeadlineClockMs\"\xc6\x01\n" +
 	"\x11VolumeStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -1338,7 +1362,7 @@ func file_internal_wire_statepb_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_statepb_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(CopyOutcome)(0),             // 0: quorate.v1.CopyOutcome
 	(*CopyMarker)(nil),           // 1: quorate.v1.CopyMarker
@@ -1348,31 +1372,33 @@ var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(*VolumeFleetRecord)(nil),    // 5: quorate.v1.VolumeFleetRecord
 	(*VolumeRecord)(nil),         // 6: quorate.v1.VolumeRecord
 	(*VolumeUser)(nil),           // 7: quorate.v1.VolumeUser
-	(*VolumeFence)(nil),          // 8: quorate.v1.VolumeFence
-	(*InstanceRecord)(nil),       // 9: quorate.v1.InstanceRecord
-	(*CopyRecord)(nil),           // 10: quorate.v1.CopyRecord
-	(*VolumeStoreRecord)(nil),    // 11: quorate.v1.VolumeStoreRecord
-	(*ReportedMarkerRecord)(nil), // 12: quorate.v1.ReportedMarkerRecord
-	(*TaskMountRecord)(nil),      // 13: quorate.v1.TaskMountRecord
-	(*api.VolumeDefinition)(nil), // 14: quorate.v1.VolumeDefinition
-	(api.InstanceState)(0),       // 15: quorate.v1.InstanceState
+	(*VolumeFenceRecord)(nil),    // 8: quorate.v1.VolumeFenceRecord
+	(*FencedWriter)(nil),         // 9: quorate.v1.FencedWriter
+	(*InstanceRecord)(nil),       // 10: quorate.v1.InstanceRecord
+	(*CopyRecord)(nil),           // 11: quorate.v1.CopyRecord
+	(*VolumeStoreRecord)(nil),    // 12: quorate.v1.VolumeStoreRecord
+	(*ReportedMarkerRecord)(nil), // 13: quorate.v1.ReportedMarkerRecord
+	(*TaskMountRecord)(nil),      // 14: quorate.v1.TaskMountRecord
+	(*api.VolumeDefinition)(nil), // 15: quorate.v1.VolumeDefinition
+	(api.InstanceState)(0),       // 16: quorate.v1.InstanceState
 }
 var file_internal_wire_statepb_volume_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.CopyMarker.volumes:type_name -> quorate.v1.MarkedVolume
-	14, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
+	15, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
 	1,  // 2: quorate.v1.CopyOrder.marker:type_name -> quorate.v1.CopyMarker
 	0,  // 3: quorate.v1.VolumeUpdate.outcome:type_name -> quorate.v1.CopyOutcome
 	1,  // 4: quorate.v1.VolumeUpdate.marker:type_name -> quorate.v1.CopyMarker
-	14, // 5: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
+	15, // 5: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
 	7,  // 6: quorate.v1.VolumeRecord.users:type_name -> quorate.v1.VolumeUser
-	8,  // 7: quorate.v1.VolumeRecord.fences:type_name -> quorate.v1.VolumeFence
-	15, // 8: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
-	1,  // 9: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 7: quorate.v1.VolumeFenceRecord.writers:type_name -> quorate.v1.FencedWriter
+	16, // 8: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
+	3,  // 9: quorate.v1.CopyRecord.order:type_name -> quorate.v1.CopyOrder
+	1,  // 10: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_volume_proto_init() }
@@ -1386,7 +1412,7 @@ func file_internal_wire_statepb_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_volume_proto_rawDesc), len(file_internal_wire_statepb_volume_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

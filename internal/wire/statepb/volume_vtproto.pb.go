@@ -119,9 +119,8 @@ func (m *VolumeFleetRecord) CloneVT() *VolumeFleetRecord {
 		return (*VolumeFleetRecord)(nil)
 	}
 	r := new(VolumeFleetRecord)
-	r.VolumeSequence = m.VolumeSequence
-	r.StoreSequence = m.StoreSequence
 	r.CopySequence = m.CopySequence
+	r.FenceCount = m.FenceCount
 	r.VolumeCount = m.VolumeCount
 	r.InstanceCount = m.InstanceCount
 	r.CopyCount = m.CopyCount
@@ -171,13 +170,6 @@ func (m *VolumeRecord) CloneVT() *VolumeRecord {
 		}
 		r.Users = tmpContainer
 	}
-	if rhs := m.Fences; rhs != nil {
-		tmpContainer := make([]*VolumeFence, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Fences = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -207,20 +199,28 @@ func (m *VolumeUser) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *VolumeFence) CloneVT() *VolumeFence {
+func (m *VolumeFenceRecord) CloneVT() *VolumeFenceRecord {
 	if m == nil {
-		return (*VolumeFence)(nil)
+		return (*VolumeFenceRecord)(nil)
 	}
-	r := new(VolumeFence)
+	r := new(VolumeFenceRecord)
 	r.WorkerName = m.WorkerName
-	r.StoreId = m.StoreId
-	r.ServiceId = m.ServiceId
-	r.Slot = m.Slot
-	r.IsExempt = m.IsExempt
 	if rhs := m.WorkerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.WorkerKey = tmpBytes
+	}
+	if rhs := m.StoreKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.StoreKey = tmpBytes
+	}
+	if rhs := m.Writers; rhs != nil {
+		tmpContainer := make([]*FencedWriter, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Writers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -229,7 +229,26 @@ func (m *VolumeFence) CloneVT() *VolumeFence {
 	return r
 }
 
-func (m *VolumeFence) CloneMessageVT() proto.Message {
+func (m *VolumeFenceRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FencedWriter) CloneVT() *FencedWriter {
+	if m == nil {
+		return (*FencedWriter)(nil)
+	}
+	r := new(FencedWriter)
+	r.VolumeId = m.VolumeId
+	r.ServiceId = m.ServiceId
+	r.Slot = m.Slot
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FencedWriter) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -270,13 +289,12 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r := new(CopyRecord)
 	r.Id = m.Id
 	r.StoreId = m.StoreId
+	r.Source = m.Source
 	r.Version = m.Version
 	r.IsActive = m.IsActive
-	r.MayCreate = m.MayCreate
-	r.MayAdopt = m.MayAdopt
-	r.Deletes = m.Deletes
-	r.HasOrder = m.HasOrder
 	r.IsMissing = m.IsMissing
+	r.Order = m.Order.CloneVT()
+	r.DeadlineClockMs = m.DeadlineClockMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -504,13 +522,10 @@ func (this *VolumeFleetRecord) EqualVT(that *VolumeFleetRecord) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.VolumeSequence != that.VolumeSequence {
-		return false
-	}
-	if this.StoreSequence != that.StoreSequence {
-		return false
-	}
 	if this.CopySequence != that.CopySequence {
+		return false
+	}
+	if this.FenceCount != that.FenceCount {
 		return false
 	}
 	if this.VolumeCount != that.VolumeCount {
@@ -591,23 +606,6 @@ func (this *VolumeRecord) EqualVT(that *VolumeRecord) bool {
 			}
 		}
 	}
-	if len(this.Fences) != len(that.Fences) {
-		return false
-	}
-	for i, vx := range this.Fences {
-		vy := that.Fences[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &VolumeFence{}
-			}
-			if q == nil {
-				q = &VolumeFence{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	if this.IsConfirmed != that.IsConfirmed {
 		return false
 	}
@@ -643,7 +641,7 @@ func (this *VolumeUser) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *VolumeFence) EqualVT(that *VolumeFence) bool {
+func (this *VolumeFenceRecord) EqualVT(that *VolumeFenceRecord) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -655,7 +653,43 @@ func (this *VolumeFence) EqualVT(that *VolumeFence) bool {
 	if this.WorkerName != that.WorkerName {
 		return false
 	}
-	if this.StoreId != that.StoreId {
+	if string(this.StoreKey) != string(that.StoreKey) {
+		return false
+	}
+	if len(this.Writers) != len(that.Writers) {
+		return false
+	}
+	for i, vx := range this.Writers {
+		vy := that.Writers[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &FencedWriter{}
+			}
+			if q == nil {
+				q = &FencedWriter{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *VolumeFenceRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*VolumeFenceRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *FencedWriter) EqualVT(that *FencedWriter) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.VolumeId != that.VolumeId {
 		return false
 	}
 	if this.ServiceId != that.ServiceId {
@@ -664,14 +698,11 @@ func (this *VolumeFence) EqualVT(that *VolumeFence) bool {
 	if this.Slot != that.Slot {
 		return false
 	}
-	if this.IsExempt != that.IsExempt {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *VolumeFence) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*VolumeFence)
+func (this *FencedWriter) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FencedWriter)
 	if !ok {
 		return false
 	}
@@ -735,25 +766,22 @@ func (this *CopyRecord) EqualVT(that *CopyRecord) bool {
 	if this.StoreId != that.StoreId {
 		return false
 	}
+	if this.Source != that.Source {
+		return false
+	}
 	if this.Version != that.Version {
 		return false
 	}
 	if this.IsActive != that.IsActive {
 		return false
 	}
-	if this.MayCreate != that.MayCreate {
-		return false
-	}
-	if this.MayAdopt != that.MayAdopt {
-		return false
-	}
-	if this.Deletes != that.Deletes {
-		return false
-	}
-	if this.HasOrder != that.HasOrder {
-		return false
-	}
 	if this.IsMissing != that.IsMissing {
+		return false
+	}
+	if !this.Order.EqualVT(that.Order) {
+		return false
+	}
+	if this.DeadlineClockMs != that.DeadlineClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1236,21 +1264,16 @@ func (m *VolumeFleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
+	if m.FenceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CopySequence != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CopySequence))
 		i--
-		dAtA[i] = 0x19
-	}
-	if m.StoreSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreSequence))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.VolumeSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeSequence))
-		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -1294,18 +1317,6 @@ func (m *VolumeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x30
-	}
-	if len(m.Fences) > 0 {
-		for iNdEx := len(m.Fences) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Fences[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2a
-		}
 	}
 	if len(m.Users) > 0 {
 		for iNdEx := len(m.Users) - 1; iNdEx >= 0; iNdEx-- {
@@ -1400,7 +1411,7 @@ func (m *VolumeUser) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *VolumeFence) MarshalVT() (dAtA []byte, err error) {
+func (m *VolumeFenceRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1413,12 +1424,12 @@ func (m *VolumeFence) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *VolumeFence) MarshalToVT(dAtA []byte) (int, error) {
+func (m *VolumeFenceRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *VolumeFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *VolumeFenceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1430,30 +1441,24 @@ func (m *VolumeFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsExempt {
-		i--
-		if m.IsExempt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if len(m.Writers) > 0 {
+		for iNdEx := len(m.Writers) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Writers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
 		}
-		i--
-		dAtA[i] = 0x30
 	}
-	if m.Slot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+	if len(m.StoreKey) > 0 {
+		i -= len(m.StoreKey)
+		copy(dAtA[i:], m.StoreKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoreKey)))
 		i--
-		dAtA[i] = 0x28
-	}
-	if m.ServiceId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.StoreId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
-		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x1a
 	}
 	if len(m.WorkerName) > 0 {
 		i -= len(m.WorkerName)
@@ -1468,6 +1473,54 @@ func (m *VolumeFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WorkerKey)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FencedWriter) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FencedWriter) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FencedWriter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Slot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.ServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.VolumeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VolumeId))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1588,6 +1641,21 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineClockMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Order != nil {
+		size, err := m.Order.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsMissing {
 		i--
 		if m.IsMissing {
@@ -1596,47 +1664,7 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x48
-	}
-	if m.HasOrder {
-		i--
-		if m.HasOrder {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.Deletes {
-		i--
-		if m.Deletes {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
-	if m.MayAdopt {
-		i--
-		if m.MayAdopt {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
 		dAtA[i] = 0x30
-	}
-	if m.MayCreate {
-		i--
-		if m.MayCreate {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.IsActive {
 		i--
@@ -1646,12 +1674,19 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x28
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x20
+	}
+	if len(m.Source) > 0 {
+		i -= len(m.Source)
+		copy(dAtA[i:], m.Source)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Source)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.StoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
@@ -1969,14 +2004,11 @@ func (m *VolumeFleetRecord) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.VolumeSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeSequence))
-	}
-	if m.StoreSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreSequence))
-	}
 	if m.CopySequence != 0 {
 		n += 9
+	}
+	if m.FenceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceCount))
 	}
 	if m.VolumeCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeCount))
@@ -2040,12 +2072,6 @@ func (m *VolumeRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Fences) > 0 {
-		for _, e := range m.Fences {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.IsConfirmed {
 		n += 2
 	}
@@ -2069,7 +2095,7 @@ func (m *VolumeUser) SizeVT() (n int) {
 	return n
 }
 
-func (m *VolumeFence) SizeVT() (n int) {
+func (m *VolumeFenceRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2083,17 +2109,34 @@ func (m *VolumeFence) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.StoreId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	l = len(m.StoreKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Writers) > 0 {
+		for _, e := range m.Writers {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FencedWriter) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.VolumeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VolumeId))
 	}
 	if m.ServiceId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceId))
 	}
 	if m.Slot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
-	}
-	if m.IsExempt {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2144,26 +2187,25 @@ func (m *CopyRecord) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
 	}
+	l = len(m.Source)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	if m.IsActive {
 		n += 2
 	}
-	if m.MayCreate {
-		n += 2
-	}
-	if m.MayAdopt {
-		n += 2
-	}
-	if m.Deletes {
-		n += 2
-	}
-	if m.HasOrder {
-		n += 2
-	}
 	if m.IsMissing {
 		n += 2
+	}
+	if m.Order != nil {
+		l = m.Order.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeadlineClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2950,44 +2992,6 @@ func (m *VolumeFleetRecord) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VolumeSequence", wireType)
-			}
-			m.VolumeSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.VolumeSequence |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreSequence", wireType)
-			}
-			m.StoreSequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StoreSequence |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CopySequence", wireType)
 			}
@@ -2997,6 +3001,25 @@ func (m *VolumeFleetRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CopySequence = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceCount", wireType)
+			}
+			m.FenceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VolumeCount", wireType)
@@ -3435,40 +3458,6 @@ func (m *VolumeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fences", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Fences = append(m.Fences, &VolumeFence{})
-			if err := m.Fences[len(m.Fences)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
@@ -3600,7 +3589,7 @@ func (m *VolumeUser) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *VolumeFence) UnmarshalVT(dAtA []byte) error {
+func (m *VolumeFenceRecord) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3623,10 +3612,10 @@ func (m *VolumeFence) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: VolumeFence: wiretype end group for non-group")
+			return fmt.Errorf("proto: VolumeFenceRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: VolumeFence: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: VolumeFenceRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3696,10 +3685,10 @@ func (m *VolumeFence) UnmarshalVT(dAtA []byte) error {
 			m.WorkerName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreKey", wireType)
 			}
-			m.StoreId = 0
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3709,12 +3698,131 @@ func (m *VolumeFence) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.StoreId |= uint32(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoreKey = append(m.StoreKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.StoreKey == nil {
+				m.StoreKey = []byte{}
+			}
+			iNdEx = postIndex
 		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Writers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Writers = append(m.Writers, &FencedWriter{})
+			if err := m.Writers[len(m.Writers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *FencedWriter) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: FencedWriter: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: FencedWriter: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VolumeId", wireType)
+			}
+			m.VolumeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VolumeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServiceId", wireType)
 			}
@@ -3733,7 +3841,7 @@ func (m *VolumeFence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slot", wireType)
 			}
@@ -3752,26 +3860,6 @@ func (m *VolumeFence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsExempt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsExempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4103,6 +4191,38 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Source = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
 			}
@@ -4121,7 +4241,7 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsActive", wireType)
 			}
@@ -4141,87 +4261,7 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsActive = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayCreate", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayCreate = bool(v != 0)
 		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MayAdopt", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.MayAdopt = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Deletes", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Deletes = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasOrder", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasOrder = bool(v != 0)
-		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsMissing", wireType)
 			}
@@ -4241,6 +4281,61 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMissing = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Order", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Order == nil {
+				m.Order = &CopyOrder{}
+			}
+			if err := m.Order.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineClockMs", wireType)
+			}
+			m.DeadlineClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+)
+
+// Binding says which volume and which instance one mount of a revision uses. It follows from the mount, and from the name,
+// stack and mode of the service. This is rule 1 of docs/internals/volume-objects.md.
+type Binding struct {
+	// Mount is the mount with its keys, and Index its position in ContainerSpec.Mounts.
+	Mount *api.Mount
+	Index uint32
+	// Pattern is the volume's name, with {{.Task.Slot}} unexpanded if IsPerSlot is set.
+	Pattern string
+	// Instance is the number of the instance that every slot uses. It is 0 if slot N uses instance N, and for the local
+	// volume of a global service, whose task uses the instance on its store.
+	Instance uint32
+
+	IsPerSlot, IsShared, IsWritable bool
+	// IsWriter is set if the volume's writer set applies to the mount.
+	IsWriter bool
+
+	// Kind, Stack and Origin are those of api.VolumeDefinition. source is that too, but with {{.Task.Slot}} unexpanded.
+	Kind          api.VolumeKind
+	Stack, Origin string
+	source        string
+}
+
+// ListBindings returns the bindings of the mounts of service that are not disposable.
+func ListBindings(service *api.ServiceSpec) (bindings []Binding) {
+	if !service.GetTask().IsContainer() {
+		return nil
+	}
+	for index, mount := range service.GetTask().GetContainer().GetMounts() {
+		if scope := mount.ResolveVolumeScope(); scope != api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+			b := Binding{
+				Mount: mount, Index: uint32(index), IsShared: scope == api.MountScope_MOUNT_SCOPE_SHARED, IsWritable: !mount.GetReadOnly(),
+				IsWriter: !mount.GetReadOnly() && !service.GetJob() && !mount.GetSharingAll(), Stack: cmp.Or(service.GetStack(), service.GetName()),
+			}
+			b.resolveVolume(service)
+			b.resolveInstance(service)
+			bindings = append(bindings, b)
+		}
+	}
+	return bindings
+}
+
+func (b *Binding) resolveVolume(service *api.ServiceSpec) {
+	slot := slotPlaceholder
+	if service.GetGlobal() {
+		slot = workerPlaceholder
+	}
+	expand := func(text string) string {
+		// A volume outlasts its tasks, so its name cannot depend on them.
+		return strings.ReplaceAll(expandVolumeName(text, service.GetName(), slot), taskPlaceholder, "task")
+	}
+	source, generated := b.Mount.GetSource(), api.FormatImageVolumeName(service.GetName(), b.Mount.GetTarget())
+	switch {
+	case b.Mount.GetType() == api.MountType_MOUNT_TYPE_BIND:
+		b.Kind, b.source = api.VolumeKind_VOLUME_KIND_HOST_PATH, path.Clean(source)
+		b.Pattern = b.Stack + ":" + b.source
+	case source == "" && api.GetLabel(b.Mount.GetVolumeOptions(), "device") != "":
+		// The options identify the data, but may hold a password.
+		hash := sha256.Sum256(api.Encode(&api.Mount{VolumeDriver: b.Mount.GetVolumeDriver(), VolumeOptions: b.Mount.GetVolumeOptions()}))
+		b.source = "device." + hex.EncodeToString(hash[:8])
+		b.Pattern = b.source
+	case source == "" || source == generated:
+		b.Kind, b.Origin, b.source = api.VolumeKind_VOLUME_KIND_IMAGE_PATH, path.Clean(b.Mount.GetTarget()), expand(generated)
+		b.Pattern = b.source
+	default:
+		b.source = expand(source)
+		b.Pattern = b.source
+		if unexpanded := expandVolumeName(source, "{{.Service.Name}}", slotPlaceholder); unexpanded != expandVolumeName(source, "", "") {
+			b.Origin = unexpanded
+		}
+	}
+	if stated := b.Mount.GetVolume(); stated != "" {
+		b.Pattern = expand(stated)
+	}
+	// The braces of a host path are no placeholder.
+	b.IsPerSlot = strings.Contains(b.Pattern, slotPlaceholder) && (b.Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH || b.Mount.GetVolume() != "")
+}
+
+func (b *Binding) resolveInstance(service *api.ServiceSpec) {
+	switch {
+	case b.IsShared:
+		b.Instance = 1
+	case service.GetGlobal():
+	case b.Mount.StatesInstance():
+		b.Instance = b.Mount.GetInstance()
+	case !b.IsWritable || service.GetJob() || b.IsPerSlot:
+		b.Instance = 1
+	}
+}
+
+func expandSlot(pattern string, slot uint32) string {
+	return strings.ReplaceAll(pattern, slotPlaceholder, strconv.FormatUint(uint64(slot), 10))
+}
+
+// GetVolumeName returns the name of the volume that slot mounts.
+func (b *Binding) GetVolumeName(slot uint32) string {
+	if !b.IsPerSlot {
+		return b.Pattern
+	}
+	return expandSlot(b.Pattern, slot)
+}
+
+// GetSource returns the source of the volume that slot would create.
+func (b *Binding) GetSource(slot uint32) string {
+	switch {
+	case b.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH:
+		return b.source
+	case !b.IsPerSlot:
+		// All slots use one volume, whatever the source says.
+		slot = 1
+	}
+	return expandSlot(b.source, slot)
+}
+
+// GetInstanceNumber returns the number of the instance that slot of a replicated service mounts.
+func (b *Binding) GetInstanceNumber(slot uint32) uint32 { return cmp.Or(b.Instance, slot) }
+
+// DependsOnSlot reports whether two slots of a replicated service mount different instances.
+func (b *Binding) DependsOnSlot() bool { return b.IsPerSlot || b.Instance == 0 }
+
+// SharesCopies reports whether the instances of the binding on one store name one copy.
+func (b *Binding) SharesCopies() bool {
+	return b.Mount.GetInstanceMode() == api.InstanceMode_INSTANCE_MODE_WORKER && !b.IsShared
+}
+
+// MakeDefinition returns the definition of the volume that slot creates if none has its name.
+func (b *Binding) MakeDefinition(slot uint32) *api.VolumeDefinition {
+	definition := &api.VolumeDefinition{
+		Name: b.GetVolumeName(slot), Kind: b.Kind, Stack: b.Stack, Origin: b.Origin, IsShared: b.IsShared,
+		External: b.Mount.GetExternal(), Driver: b.Mount.GetVolumeDriver(), Options: b.Mount.GetVolumeOptions(),
+	}
+	if definition.Source = definition.Name; b.source != b.Pattern {
+		definition.Source = b.GetSource(slot)
+	}
+	if b.IsPerSlot {
+		definition.Pattern = b.Pattern
+	}
+	return definition
+}
+
+// BindsEqually reports whether the volume keys of two specs of one service make every slot mount the same instances.
+func BindsEqually(a, b *api.ServiceSpec) bool {
+	if !spec.StatesVolumeKeys(a.GetTask()) && !spec.StatesVolumeKeys(b.GetTask()) {
+		return true
+	}
+	return slices.EqualFunc(ListBindings(a), ListBindings(b), func(left, right Binding) bool {
+		return left.Index == right.Index && left.Pattern == right.Pattern && left.Instance == right.Instance
+	})
+}

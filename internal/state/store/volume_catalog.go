@@ -1,0 +1,285 @@
+package store
+
+import (
+	"cmp"
+	"iter"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/table"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// volumeCatalog holds the volumes, instances, copies and stores of feature level 5. All records are immutable. The Write
+// methods of Store hash them and keep the indexes current, and also load them from a snapshot.
+type volumeCatalog struct {
+	// volumes and stores hold the record with ID n at index n-1. IDs are reused.
+	volumes   table.Array[VolumeObject]
+	stores    table.Array[VolumeStore]
+	instances table.Map[uint64, *statepb.InstanceRecord]
+	copies    table.Map[uint64, *VolumeCopy]
+	// fences is keyed by the worker's key, and markers by MakeMarkerKey.
+	fences  table.Map[string, *statepb.VolumeFenceRecord]
+	markers table.Map[string, *statepb.ReportedMarkerRecord]
+
+	// These are the fields of statepb.VolumeFleetRecord. SetRestoreID sets restoreID.
+	copySequence, restoreID         uint64
+	IsFinishingRestore, IsMigrating bool
+	RestoreCursor, MigrationCursor  string
+
+	// Derived.
+
+	volumesByName table.Map[string, *VolumeObject]
+	// relatives counts the volumes by makeRelativeKey.
+	relatives table.Map[string, int]
+	// copiesByLocation holds the sorted IDs of the copies with one source on one store, by makeLocationKey.
+	copiesByLocation table.Map[uint64, []uint64]
+	// creations holds the IDs of the copies that have a deadline. A higher ID has no earlier deadline.
+	creations     table.Set
+	lostInstances table.Set
+	storesByKey   table.Map[string, uint32]
+	// sharedMounts holds the IDs of the tasks that mount a shared volume, by makeSharedMountKey.
+	sharedMounts table.Map[uint64, []uint64]
+	// userCount is the number of tasks of replicated services that have volumes and are not held. lostUserCount is the
+	// number of those that are assigned and lost.
+	userCount, lostUserCount int
+}
+
+func (c *volumeCatalog) fork() volumeCatalog {
+	fork := *c
+	fork.volumes, fork.stores, fork.instances, fork.copies = c.volumes.Fork(), c.stores.Fork(), c.instances.Fork(), c.copies.Fork()
+	fork.fences, fork.markers, fork.volumesByName, fork.relatives = c.fences.Fork(), c.markers.Fork(), c.volumesByName.Fork(), c.relatives.Fork()
+	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()
+	fork.storesByKey, fork.sharedMounts = c.storesByKey.Fork(), c.sharedMounts.Fork()
+	return fork
+}
+
+// GetRestoreID returns VolumeFleetRecord.restore_id.
+func (c *volumeCatalog) GetRestoreID() uint64 { return c.restoreID }
+
+// SetRestoreID begins or, with 0, ends the period after a restore. It changes every assignment.
+func (st *Store) SetRestoreID(id uint64) {
+	st.Catalog.restoreID, st.Block.HasAffinityChange = id, true
+	for index := range st.WorkerSets.All.All() {
+		st.MarkAssignmentChanged(st.EditWorker(index))
+	}
+}
+
+// ExplainFreeze says why no task with volumes starts and no volume changes, or returns "" if they do.
+func (c *volumeCatalog) ExplainFreeze() string {
+	switch {
+	case c.IsMigrating:
+		return "the raise to feature level 5 is still converting the volumes"
+	case c.IsFinishingRestore:
+		return "'quorate restore finish' is still comparing the copies of the volumes"
+	case c.restoreID != 0:
+		return "the cluster has been restored, and volumes wait for 'quorate restore finish'"
+	}
+	return ""
+}
+
+// VolumeObject is a volume.
+type VolumeObject struct {
+	*statepb.VolumeRecord
+	// SourceHash is the result of hashSource for the definition's source.
+	SourceHash uint64
+}
+
+// GetName returns the name of v.
+func (v *VolumeObject) GetName() string { return v.Definition.GetName() }
+
+// CloneRecord returns a record that the caller may change, except for the elements of its lists.
+func (v *VolumeObject) CloneRecord() *statepb.VolumeRecord {
+	return &statepb.VolumeRecord{Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users, IsConfirmed: v.IsConfirmed}
+}
+
+// CountVolumes returns the number of volumes.
+func (c *volumeCatalog) CountVolumes() int { return c.volumes.Len() }
+
+// GetVolume returns the volume with id, or nil.
+func (c *volumeCatalog) GetVolume(id uint32) *VolumeObject { return c.volumes.Get(id - 1) }
+
+// FindVolume returns the volume with name, or nil.
+func (c *volumeCatalog) FindVolume(name string) *VolumeObject {
+	v, _ := c.volumesByName.Get(name)
+	return v
+}
+
+// ListVolumes iterates by name over the volumes whose name is at least first.
+func (c *volumeCatalog) ListVolumes(first string) iter.Seq2[string, *VolumeObject] {
+	return c.volumesByName.Ascend(first)
+}
+
+// AllocateVolumeID returns the lowest ID that no volume has.
+func (c *volumeCatalog) AllocateVolumeID() uint32 { return c.volumes.FindFreeIndex() + 1 }
+
+// WriteVolume stores record, and returns the volume. A record without a definition deletes the volume, which must have no
+// instance. The definition of an existing volume must not change.
+func (st *Store) WriteVolume(record *statepb.VolumeRecord) (next *VolumeObject) {
+	c := &st.Catalog
+	previous := c.GetVolume(record.Id)
+	switch {
+	case record.Definition == nil:
+		c.volumesByName.Delete(previous.GetName())
+		c.indexRelatives(previous.Definition, -1)
+	case previous == nil:
+		next = &VolumeObject{record, hashSource(record.Definition.Source)}
+		c.indexRelatives(record.Definition, 1)
+	default:
+		next = &VolumeObject{record, previous.SourceHash}
+	}
+	if c.volumes.Set(record.Id-1, next); next != nil {
+		c.volumesByName.Set(next.GetName(), next)
+	}
+	st.noteCatalogWrite(recordVolume, record)
+	return next
+}
+
+// noteCatalogWrite hashes record, charges its write, and has the unplaced slots checked.
+func (st *Store) noteCatalogWrite(kind recordKind, record api.Message) {
+	st.Block.Cost += catalogWriteCost
+	st.Block.HasAffinityChange = true
+	st.Log.logRecord(kind, record)
+}
+
+// Two volumes are relatives if a mount could mean either. They then have the same source, or the same stack and origin. A
+// volume that is named after its source needs no entry for that, because its name finds it.
+
+func makeRelativeKey(stack, sourceOrOrigin, name string) string {
+	return stack + "\x00" + sourceOrOrigin + "\x00" + name
+}
+
+func (c *volumeCatalog) indexRelatives(definition *api.VolumeDefinition, delta int) {
+	add := func(key string) {
+		if count, _ := c.relatives.Get(key); count+delta == 0 {
+			c.relatives.Delete(key)
+		} else {
+			c.relatives.Set(key, count+delta)
+		}
+	}
+	if definition.Name != definition.Source {
+		add(makeRelativeKey("", definition.Source, definition.Name))
+	}
+	if definition.Origin != "" {
+		add(makeRelativeKey(definition.Stack, definition.Origin, cmp.Or(definition.Pattern, definition.Name)))
+	}
+}
+
+// ListAliases iterates over the names of the volumes that have source, and another name.
+func (c *volumeCatalog) ListAliases(source string) iter.Seq[string] {
+	return c.ListPatterns("", source)
+}
+
+// ListPatterns iterates over the names, with {{.Task.Slot}} unexpanded, of the volumes that have stack and origin.
+func (c *volumeCatalog) ListPatterns(stack, origin string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if c.relatives.Len() == 0 {
+			return
+		}
+		prefix := makeRelativeKey(stack, origin, "")
+		for key := range c.relatives.Ascend(prefix) {
+			if name, found := strings.CutPrefix(key, prefix); !found || !yield(name) {
+				return
+			}
+		}
+	}
+}
+
+// unnumberedFlag is set in the lower half of the key of an unnumbered instance.
+const unnumberedFlag = 1 << 31
+
+// MakeInstanceKey returns the key of the instance with number, which is not 0.
+func MakeInstanceKey(volumeID, number uint32) uint64 { return uint64(volumeID)<<32 | uint64(number) }
+
+// MakeUnnumberedKey returns the key of the unnumbered instance on the store with storeID.
+func MakeUnnumberedKey(volumeID, storeID uint32) uint64 {
+	return MakeInstanceKey(volumeID, unnumberedFlag|storeID)
+}
+
+// GetVolumeID returns the ID of the volume of the instance with key.
+func GetVolumeID(key uint64) uint32 { return uint32(key >> 32) }
+
+// GetInstanceNumber returns the number of the instance with key, or 0 if it is unnumbered.
+func GetInstanceNumber(key uint64) uint32 {
+	return uint32(key) * uint32(CountIf(key&unnumberedFlag == 0))
+}
+
+// FormatInstanceName returns the name of the instance with key, whose volume exists.
+func (c *volumeCatalog) FormatInstanceName(key uint64) string {
+	return api.FormatInstanceName(c.GetVolume(GetVolumeID(key)).GetName(), GetInstanceNumber(key))
+}
+
+// CountInstances returns the number of instances of all volumes.
+func (c *volumeCatalog) CountInstances() int { return c.instances.Len() }
+
+// GetInstance returns the instance with key, or nil.
+func (c *volumeCatalog) GetInstance(key uint64) *statepb.InstanceRecord {
+	instance, _ := c.instances.Get(key)
+	return instance
+}
+
+// SeekInstance returns the first instance of any volume whose key is at least first, or nil.
+func (c *volumeCatalog) SeekInstance(first uint64) *statepb.InstanceRecord {
+	_, instance, _ := c.instances.Seek(first)
+	return instance
+}
+
+// ListInstances iterates over the instances of one volume whose key is at least first. The unnumbered ones are last.
+func (c *volumeCatalog) ListInstances(first uint64) iter.Seq[*statepb.InstanceRecord] {
+	return func(yield func(*statepb.InstanceRecord) bool) {
+		for key, instance := range c.instances.Ascend(first) {
+			if GetVolumeID(key) != GetVolumeID(first) || !yield(instance) {
+				return
+			}
+		}
+	}
+}
+
+// FindUnnumberedInstance returns the first unnumbered instance of the volume with volumeID, or nil.
+func (c *volumeCatalog) FindUnnumberedInstance(volumeID uint32) *statepb.InstanceRecord {
+	if instance := c.SeekInstance(MakeUnnumberedKey(volumeID, 0)); GetVolumeID(instance.GetKey()) == volumeID {
+		return instance
+	}
+	return nil
+}
+
+// CountLostInstances returns the number of lost instances.
+func (c *volumeCatalog) CountLostInstances() int { return c.lostInstances.Len() }
+
+// ListLostInstances iterates over the keys of the lost instances that are at least first.
+func (c *volumeCatalog) ListLostInstances(first uint64) iter.Seq[uint64] {
+	return c.lostInstances.Ascend(first)
+}
+
+// WriteInstance stores record, whose volume and copies exist. It orders no marker: see OrderMarker.
+func (st *Store) WriteInstance(record *statepb.InstanceRecord) {
+	st.replaceInstance(st.Catalog.GetInstance(record.Key), record)
+	st.Catalog.instances.Set(record.Key, record)
+	st.noteCatalogWrite(recordInstance, record)
+}
+
+// DeleteInstance deletes the existing instance with key. Its copies remain.
+func (st *Store) DeleteInstance(key uint64) {
+	st.replaceInstance(st.Catalog.GetInstance(key), nil)
+	st.Catalog.instances.Delete(key)
+	st.noteCatalogWrite(recordInstance, &statepb.InstanceRecord{Key: key})
+}
+
+// replaceInstance updates the indexes. Either argument may be nil.
+func (st *Store) replaceInstance(previous, next *statepb.InstanceRecord) {
+	key := cmp.Or(previous, next).Key
+	isLost := func(instance *statepb.InstanceRecord) int {
+		return CountIf(instance.GetState() == api.InstanceState_INSTANCE_STATE_LOST)
+	}
+	indexKey(&st.Catalog.lostInstances, key, isLost(next)-isLost(previous))
+	for id := range ListCopyIDs(previous) {
+		if !ListsCopy(next, id) {
+			st.editCopy(id).InstanceKeys.Delete(key)
+		}
+	}
+	for id := range ListCopyIDs(next) {
+		if !ListsCopy(previous, id) {
+			st.editCopy(id).InstanceKeys.Add(key)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package store
+
+// The limits of the volume objects of feature level 5.
+const (
+	// MaxVolumes and MaxCopies bound the records of the cluster. A volume has at most one instance for each copy, or one in all.
+	MaxVolumes = 1 << 22
+	MaxCopies  = 1 << 22
+	// MaxVolumeServices is the number of services that may mount one volume.
+	MaxVolumeServices = 64
+	// MaxGroupInstances is the number of instances that may have to be on one store.
+	MaxGroupInstances = 256
+	// MaxInstanceCopies is the number of copies that moves may give one instance.
+	MaxInstanceCopies = 64
+	// MaxCopyInstances is the number of instances that may come to share one copy.
+	MaxCopyInstances = MaxWorkerTasks
+	// MaxAssignedOrders is the number of orders in one assignment.
+	MaxAssignedOrders = 256
+
+	// maxMountCount is the number of mounts that a valid spec may have.
+	maxMountCount = 64
+	// storeIDBits and volumeIDBits are the widths of these IDs in the keys of indexes.
+	storeIDBits  = 24
+	volumeIDBits = 26
+
+	// catalogWriteCost is what the write of a volume, instance, copy or store adds to the cost of a block.
+	catalogWriteCost = 4
+)
