@@ -1,6 +1,7 @@
 // Package images resolves the tag of a container image to its digest, so that a command names the exact code to run.
 //
-// It logs in to a registry as `docker pull` would, through ~/.docker/config.json or $DOCKER_CONFIG and its credential helpers.
+// It logs in to a registry as `docker pull` would, through ~/.docker/config.json or $DOCKER_CONFIG and its credential helpers,
+// $DOCKER_AUTH_CONFIG, and the certificates in /etc/docker/certs.d.
 package images
 
 import (
@@ -20,12 +21,6 @@ import (
 	"github.com/quorate/quorate/internal/spec/registry"
 )
 
-// retriedStatuses omits the library's default 429. A pull limit lasts for hours, and each retry counts against it.
-var retriedStatuses = []int{
-	http.StatusRequestTimeout, http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable,
-	http.StatusGatewayTimeout,
-}
-
 // ResolveDigest returns image followed by the digest that its tag names now. For an image with several platforms, that
 // is the digest of their index. An image that has a digest is returned without a request.
 func ResolveDigest(ctx context.Context, image string) (string, error) {
@@ -33,7 +28,12 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 	if err != nil || strings.Contains(image, "@") {
 		return image, err
 	}
-	options := listRemoteOptions(ctx)
+	conn, err := connect(ctx, location)
+	if err != nil {
+		return "", fmt.Errorf("resolve image %q: %w", image, err)
+	}
+	defer conn.CloseIdleConnections()
+	options := conn.listOptions(ctx)
 	// HEAD does not count against pull limits, but its errors have no text, and a registry may omit the digest.
 	descriptor, err := remote.Head(location, options...)
 	if err != nil {
@@ -50,13 +50,6 @@ func ResolveDigest(ctx context.Context, image string) (string, error) {
 	return pinned, nil
 }
 
-func listRemoteOptions(ctx context.Context) []remote.Option {
-	return []remote.Option{
-		remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(registry.RequireTLS(remote.DefaultTransport)),
-		remote.WithRetryStatusCodes(retriedStatuses...),
-	}
-}
-
 // LoadCredentials returns this user's credentials for the registry of image, as the value of a secret for
 // api.SecretReference.RegistryCredentials. It returns nil if there are none.
 func LoadCredentials(ctx context.Context, image string) ([]byte, error) {
@@ -64,7 +57,7 @@ func LoadCredentials(ctx context.Context, image string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	authenticator, err := authn.Resolve(ctx, authn.DefaultKeychain, location.Context())
+	authenticator, err := findAuthenticator(ctx, location.Context())
 	if err != nil || authenticator == authn.Anonymous {
 		return nil, err
 	}
@@ -83,13 +76,25 @@ func AreCredentialsRefused(ctx context.Context, image, otherImage string) bool {
 	if err != nil || otherErr != nil || location.Context().RegistryStr() != otherLocation.Context().RegistryStr() {
 		return true
 	}
-	authenticator, err := authn.Resolve(ctx, authn.DefaultKeychain, location.Context())
+	conn, err := connect(ctx, location)
 	if err != nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, optionalReadTimeout)
+	defer conn.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, firstResponseTimeout)
 	defer cancel()
-	_, err = remote.Head(otherLocation, remote.WithContext(ctx), remote.WithAuth(authenticator), remote.WithTransport(registry.RequireTLS(remote.DefaultTransport)))
+	_, err = remote.Head(otherLocation, conn.listOptions(ctx)...)
+	return isWithheld(err)
+}
+
+// IsRateLimited reports whether err is a registry's refusal of too many requests.
+func IsRateLimited(err error) bool {
+	response, hasResponse := errors.AsType[*transport.Error](err)
+	return hasResponse && response.StatusCode == http.StatusTooManyRequests
+}
+
+// isWithheld reports whether err is a registry's refusal to show an image to these credentials.
+func isWithheld(err error) bool {
 	response, hasResponse := errors.AsType[*transport.Error](err)
 	return hasResponse && slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, response.StatusCode)
 }

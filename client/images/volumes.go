@@ -9,29 +9,22 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
-	"time"
-
-	v1 "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/google/go-containerregistry/pkg/v1/remote"
 
 	"github.com/quorate/quorate/api"
 )
-
-// optionalReadTimeout bounds the wait for a registry that a deploy by digest must not depend on.
-const optionalReadTimeout = 3 * time.Second
 
 // ErrAmbiguousVolume matches the refusal of a deploy that does not say whether a generated volume's data is still needed.
 var ErrAmbiguousVolume = errors.New("ambiguous volume")
 
 // ProtectVolumes mounts a named volume for each slot at each VOLUME path of the image of service that has no other
 // mount. The engine would give each task an empty one, and managers cannot see those paths. It needs feature level 3,
-// and follows PinImage. current is the service's spec until now, or nil.
+// and follows PinImage. deployed is the service until now, or nil.
 //
-// It asks the registry only if the image has changed or a mount was removed or made anonymous,
-// so it never restarts an unchanged task.
-// It returns a notice for each volume that current lacks. An error is ErrAmbiguousVolume, or that of the registry.
-func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.ServiceSpec) (notices []string, _ error) {
+// It asks the registry only if the image has changed, a mount was removed or made anonymous, or the tasks will be replaced
+// or do not run, so it never restarts an unchanged task.
+// It returns a notice for each volume that deployed lacks. An error is ErrAmbiguousVolume, or that of the registry.
+func (p *Pinner) ProtectVolumes(ctx context.Context, service *api.ServiceSpec, deployed *api.ServiceInfo) (notices []string, _ error) {
+	current := deployed.GetSpec()
 	if service.Job {
 		return nil, nil
 	}
@@ -42,13 +35,19 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 			}
 		}
 	}
-	if p.Policy == ResolveNever || !service.Task.HasImageDigest() || !mayHaveNewVolumes(service, current) {
+	isNew := mayHaveNewVolumes(service, current)
+	if p.Policy == ResolveNever || !service.Task.HasImageDigest() || !isNew && p.keepsRunningTasks(service, deployed) {
 		return nil, nil
 	}
 	_, needsRegistry := p.resolvers.Load(trimDigest(service.Task.Image))
-	targets, err := p.readVolumesOnce(ctx, service.Task.Image, needsRegistry)
-	if err != nil && !needsRegistry {
-		return []string{fmt.Sprintf("%v; data at a VOLUME path without a mount is lost with its task", err)}, nil
+	targets, err := p.readVolumesOnce(ctx, service.Task.Image, needsRegistry && isNew)
+	if err != nil && !isNew {
+		// This read only repairs an earlier deploy that could not read the image, and has said so.
+		return nil, nil
+	}
+	if errors.Is(err, errUnavailable) && !needsRegistry {
+		return []string{fmt.Sprintf("%v; if it declares a VOLUME path that has no mount, its tasks fail, or below feature level 5 "+
+			"the data there is lost with its task", err)}, nil
 	}
 	if err == nil {
 		err = checkGeneratedMounts(service, current, targets)
@@ -63,26 +62,6 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 		}
 	}
 	return notices, nil
-}
-
-// ReuseWorkingVolumes precedes ProtectVolumes. If the update to the spec of current has failed, that spec may state a wrong driver
-// for a generated volume. The mount in service then gets the volume if it has the driver and options that last worked for it.
-// current is nil, or has its revisions.
-func ReuseWorkingVolumes(service *api.ServiceSpec, current *api.ServiceInfo) {
-	if service.Job || current.GetRolloutState() != api.RolloutState_ROLLOUT_STATE_PAUSED || current.UpdatedTasks > 0 {
-		return
-	}
-	for _, target := range listGeneratedTargets(current.Spec) {
-		var workingMount *api.Mount
-		for _, revision := range current.Revisions {
-			if revision.Outcome == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED && slices.Contains(listGeneratedTargets(revision.Spec), target) {
-				workingMount = findMount(revision.Spec, target)
-			}
-		}
-		if mount := findMount(service, target); mount != nil && workingMount != nil && checkVolumeDriver(mount, workingMount) == nil {
-			addVolume(service, target)
-		}
-	}
 }
 
 // keepGeneratedVolume gives service the generated volume that current has at target, unless service names other data there
@@ -145,22 +124,6 @@ func checkGeneratedMounts(service, current *api.ServiceSpec, imageTargets []stri
 	return nil
 }
 
-// CheckRename returns ErrAmbiguousVolume if created may be removed under a new name, and would start without the data in
-// a generated volume of removed. It follows ProtectVolumes for created.
-func CheckRename(removed, created *api.ServiceSpec) error {
-	for _, target := range listGeneratedTargets(removed) {
-		source := findMount(created, target).GetSource()
-		// A deploy without the registry generates no mount.
-		isUnprotected := source == "" && !created.Job && trimDigest(created.GetTask().GetImage()) == trimDigest(removed.Task.Image)
-		if isUnprotected || source == api.FormatImageVolumeName(created.Name, target) {
-			return fmt.Errorf("%w: the new service %q would start without the data that %q has at %q; to keep the data, mount the volume "+
-				"with the name %s there; to start empty, remove %[3]q first", ErrAmbiguousVolume, created.Name, removed.Name, target,
-				api.FormatImageVolumeName(removed.Name, target))
-		}
-	}
-	return nil
-}
-
 func trimDigest(image string) string {
 	tag, _, _ := strings.Cut(image, "@")
 	return tag
@@ -197,6 +160,16 @@ func mayHaveNewVolumes(service, current *api.ServiceSpec) bool {
 	return current.GetJob() || service.Task.Image != current.GetTask().GetImage() || slices.ContainsFunc(listMounts(current), isRemoved)
 }
 
+// keepsRunningTasks reports whether a deploy of service may leave running tasks of deployed as they are.
+func (p *Pinner) keepsRunningTasks(service *api.ServiceSpec, deployed *api.ServiceInfo) bool {
+	task, current := service.Task.CloneVT(), deployed.GetSpec().GetTask()
+	if !p.EditsCurrentSpec {
+		// The cluster or the plan of a stack fills in these fields.
+		task.Secrets, task.Runtime, task.ForceUpdate = current.Secrets, current.Runtime, current.ForceUpdate
+	}
+	return task.EqualVT(current) && deployed.RunningTasks > 0 && deployed.RolloutState != api.RolloutState_ROLLOUT_STATE_PAUSED
+}
+
 // addVolume mounts a named volume at target and returns true, unless service already says what is there.
 func addVolume(service *api.ServiceSpec, target string) bool {
 	mount := findMount(service, target)
@@ -214,65 +187,4 @@ func addVolume(service *api.ServiceSpec, target string) bool {
 	}
 	mount.Source = api.FormatImageVolumeName(service.Name, target)
 	return true
-}
-
-func (p *Pinner) readVolumesOnce(ctx context.Context, image string, needsRegistry bool) ([]string, error) {
-	if !needsRegistry {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, optionalReadTimeout)
-		defer cancel()
-	}
-	read, _ := p.volumeReaders.LoadOrStore(image, sync.OnceValues(func() ([]string, error) { return readVolumes(ctx, image) }))
-	targets, err := read.(func() ([]string, error))()
-	if err != nil {
-		return nil, fmt.Errorf("read the volumes of image %q: %w", image, err)
-	}
-	return targets, nil
-}
-
-// readVolumes returns the sorted VOLUME paths of image.
-func readVolumes(ctx context.Context, image string) ([]string, error) {
-	_, location, err := parseImage(image)
-	if err != nil {
-		return nil, err
-	}
-	descriptor, err := remote.Get(location, listRemoteOptions(ctx)...)
-	if err != nil {
-		return nil, err
-	}
-	linuxImage, err := selectLinuxImage(descriptor)
-	if linuxImage == nil || err != nil {
-		return nil, err
-	}
-	file, err := linuxImage.ConfigFile()
-	if err != nil {
-		return nil, err
-	}
-	targets := map[string]bool{}
-	for target := range file.Config.Volumes {
-		targets[path.Join("/", target)] = true
-	}
-	return slices.Sorted(maps.Keys(targets)), nil
-}
-
-// selectLinuxImage returns nil for an index without such an image. It prefers amd64, whose entry every mirror has.
-func selectLinuxImage(descriptor *remote.Descriptor) (v1.Image, error) {
-	image, err := descriptor.Image()
-	if err == nil || !descriptor.MediaType.IsIndex() {
-		return image, err
-	}
-	index, err := descriptor.ImageIndex()
-	if err != nil {
-		return nil, err
-	}
-	manifest, err := index.IndexManifest()
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range manifest.Manifests {
-		if entry.Platform != nil && entry.Platform.OS == "linux" {
-			return index.Image(entry.Digest)
-		}
-	}
-	return nil, nil
 }

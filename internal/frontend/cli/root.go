@@ -30,7 +30,7 @@ func Main() int {
 
 // Run runs one command line and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app.App{Stdin: stdin, Stdout: stdout, Stderr: stderr, Interrupted: ctx.Done()}
+	a := &app.App{Arguments: arguments, Stdin: stdin, Stdout: stdout, Stderr: stderr, Interrupted: ctx.Done()}
 	root := newRootCommand(a)
 	root.SetArgs(append([]string{}, arguments...))
 	command, err := root.ExecuteContextC(ctx)

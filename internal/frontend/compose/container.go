@@ -2,6 +2,7 @@ package compose
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -26,11 +27,12 @@ func (c *serviceConverter) convertContainer(config types.ServiceConfig) *api.Con
 		Labels: c.convertOptions("labels", config.Labels), Sysctls: c.convertOptions("sysctls", config.Sysctls),
 		ReadOnly: config.ReadOnly, Init: config.Init != nil && *config.Init, Tty: config.Tty, OpenStdin: config.StdinOpen,
 		Mounts: c.convertMounts(config), Configs: c.convertConfigs(config.Configs),
-		ExtraHosts: slices.Sorted(slices.Values(config.ExtraHosts.AsList(":"))),
+		ExtraHosts: c.project.extraHosts[c.name],
 		DnsServers: config.DNS, DnsSearch: config.DNSSearch, DnsOptions: config.DNSOpts,
 		ShmSizeBytes: uint64(config.ShmSize), Privileged: config.Privileged,
 		HostNetwork: config.NetworkMode == HostNetwork, HostPid: config.Pid == HostNetwork, HostIpc: config.Ipc == HostNetwork,
 	}
+	c.checkError("cap_add", CheckCapabilities(config.CapAdd, config.CapDrop))
 	container.CapAdd, container.CapDrop = opts.EffectiveCapAddCapDrop(config.CapAdd, config.CapDrop)
 	for _, namespace := range [][2]string{{"network_mode", config.NetworkMode}, {"pid", config.Pid}, {"ipc", config.Ipc}} {
 		if key, mode := namespace[0], namespace[1]; mode == "none" || key == "network_mode" && strings.Contains(mode, ":") {
@@ -44,6 +46,17 @@ func (c *serviceConverter) convertContainer(config types.ServiceConfig) *api.Con
 	return container
 }
 
+// CheckCapabilities fails for a capability that is both added and dropped, which Docker would add.
+func CheckCapabilities(added, dropped []string) error {
+	isDropped := opts.CapabilitiesMap(dropped)
+	for _, name := range slices.Sorted(maps.Keys(opts.CapabilitiesMap(added))) {
+		if isDropped[name] && name != opts.ResetCapabilities {
+			return fmt.Errorf("the capability %s is both added and dropped: remove one of the two", spec.Quote(name))
+		}
+	}
+	return nil
+}
+
 func (c *serviceConverter) convertOptions(key string, options map[string]string) []*api.Label {
 	labels, err := ConvertLabels(options)
 	c.checkError(key, err)
@@ -52,10 +65,11 @@ func (c *serviceConverter) convertOptions(key string, options map[string]string)
 
 func (c *serviceConverter) applyLimits(container *api.ContainerSpec, config types.ServiceConfig) {
 	limits := cmp.Or(cmp.Or(config.Deploy, &types.DeployConfig{}).Resources.Limits, &types.Resource{})
-	container.CpuLimitMillis = c.convertCPUs("deploy.resources.limits.cpus", cmp.Or(float32(limits.NanoCPUs), config.CPUS))
-	container.MemoryLimitBytes = uint64(cmp.Or(limits.MemoryBytes, config.MemLimit))
+	container.CpuLimitMillis = c.convertCPUs("deploy.resources.limits.cpus",
+		selectSynonym(c, "cpus", config.CPUS, "deploy.resources.limits.cpus", float32(limits.NanoCPUs)))
+	container.MemoryLimitBytes = uint64(selectSynonym(c, "mem_limit", config.MemLimit, "deploy.resources.limits.memory", limits.MemoryBytes))
 	// -1 means no limit.
-	pids := max(cmp.Or(limits.Pids, config.PidsLimit), 0)
+	pids := max(selectSynonym(c, "pids_limit", config.PidsLimit, "deploy.resources.limits.pids", limits.Pids), 0)
 	container.PidsLimit = c.convertCount("deploy.resources.limits.pids", uint64(pids))
 	for _, name := range slices.Sorted(maps.Keys(config.Ulimits)) {
 		limit := config.Ulimits[name]
@@ -90,7 +104,8 @@ func (c *serviceConverter) applyNetworks(task *api.TaskSpec, attachments map[str
 			c.failUndeclared("networks", key)
 		}
 		if value, found := declared.DriverOpts["encrypted"]; found && value != "false" {
-			c.failKey("networks", "%s has the option encrypted, and traffic between workers is not encrypted: use an encrypted link, and remove the option", spec.Quote(key))
+			c.failKey("networks", "%s has the option encrypted, which only the cluster's tunnel decides: check that `quorate network` shows wireguard, "+
+				"the default, and remove the option", spec.Quote(key))
 		}
 		name := getObjectName(c.stackName, key, declared.Name, declared.External)
 		if name == HostNetwork {

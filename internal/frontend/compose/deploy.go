@@ -41,10 +41,12 @@ func (c *serviceConverter) applyDeploy(service *api.ServiceSpec, config types.Se
 	service.Restart = c.convertRestartPolicy(deploy.RestartPolicy)
 	if service.Restart == nil {
 		service.Restart = c.parseRestart(config.Restart)
+	} else if config.Restart != "" {
+		c.notices.add("as in Swarm, `restart` has no effect beside deploy.restart_policy", c.name)
 	}
 	mode.Apply(service)
 	reserved := cmp.Or(deploy.Resources.Reservations, &types.Resource{})
-	memoryBytes := cmp.Or(reserved.MemoryBytes, config.MemReservation)
+	memoryBytes := selectSynonym(c, "mem_reservation", config.MemReservation, "deploy.resources.reservations.memory", reserved.MemoryBytes)
 	service.Task.CpuMillis = c.convertCPUs("deploy.resources.reservations.cpus", float32(reserved.NanoCPUs))
 	service.Task.MemoryMib = c.convertNumber("deploy.resources.reservations.memory", float64(memoryBytes)/units.MiB, int64(memoryBytes))
 }

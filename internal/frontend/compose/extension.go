@@ -43,7 +43,9 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 			c.failKey(key, "unknown key, expected health_http_port, health_http_path, health_tcp_port, max_disruptions, progress_deadline or stop_delay")
 		}
 	}
-	if probe.SizeVT() > 0 && !isHealthCheckDisabled(config.HealthCheck) {
+	if probe.SizeVT() > 0 && isHealthCheckDisabled(config.HealthCheck) {
+		c.notices.add("the health check is disabled, so the probe in "+extensionKey+" does not run", c.name)
+	} else if probe.SizeVT() > 0 {
 		// A network probe replaces the test command, which stays in the file for other tools.
 		check := c.convertHealthTiming(config.HealthCheck)
 		check.HttpPort, check.HttpPath, check.TcpPort = probe.HttpPort, probe.HttpPath, probe.TcpPort

@@ -1,11 +1,11 @@
 package compose
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/compose-spec/compose-go/v2/loader"
 	"github.com/compose-spec/compose-go/v2/tree"
 	"github.com/compose-spec/compose-go/v2/types"
 
@@ -41,6 +41,14 @@ var restrictingKeys = expandKeys("services.*.", "blkio_config cgroup cgroup_pare
 // unrestrictedValues are the values of restrictingKeys that restrict nothing.
 var unrestrictedValues = []string{"", "<nil>", "-1", "default", "host", "runc", "0.0.0.0", "::", "enabled", "writable"}
 
+// deviceKeys lists the keys that are not enforced, and without which a task would lack a device that it needs.
+var deviceKeys = expandKeys("services.*.", "devices device_cgroup_rules gpus deploy.resources.reservations.devices "+
+	"deploy.resources.reservations.generic_resources deploy.resources.limits.devices deploy.resources.limits.generic_resources")
+
+// ErrDevicesUnsupported is the error for a key or a flag that requests a device.
+var ErrDevicesUnsupported = errors.New("devices, GPUs and generic resources are not supported, so the task would run without them: " +
+	"remove the setting, and select the workers that have the resource with a label and a constraint")
+
 // contentKeys lists the keys that are not enforced, and without which a file would have another content.
 var contentKeys = expandKeys("", "secrets.*.driver secrets.*.template_driver configs.*.template_driver")
 
@@ -60,9 +68,9 @@ func formatKey(parts []string) string {
 	return strings.ReplaceAll(tree.NewPath(parts...).String(), "."+tree.PathMatchList, "")
 }
 
-// reportUnenforcedKeys adds a notice for each of attributes, or returns an error if one must not be ignored.
-func reportUnenforcedKeys(project *types.Project, attributes []loader.UnsupportedAttribute, notices *noticeSet) error {
-	for _, attribute := range attributes {
+// reportUnenforcedKeys adds a notice for each key of project without effect, or returns an error if one must not be ignored.
+func reportUnenforcedKeys(project *project, notices *noticeSet) error {
+	for _, attribute := range project.unenforced {
 		parts, value := attribute.Path.Parts(), fmt.Sprint(attribute.Value)
 		var service string
 		if len(parts) > 2 && parts[0] == "services" {
@@ -74,6 +82,8 @@ func reportUnenforcedKeys(project *types.Project, attributes []loader.Unsupporte
 		case attribute.Path.Matches("services.*.volumes.[].bind.create_host_path") && !requestsHostPath(attribute.Value):
 		case slices.ContainsFunc(restrictingKeys, attribute.Path.Matches) && !slices.Contains(unrestrictedValues, value):
 			return fmt.Errorf("%s: %w", formatKey(parts), newRestrictionError(value))
+		case slices.ContainsFunc(deviceKeys, attribute.Path.Matches) && value != "[]":
+			return fmt.Errorf("%s: %w", formatKey(parts), ErrDevicesUnsupported)
 		case slices.ContainsFunc(contentKeys, attribute.Path.Matches):
 			return fmt.Errorf("%s: drivers are not supported, so the file would have another content than in Swarm", formatKey(parts))
 		case service != "":

@@ -9,9 +9,11 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/compose-spec/compose-go/v2/dotenv"
+	"github.com/compose-spec/compose-go/v2/interpolation"
 	"github.com/compose-spec/compose-go/v2/loader"
 	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/compose-spec/compose-go/v2/types"
@@ -73,7 +75,8 @@ func (r *layerReader) readFiles(ctx context.Context, files []File, directory str
 func (r *layerReader) loadModel(
 	ctx context.Context, file File, directory string, environment types.Mapping, baseServices mapping, setOptions func(*loader.Options),
 ) (mapping, error) {
-	return loader.LoadModelWithContext(ctx, types.ConfigDetails{
+	var duplicateOptions *interpolation.Options
+	model, err := loader.LoadModelWithContext(ctx, types.ConfigDetails{
 		WorkingDir: directory, Environment: environment.Clone(),
 		// The first entry makes the library accept a file that has only a version.
 		ConfigFiles: []types.ConfigFile{{Filename: file.Path, Config: mapping{"services": baseServices}}, {Filename: file.Path, Content: file.Content}},
@@ -81,7 +84,23 @@ func (r *layerReader) loadModel(
 		// The library's include would read .env.
 		options.SkipInclude, options.SkipInterpolation = true, r.skipInterpolation
 		options.SetProjectName(loader.NormalizeProjectName(r.stackName), true)
+		options.Interpolate.Substitute = func(text string, lookUp template.Mapping) (string, error) {
+			return interpolate(text, lookUp, func(string) {})
+		}
+		options.Interpolate.TypeCastMapping = maps.Clone(options.Interpolate.TypeCastMapping)
+		options.Interpolate.TypeCastMapping["services.*.volumes.[].tmpfs.mode"] = func(text string) (any, error) {
+			// As in YAML, a leading 0 selects octal.
+			mode, err := strconv.ParseUint(text, 0, 16)
+			return int(mode), err
+		}
+		if !r.skipInterpolation {
+			duplicateOptions = new(*options.Interpolate)
+		}
 	}, setOptions)
+	if err != nil {
+		return nil, err
+	}
+	return model, checkDuplicateEntries(file.Content, duplicateOptions)
 }
 
 func (r *layerReader) readLayer(ctx context.Context, file File, directory string, environment types.Mapping, includers []string) error {
@@ -101,8 +120,7 @@ func (r *layerReader) readLayer(ctx context.Context, file File, directory string
 			}
 		})
 		options.Interpolate.Substitute = func(text string, lookUp template.Mapping) (string, error) {
-			r.notices.addUnsetVariables(text, lookUp)
-			substituted, err := template.Substitute(text, lookUp)
+			substituted, err := interpolate(text, lookUp, func(name string) { r.notices.add("unset variables were replaced by the empty string", name) })
 			mountOptions.addText(substituted)
 			return substituted, err
 		}
@@ -253,7 +271,7 @@ func (r *layerReader) resolveEnvironment(service mapping, environment types.Mapp
 			if isQuoted || strings.Contains(value, " #") || strings.HasSuffix(value, " ") {
 				r.notices.add("quotes, comments and trailing spaces in an env_file are part of the value, as in Docker", key)
 			}
-			variables[key] = value
+			variables[key] = r.quoteLiteral(value)
 		}
 	}
 	stated := maps.Clone(convertToMapping(service["environment"]))
@@ -261,12 +279,20 @@ func (r *layerReader) resolveEnvironment(service mapping, environment types.Mapp
 	maps.Copy(variables, stated)
 	for key, value := range variables {
 		if callerValue, found := environment[key]; found && value == nil {
-			stated[key] = callerValue
+			stated[key] = r.quoteLiteral(callerValue)
 		} else if value == "" && callerValue != "" {
 			r.notices.add("empty environment values stay empty, where Docker would use the caller's (write KEY without = for that)", key)
 		}
 	}
 	return nil
+}
+
+// quoteLiteral returns value, which is not from a stack file, in the form that the other values of a layer have.
+func (r *layerReader) quoteLiteral(value string) string {
+	if r.skipInterpolation {
+		return escapeVariables(value)
+	}
+	return value
 }
 
 // foldEnvironment merges the two mappings of resolveEnvironment into environment.
@@ -297,8 +323,8 @@ func convertToMapping(value any) mapping {
 	return converted
 }
 
-// storeAsList converts the mapping parent[key] to a list of KEY=VALUE and KEY entries. In a mapping, the library would
-// take a KEY that starts with x- for an extension.
+// storeAsList converts the mapping parent[key] to a list of KEY=VALUE and KEY entries, which is the form that
+// enforcedKeys names.
 func storeAsList(parent mapping, key string) {
 	var entries []any
 	pairs := getMapping(parent, key)

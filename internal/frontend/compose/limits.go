@@ -3,6 +3,8 @@ package compose
 const (
 	// maxResetKeys bounds the work that aliases of tagged values can cause.
 	maxResetKeys = 1 << 20
+	// maxNestedVariables bounds the variables in one default, each level of which scans its text again.
+	maxNestedVariables = 64
 	// MaxFileBytes is the largest stack file or environment file.
 	MaxFileBytes = 2 << 20
 	// maxFiles is the largest number of stack files, included ones counted.

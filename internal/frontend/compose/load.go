@@ -73,12 +73,11 @@ func Load(ctx context.Context, stackName string, files []File, environment []str
 // Merge returns the merged files as one YAML document, and the notices about how they were read.
 func Merge(ctx context.Context, files []File, environment []string, skipInterpolation bool) (document []byte, notices []string, err error) {
 	reader := &layerReader{stackName: "stack", notices: &noticeSet{}, skipInterpolation: skipInterpolation}
-	project, _, err := reader.loadProject(ctx, files, types.NewMapping(environment))
+	project, err := reader.loadProject(ctx, files, types.NewMapping(environment))
 	if err != nil {
 		return nil, nil, attributeError(files, err)
 	}
-	project.Name = ""
-	document, err = project.MarshalYAML()
+	document, err = project.formatDocument(!skipInterpolation)
 	return document, reader.notices.formatLines(), err
 }
 
@@ -115,11 +114,11 @@ func formatError(paths []string, err error) error {
 
 func loadStack(ctx context.Context, stackName string, files []File, environment types.Mapping) (*Stack, error) {
 	notices := &noticeSet{}
-	project, unenforced, err := (&layerReader{stackName: stackName, notices: notices}).loadProject(ctx, files, environment)
+	project, err := (&layerReader{stackName: stackName, notices: notices}).loadProject(ctx, files, environment)
 	if err != nil {
 		return nil, err
 	}
-	if err := reportUnenforcedKeys(project, unenforced, notices); err != nil {
+	if err := reportUnenforcedKeys(project, notices); err != nil {
 		return nil, err
 	}
 	if count := len(project.Services); count == 0 || count > maxServices {
@@ -130,7 +129,7 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 	}
 	stack := &Stack{Name: stackName}
 	for _, key := range slices.Sorted(maps.Keys(project.Secrets)) {
-		secret, err := loadSecret(stackName, key, project.Secrets[key], environment)
+		secret, err := loadSecret(stackName, key, project.Secrets[key])
 		if err != nil {
 			return nil, fmt.Errorf("secrets.%s: %w", key, err)
 		}
@@ -151,7 +150,7 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 	for name := range project.DisabledServices {
 		notices.add("services with profiles are not deployed", name)
 	}
-	stack.externalNetworks = listExternalNetworks(project, stack.Services)
+	stack.externalNetworks = listExternalNetworks(project.Project, stack.Services)
 	stack.Notices = notices.formatLines()
 	return stack, nil
 }
@@ -163,10 +162,10 @@ func setCommonOptions(options *loader.Options) {
 	options.SkipResolveLabels, options.SkipResolveEnvironment = true, true
 }
 
-// loadProject returns the merged files, and their keys that are not in enforcedKeys.
-func (r *layerReader) loadProject(ctx context.Context, files []File, environment types.Mapping) (project *types.Project, unenforced []loader.UnsupportedAttribute, err error) {
+// loadProject returns the merged files.
+func (r *layerReader) loadProject(ctx context.Context, files []File, environment types.Mapping) (_ *project, err error) {
 	if len(files) == 0 {
-		return nil, nil, errors.New("no stack file is given")
+		return nil, errors.New("no stack file is given")
 	}
 	disableLibraryLog()
 	// compose-go merges documents with unchecked type assertions before it validates them.
@@ -177,10 +176,10 @@ func (r *layerReader) loadProject(ctx context.Context, files []File, environment
 	}()
 	var details types.ConfigDetails
 	if details.WorkingDir, err = filepath.Abs(filepath.Dir(files[0].Path)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if err := r.readFiles(ctx, files, details.WorkingDir, environment, nil); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, layer := range r.layers {
 		services := getMapping(layer, "services")
@@ -193,10 +192,14 @@ func (r *layerReader) loadProject(ctx context.Context, files []File, environment
 		}
 		details.ConfigFiles = append(details.ConfigFiles, types.ConfigFile{Config: layer})
 	}
-	project, err = loader.LoadWithContext(ctx, details, setCommonOptions,
-		loader.WithSupportedAttributes(enforcedKeys, func(attributes []loader.UnsupportedAttribute) { unenforced = attributes }),
+	merged := &project{}
+	model, err := loader.LoadModelWithContext(ctx, details, setCommonOptions,
+		loader.WithSupportedAttributes(enforcedKeys, func(attributes []loader.UnsupportedAttribute) { merged.unenforced = attributes }),
 		func(options *loader.Options) {
 			options.SkipInterpolation, options.SkipValidation, options.ResolvePaths = true, true, false
 		})
-	return project, unenforced, err
+	if err != nil {
+		return nil, err
+	}
+	return merged, merged.decodeModel(model)
 }

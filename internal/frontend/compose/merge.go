@@ -122,6 +122,11 @@ func removeReplacedServiceValues(earlier, later mapping) {
 	for name := range getMapping(later, "ulimits") {
 		delete(getMapping(earlier, "ulimits"), name)
 	}
+	if check := getMapping(later, "healthcheck"); check["disable"] == true {
+		delete(getMapping(earlier, "healthcheck"), "test")
+	} else if check["test"] != nil {
+		delete(getMapping(earlier, "healthcheck"), "disable")
+	}
 	removeEmptyOverrides(earlier, later)
 }
 

@@ -34,6 +34,7 @@ func (c *serviceConverter) convertMounts(config types.ServiceConfig) (mounts []*
 			Propagation:    cmp.Or(volume.Bind, &types.ServiceVolumeBind{}).Propagation,
 			TmpfsSizeBytes: uint64(tmpfs.Size), TmpfsMode: tmpfs.Mode,
 		}
+		c.checkDecimalMode(tmpfs.Mode)
 		if mount.Type == api.MountType_MOUNT_TYPE_VOLUME && volume.Source != "" {
 			declared, found := c.project.Volumes[volume.Source]
 			if !found {
@@ -63,6 +64,9 @@ func (c *serviceConverter) parseTmpfs(entry string) *api.Mount {
 		case "ro":
 			mount.ReadOnly = true
 		case "size":
+			if strings.HasSuffix(value, "%") {
+				c.failKey("tmpfs", "size=%s is a percentage, which depends on the worker: give a size such as 64m", spec.Quote(value))
+			}
 			size, err := units.RAMInBytes(value)
 			c.checkError("tmpfs", err)
 			mount.TmpfsSizeBytes = uint64(size)
@@ -96,7 +100,18 @@ func ParseFileAccess(uid, gid string, mode int64) (FileAccess, error) {
 func (c *serviceConverter) convertFileAccess(key string, config types.FileReferenceConfig) FileAccess {
 	access, err := ParseFileAccess(config.UID, config.GID, int64(*cmp.Or(config.Mode, new(types.FileMode(defaultFileMode)))))
 	c.checkError(key, err)
+	c.checkDecimalMode(access.Mode)
 	return access
+}
+
+// checkDecimalMode adds a notice for a mode that was probably written in octal digits without the leading 0, such as 400.
+// Such a mode gives the owner less than others, or permits writing without reading.
+func (c *serviceConverter) checkDecimalMode(mode uint32) {
+	decimal, owner, group, others := strconv.Itoa(int(mode)), mode>>6&7, mode>>3&7, mode&7
+	isImplausible := (group|others)&^owner != 0 || owner&6 == 2 || group&6 == 2 || others&6 == 2
+	if len(decimal) >= 3 && !strings.ContainsAny(decimal, "89") && isImplausible {
+		c.notices.add(fmt.Sprintf("a mode without a leading 0 is decimal, so %s means 0%o (write 0%[1]s for the octal mode)", decimal, mode), c.name)
+	}
 }
 
 // NewSecretReference returns a reference to the secret name. As in Swarm, a relative target starts at /run/secrets.

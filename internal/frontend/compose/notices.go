@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/compose-spec/compose-go/v2/template"
 )
 
 // UnsetEntryNotice precedes the names of variables that should take their values from the caller, which has none.
@@ -31,19 +29,6 @@ func (n *noticeSet) add(text, name string) { addName(&n.namesByText, text, name)
 // addServiceKey notes that key has no effect in services.
 func (n *noticeSet) addServiceKey(key string, services ...string) {
 	addName(&n.servicesByKey, key, services...)
-}
-
-// addUnsetVariables notes the variables of text that are unset and have no default.
-func (n *noticeSet) addUnsetVariables(text string, lookup template.Mapping) {
-	if !strings.Contains(text, "$") {
-		return
-	}
-	for name, variable := range template.ExtractVariables(map[string]any{"": text}, template.DefaultPattern) {
-		hasEmptyDefault := strings.Contains(text, "{"+name+":-}") || strings.Contains(text, "{"+name+"-}")
-		if _, found := lookup(name); !found && variable.DefaultValue == "" && variable.PresenceValue == "" && !hasEmptyDefault {
-			n.add("unset variables were replaced by the empty string", name)
-		}
-	}
 }
 
 func formatNames(names []string, limit int) string {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,6 +50,30 @@ type FieldChange struct {
 	Path string `json:"path"`
 	Old  string `json:"old"`
 	New  string `json:"new"`
+}
+
+// hiddenValue replaces a value that may be a password.
+const hiddenValue = "(hidden)"
+
+// privateFieldPattern matches the paths of the values that commonly hold passwords. Volume options do so for CIFS.
+var privateFieldPattern = regexp.MustCompile(`^task\.env\.|\.volume_options\[\d+]\.value$`)
+
+// HideValues removes the values of environment variables and volume options from p.Changes, which reach logs.
+func (p *Plan) HideValues() {
+	for _, change := range p.Changes {
+		for index, field := range change.Fields {
+			if privateFieldPattern.MatchString(field.Path) {
+				change.Fields[index].Old, change.Fields[index].New = hideValue(field.Old), hideValue(field.New)
+			}
+		}
+	}
+}
+
+func hideValue(value string) string {
+	if value == "" {
+		return ""
+	}
+	return hiddenValue
 }
 
 // Plan is the operations of one atomic command, and what they change.

@@ -31,19 +31,20 @@ func (s *Stack) AddUsedSecret(name string) {
 	}
 }
 
-func loadSecret(stackName, key string, config types.SecretConfig, environment types.Mapping) (Secret, error) {
+func loadSecret(stackName, key string, config types.SecretConfig) (Secret, error) {
 	secret := Secret{Name: getObjectName(stackName, key, config.Name, config.External), External: bool(config.External)}
 	if secret.External {
 		return secret, spec.ValidateName("secret", secret.Name)
 	}
 	var labelsErr, valueErr error
 	secret.Labels, labelsErr = ConvertLabels(config.Labels)
-	secret.Value, valueErr = readSecretValue(config, environment)
+	secret.Value, valueErr = readSecretValue(config)
 	return secret, cmp.Or(spec.ValidateName("secret", secret.Name), labelsErr, valueErr)
 }
 
-func readSecretValue(config types.SecretConfig, environment types.Mapping) ([]byte, error) {
-	source, value := "environment variable "+config.Environment, []byte(environment[config.Environment])
+func readSecretValue(config types.SecretConfig) ([]byte, error) {
+	// The library has read the variable in the environment of the file that declares the secret.
+	source, value := "environment variable "+config.Environment, []byte(config.Content)
 	switch {
 	case config.File != "":
 		var err error

@@ -116,6 +116,9 @@ func (c *serviceConverter) convertHealthCheck(config *types.HealthCheckConfig) *
 	if config == nil {
 		return nil
 	}
+	if config.Disable && len(config.Test) > 0 && !strings.EqualFold(config.Test[0], "NONE") {
+		c.failKey("healthcheck", "test contradicts disable: remove one of the two keys, or tag an inherited one with !reset")
+	}
 	if isHealthCheckDisabled(config) {
 		return &api.HealthCheck{Disabled: true}
 	}

@@ -1,6 +1,7 @@
 package compose
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -16,7 +17,7 @@ import (
 // serviceConverter converts one service. After an error it goes on with zero values, and keeps the first error.
 type serviceConverter struct {
 	name, stackName string
-	project         *types.Project
+	project         *project
 	notices         *noticeSet
 	err             error
 }
@@ -62,7 +63,20 @@ func (c *serviceConverter) convertCount(key string, count uint64) uint32 {
 }
 
 func (c *serviceConverter) convertDuration(key string, duration types.Duration) uint32 {
+	const limit = math.MaxUint32 * time.Millisecond
+	if time.Duration(duration) > limit {
+		c.failKey(key, "%v is above the limit of %v", duration, limit.Truncate(time.Hour))
+	}
 	return c.convertNumber(key, float64(duration)/float64(time.Millisecond), duration)
+}
+
+// selectSynonym returns the value of a setting that has both a key below deploy and one of single-host Compose.
+func selectSynonym[T comparable](c *serviceConverter, key string, value T, deployKey string, deployValue T) T {
+	var zero T
+	if value != zero && deployValue != zero && value != deployValue {
+		c.failKey(key, "%v differs from %s, which is %v: remove one of the two keys", value, deployKey, deployValue)
+	}
+	return cmp.Or(deployValue, value)
 }
 
 // convertOptional converts a value that may be absent.

@@ -75,7 +75,7 @@ func (g *gateway) resolveImage(ctx context.Context, service *api.ServiceSpec, cl
 		err = pinner.PinImage(ctx, service.Task, nil)
 	}
 	if err == nil && cluster.GetFeatureLevel() >= 3 {
-		notices, err = pinner.ProtectVolumes(ctx, service, current.GetSpec())
+		notices, err = pinner.ProtectVolumes(ctx, service, current)
 	}
 	if errors.Is(err, images.ErrAmbiguousVolume) {
 		return nil, newBadRequest("%v", err)

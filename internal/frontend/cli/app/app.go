@@ -14,8 +14,10 @@ type App struct {
 	Template         *Template
 	Timeout          time.Duration
 	receiptDirectory string
-	Stdin            io.Reader
-	Stdout, Stderr   io.Writer
+	// Arguments is the command line, without the name of the program.
+	Arguments      []string
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
 	// Interrupted, if set, is closed when a signal asks the process to end.
 	Interrupted <-chan struct{}
 

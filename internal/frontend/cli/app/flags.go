@@ -34,6 +34,26 @@ func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
 	return err
 }
 
+// overridableFlags do not affect what a command does, so a later occurrence may override that of a shell alias.
+var overridableFlags = []string{"format", "timeout", "log-level"}
+
+// rejectRepeatedFlags fails if a flag that takes one value has two different ones, of which pflag would keep the last.
+func (a *App) rejectRepeatedFlags(command *cobra.Command) error {
+	if command.DisableFlagParsing {
+		return nil
+	}
+	_, arguments, _ := command.Root().Find(a.Arguments)
+	valuesByName := map[string]string{}
+	return command.Flags().ParseAll(arguments, func(flag *pflag.Flag, value string) error {
+		earlier, found := valuesByName[flag.Name]
+		if found && earlier != value && !flagvalue.IsRepeatable(flag) && !slices.Contains(overridableFlags, flag.Name) {
+			return fmt.Errorf("--%s takes one value, and is given twice with different ones: remove one", flag.Name)
+		}
+		valuesByName[flag.Name] = value
+		return nil
+	})
+}
+
 // BindGlobalFlags gives root the streams and the global flags, and the checks that precede every command.
 func (a *App) BindGlobalFlags(root *cobra.Command) {
 	root.SetIn(a.Stdin)
@@ -43,7 +63,7 @@ func (a *App) BindGlobalFlags(root *cobra.Command) {
 		if a.Timeout <= 0 {
 			return fmt.Errorf("--timeout is %v, expected a positive duration", a.Timeout)
 		}
-		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), rejectEmptyValues(command, arguments))
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), rejectEmptyValues(command, arguments), a.rejectRepeatedFlags(command))
 		a.started = err == nil
 		return err
 	}

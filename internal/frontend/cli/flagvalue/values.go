@@ -36,58 +36,91 @@ func ParseSince(text string, now time.Time) (time.Time, error) {
 
 // parsedFlag is a flag that parses each occurrence and passes the value to a callback.
 type parsedFlag[T any] struct {
-	typeName string
-	parse    func(string) (T, error)
-	store    func(T)
+	kind  Type[T]
+	store func(T)
+	// textsByKey has the occurrences so far, by the results of Type.ListKeys.
+	textsByKey map[string]string
 }
 
 func (f parsedFlag[T]) String() string { return "" }
 
-func (f parsedFlag[T]) Type() string { return f.typeName }
+func (f parsedFlag[T]) Type() string { return f.kind.Name }
 
 func (f parsedFlag[T]) Set(text string) error {
-	value, err := f.parse(text)
-	if err == nil {
-		f.store(value)
+	value, err := f.kind.Parse(text)
+	if err != nil {
+		return err
 	}
-	return err
+	if f.kind.ListKeys != nil {
+		for _, key := range f.kind.ListKeys(value) {
+			if earlier, found := f.textsByKey[key]; found && earlier != text {
+				return fmt.Errorf("the flag is given twice for %q, with different values: remove or correct one", key)
+			}
+			f.textsByKey[key] = text
+		}
+	}
+	f.store(value)
+	return nil
 }
 
 // Type is a kind of flag value: its name in the help text, and its parser.
 type Type[T any] struct {
 	Name  string
 	Parse func(string) (T, error)
+	// ListKeys is set for a flag that may be repeated. Two occurrences with a common key contradict each other.
+	ListKeys func(T) []string
+}
+
+// Repeatable returns t for a flag that may be repeated with any values.
+func (t Type[T]) Repeatable() Type[T] {
+	t.ListKeys = func(T) []string { return nil }
+	return t
+}
+
+// KeyedBy returns t for a flag that may be repeated with different keys.
+func (t Type[T]) KeyedBy(getKey func(T) string) Type[T] {
+	t.ListKeys = func(value T) []string { return []string{getKey(value)} }
+	return t
+}
+
+func (f parsedFlag[T]) isRepeatable() bool { return f.kind.ListKeys != nil }
+
+// IsRepeatable reports whether each occurrence of flag has an effect. Otherwise the last would replace the others.
+func IsRepeatable(flag *pflag.Flag) bool {
+	parsed, isParsed := flag.Value.(interface{ isRepeatable() bool })
+	_, isSlice := flag.Value.(pflag.SliceValue)
+	return isSlice || isParsed && parsed.isRepeatable() || flag.Value.Type() == "count" || strings.HasPrefix(flag.Value.Type(), "stringTo")
 }
 
 // Bind defines the flag "name" or "name,shorthand".
 func (t Type[T]) Bind(flags *pflag.FlagSet, name, usage string, store func(T)) {
 	name, shorthand, _ := strings.Cut(name, ",")
-	if flag := flags.VarPF(parsedFlag[T]{t.Name, t.Parse, store}, name, shorthand, usage); t.Name == "bool" {
+	if flag := flags.VarPF(parsedFlag[T]{t, store, map[string]string{}}, name, shorthand, usage); t.Name == "bool" {
 		flag.NoOptDefVal = "true"
 	}
 }
 
 // The types that several commands use. Duration is in milliseconds, CPUs in thousandths, Memory in MiB and Ratio in millionths.
 var (
-	String    = Type[string]{"string", func(text string) (string, error) { return text, nil }}
-	List      = Type[string]{"list", String.Parse}
-	Switch    = Type[bool]{"bool", strconv.ParseBool}
-	Count     = Type[uint32]{"uint", ParseCount}
-	Duration  = Type[uint32]{"duration", parseMilliseconds}
-	CPUs      = Type[uint32]{"decimal", parseCPUMillis}
-	Memory    = Type[uint32]{"bytes", parseMebibytes}
-	Ratio     = Type[uint32]{"float", parsePartsPerMillion}
-	PublicKey = Type[certificate.PublicKey]{"key", func(text string) (key certificate.PublicKey, err error) {
+	String    = Type[string]{Name: "string", Parse: func(text string) (string, error) { return text, nil }}
+	List      = Type[string]{Name: "list", Parse: String.Parse}.Repeatable()
+	Switch    = Type[bool]{Name: "bool", Parse: strconv.ParseBool}
+	Count     = Type[uint32]{Name: "uint", Parse: ParseCount}
+	Duration  = Type[uint32]{Name: "duration", Parse: parseMilliseconds}
+	CPUs      = Type[uint32]{Name: "decimal", Parse: parseCPUMillis}
+	Memory    = Type[uint32]{Name: "bytes", Parse: parseMebibytes}
+	Ratio     = Type[uint32]{Name: "float", Parse: parsePartsPerMillion}
+	PublicKey = Type[certificate.PublicKey]{Name: "key", Parse: func(text string) (key certificate.PublicKey, err error) {
 		err = key.UnmarshalText([]byte(strings.TrimSpace(text)))
 		return key, err
 	}}
-	Label = Type[*api.Label]{"list", parseLabel}
+	Label = Type[*api.Label]{Name: "list", Parse: parseLabel}.KeyedBy((*api.Label).GetKey)
 )
 
 // NewChoice accepts the keys of choices in any letter case.
 func NewChoice[T any](choices map[string]T) Type[T] {
 	names := strings.Join(slices.Sorted(maps.Keys(choices)), "|")
-	return Type[T]{names, func(text string) (T, error) {
+	return Type[T]{Name: names, Parse: func(text string) (T, error) {
 		value, found := choices[strings.ToLower(text)]
 		if !found {
 			return value, fmt.Errorf("expected one of %s", names)

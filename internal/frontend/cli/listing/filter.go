@@ -56,7 +56,7 @@ type FilterSet[M any] struct{ Given []filter[M] }
 
 // BindFilterFlag defines --filter with keys. effect begins its help text.
 func (f *FilterSet[M]) BindFilterFlag(flags *pflag.FlagSet, effect string, keys map[string]FilterKey[M]) {
-	flagvalue.Type[filter[M]]{Name: "filter", Parse: func(text string) (filter[M], error) { return parseFilter(keys, text) }}.Bind(flags, "filter,f",
+	flagvalue.Type[filter[M]]{Name: "filter", Parse: func(text string) (filter[M], error) { return parseFilter(keys, text) }}.Repeatable().Bind(flags, "filter,f",
 		effect+" with KEY=VALUE, where KEY is "+flagvalue.NewChoice(keys).Name, func(parsed filter[M]) { f.Given = append(f.Given, parsed) })
 }
 

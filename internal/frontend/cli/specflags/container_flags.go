@@ -55,14 +55,14 @@ func (e *Editor) defineContainerFlags() {
 
 func (e *Editor) defineFileFlags() {
 	getTarget := func(mount *api.Mount) string { return path.Clean(mount.Target) }
-	defineAddition(e, mountValue, "mount", "file system, such as type=volume,source=data,target=/data", func(s *api.ServiceSpec, v *api.Mount) {
+	defineAddition(e, mountValue.KeyedBy(getTarget), "mount", "file system, such as type=volume,source=data,target=/data", func(s *api.ServiceSpec, v *api.Mount) {
 		getContainer(s).Mounts = lists.Set(getContainer(s).Mounts, v, getTarget)
 	})
 	defineRemoval(e, flagvalue.List, "mount", "remove a mount by its target", func(s *api.ServiceSpec, v string) bool {
 		return lists.Remove(&getContainer(s).Mounts, path.Clean(v), getTarget)
 	})
 	// --config names the operator's configuration, so a new service has --config-add too.
-	defineEdit(e, configValue, "config-add", "file to copy into the spec, file=PATH,target=PATH[,uid=ID][,gid=ID][,mode=0444]",
+	defineEdit(e, configValue.KeyedBy((*api.ConfigFile).GetPath), "config-add", "file to copy into the spec, file=PATH,target=PATH[,uid=ID][,gid=ID][,mode=0444]",
 		func(s *api.ServiceSpec, v *api.ConfigFile) {
 			getContainer(s).Configs = lists.Set(getContainer(s).Configs, v, (*api.ConfigFile).GetPath)
 		})
@@ -104,17 +104,18 @@ func (e *Editor) defineNetworkFlags() {
 }
 
 func (e *Editor) defineCapabilityFlags() {
-	var added, dropped []string
-	// The flags take effect together, whatever their order, so only the first one registers an edit.
+	// Only the first flag registers an edit.
 	newStore := func(names *[]string) func(string) {
 		return func(name string) {
-			if *names = append(*names, name); len(added)+len(dropped) == 1 {
-				e.edits = append(e.edits, func(s *api.ServiceSpec) { updateCapabilities(getContainer(s), added, dropped) })
+			if *names = append(*names, name); len(e.addedCapabilities)+len(e.droppedCapabilities) == 1 {
+				e.edits = append(e.edits, func(s *api.ServiceSpec) {
+					updateCapabilities(getContainer(s), e.addedCapabilities, e.droppedCapabilities)
+				})
 			}
 		}
 	}
-	flagvalue.List.Bind(e.flags, "cap-add", "add a Linux capability, which needs a grant; RESET clears the list", newStore(&added))
-	flagvalue.List.Bind(e.flags, "cap-drop", "drop a Linux capability; RESET clears the list", newStore(&dropped))
+	flagvalue.List.Bind(e.flags, "cap-add", "add a Linux capability, which needs a grant; RESET clears the list", newStore(&e.addedCapabilities))
+	flagvalue.List.Bind(e.flags, "cap-drop", "drop a Linux capability; RESET clears the list", newStore(&e.droppedCapabilities))
 }
 
 // updateCapabilities follows Swarm: adding a dropped capability, or dropping an added one, only restores the default.
@@ -128,7 +129,6 @@ func updateCapabilities(container *api.ContainerSpec, added, dropped []string) {
 			delete(requested[side], opts.ResetCapabilities)
 		}
 	}
-	maps.DeleteFunc(requested[drop], func(name string, _ bool) bool { return requested[add][name] })
 	for side, names := range requested {
 		for name := range names {
 			if opposite := current[1-side]; opposite[name] {
@@ -144,13 +144,14 @@ func updateCapabilities(container *api.ContainerSpec, added, dropped []string) {
 // defineUnenforcedFlags accepts Swarm's flags that have no effect here and restrict nothing. Each gives a notice.
 func (e *Editor) defineUnenforcedFlags() {
 	names := []string{"credential-spec", "endpoint-mode", "log-driver", "log-opt", "oom-score-adj"}
+	resourceFlag := "generic-resource"
 	if e.forUpdate {
-		names = append(names, "generic-resource-add", "generic-resource-rm")
-	} else {
-		names = append(names, "generic-resource")
+		names, resourceFlag = append(names, resourceFlag+"-rm"), resourceFlag+"-add"
 	}
+	flagvalue.Type[string]{Name: "list", Parse: func(string) (string, error) { return "", compose.ErrDevicesUnsupported }}.Bind(e.flags, resourceFlag, "", func(string) {})
+	e.flags.Lookup(resourceFlag).Hidden = true
 	for _, name := range names {
-		flagvalue.String.Bind(e.flags, name, "", func(string) { e.AddNotice("--" + name + " is not enforced") })
+		flagvalue.List.Bind(e.flags, name, "", func(string) { e.AddNotice("--" + name + " is not enforced") })
 		e.flags.Lookup(name).Hidden = true
 	}
 	for _, name := range []string{"isolation", "max-concurrent"} {

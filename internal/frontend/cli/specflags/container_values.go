@@ -19,21 +19,23 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
+	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/compose"
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // Docker's own packages parse these values.
 var (
-	addressValue  = flagvalue.Type[string]{Name: "list", Parse: opts.ValidateIPAddress}
-	hostValue     = flagvalue.Type[string]{Name: "list", Parse: opts.ValidateExtraHost}
-	byteSizeValue = flagvalue.Type[uint64]{Name: "bytes", Parse: flagvalue.ParseByteSize}
-	ulimitValue   = flagvalue.Type[*api.Ulimit]{Name: "ulimit", Parse: parseUlimit}
-	mountValue    = flagvalue.Type[*api.Mount]{Name: "mount", Parse: parseMount}
-	networkValue  = flagvalue.Type[*api.NetworkAttachment]{Name: "network", Parse: parseNetwork}
-	publishValue  = flagvalue.Type[[]*api.Port]{Name: "port", Parse: parsePublishedPorts}
-	secretValue   = flagvalue.Type[*api.SecretReference]{Name: "secret", Parse: parseSecretReference}
-	configValue   = flagvalue.Type[*api.ConfigFile]{Name: "config", Parse: loadConfigFile}
+	addressValue    = flagvalue.Type[string]{Name: "list", Parse: opts.ValidateIPAddress}
+	hostValue       = flagvalue.Type[string]{Name: "list", Parse: opts.ValidateExtraHost}
+	byteSizeValue   = flagvalue.Type[uint64]{Name: "bytes", Parse: flagvalue.ParseByteSize}
+	ulimitValue     = flagvalue.Type[*api.Ulimit]{Name: "ulimit", Parse: parseUlimit}
+	mountValue      = flagvalue.Type[*api.Mount]{Name: "mount", Parse: parseMount}
+	networkValue    = flagvalue.Type[*api.NetworkAttachment]{Name: "network", Parse: parseNetwork}
+	publishValue    = flagvalue.Type[[]*api.Port]{Name: "port", Parse: parsePublishedPorts, ListKeys: listPortMappings}
+	portFilterValue = flagvalue.Type[func(*api.Port) bool]{Name: "port", Parse: parsePortFilter}
+	secretValue     = flagvalue.Type[*api.SecretReference]{Name: "secret", Parse: parseSecretReference}
+	configValue     = flagvalue.Type[*api.ConfigFile]{Name: "config", Parse: loadConfigFile}
 )
 
 func parseUlimit(text string) (*api.Ulimit, error) {
@@ -56,6 +58,9 @@ func cutMountScope(text string) (rest string, scope api.MountScope, err error) {
 }
 
 func parseMount(text string) (*api.Mount, error) {
+	if err := checkRepeatedOptions(text); err != nil {
+		return nil, err
+	}
 	text, scope, err := cutMountScope(text)
 	if err != nil {
 		return nil, fmt.Errorf("scope: %w", err)
@@ -85,7 +90,7 @@ func parseMount(text string) (*api.Mount, error) {
 
 func parseNetwork(text string) (*api.NetworkAttachment, error) {
 	var option opts.NetworkOpt
-	if err := option.Set(text); err != nil {
+	if err := cmp.Or(checkRepeatedOptions(text), option.Set(text)); err != nil {
 		return nil, err
 	}
 	parsed := option.Value()[0]
@@ -101,7 +106,7 @@ func parseNetwork(text string) (*api.NetworkAttachment, error) {
 // parsePublishedPorts accepts [PUBLISHED:]TARGET[/PROTOCOL], with ranges, and published=P,target=T[,protocol=udp][,mode=host].
 func parsePublishedPorts(text string) (ports []*api.Port, err error) {
 	var option swarmopts.PortOpt
-	if err := option.Set(text); err != nil {
+	if err := cmp.Or(checkRepeatedOptions(text), option.Set(text)); err != nil {
 		return nil, err
 	}
 	if count := len(option.Value()); count > compose.MaxPorts {
@@ -114,8 +119,28 @@ func parsePublishedPorts(text string) (ports []*api.Port, err error) {
 	return ports, nil
 }
 
+func listPortMappings(ports []*api.Port) []string { return lists.Map(ports, getPortMapping) }
+
+// parsePortFilter accepts what parsePublishedPorts does. The filter matches any published number or mode that text omits.
+func parsePortFilter(text string) (func(*api.Port) bool, error) {
+	patterns, err := parsePublishedPorts(text)
+	statesMode := strings.Contains(strings.ToLower(text), "mode=")
+	statesHostMode := strings.Contains(strings.ToLower(text), "mode=host")
+	return func(port *api.Port) bool {
+		if statesMode && (statesHostMode && port.Ingress != 0 || !statesHostMode && port.Published != 0) {
+			return false
+		}
+		return slices.ContainsFunc(patterns, func(pattern *api.Port) bool {
+			return getPortMapping(pattern) == getPortMapping(port) || getPortMapping(pattern) == getPortTarget(port)
+		})
+	}, err
+}
+
 // parseFileReference accepts NAME and source=NAME[,target=PATH][,uid=ID][,gid=ID][,mode=MODE].
 func parseFileReference(text string) (name, target string, access compose.FileAccess, err error) {
+	if err := checkRepeatedOptions(text); err != nil {
+		return "", "", access, err
+	}
 	var option swarmopts.SecretOpt
 	if err := option.Set(text); err != nil {
 		return "", "", access, fmt.Errorf("expected NAME or source=NAME[,target=PATH]: %w", err)
@@ -142,7 +167,11 @@ func loadConfigFile(text string) (*api.ConfigFile, error) {
 		return nil, errors.New("expected file=PATH,target=PATH, because a config exists only within a service")
 	}
 	filePath := strings.TrimPrefix(options[index], "file=")
-	name, target, access, err := parseFileReference(strings.Join(slices.Concat([]string{"source=" + filepath.Base(filePath)}, options[:index], options[index+1:]), ","))
+	options = slices.Delete(options, index, index+1)
+	if !slices.ContainsFunc(options, func(option string) bool { return getOptionKey(option) == "source" }) {
+		options = append(options, "source="+filepath.Base(filePath))
+	}
+	name, target, access, err := parseFileReference(strings.Join(options, ","))
 	if err != nil {
 		return nil, err
 	}

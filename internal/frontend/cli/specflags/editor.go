@@ -28,6 +28,8 @@ type Editor struct {
 	// fileEdits come from environment files, which edits override.
 	fileEdits, edits []func(*api.ServiceSpec)
 	mode             compose.Mode
+	// The flags for capabilities take effect together, whatever their order.
+	addedCapabilities, droppedCapabilities []string
 	// Notices names what has no effect, or not the one that it has in Swarm.
 	Notices []string
 }
@@ -98,7 +100,10 @@ func (e *Editor) checkConflicts() (err error) {
 			err = errors.New("--no-healthcheck conflicts with --" + flag.Name)
 		}
 	})
-	return err
+	if probes := slices.DeleteFunc([]string{"health-cmd", "health-http", "health-tcp"}, func(name string) bool { return !e.flags.Changed(name) }); len(probes) > 1 {
+		return fmt.Errorf("--%s conflicts with --%s, because a task has one health check", probes[0], probes[1])
+	}
+	return cmp.Or(err, compose.CheckCapabilities(e.addedCapabilities, e.droppedCapabilities))
 }
 
 // HasEdits reports whether any spec flag was given.
@@ -132,6 +137,9 @@ func defineAddition[T any](e *Editor, kind flagvalue.Type[T], name, usage string
 	if longName, _, _ := strings.Cut(name, ","); e.forUpdate {
 		name = longName + "-add"
 	}
+	if kind.ListKeys == nil {
+		kind = kind.Repeatable()
+	}
 	defineEdit(e, kind, name, usage, edit)
 }
 
@@ -152,12 +160,12 @@ func defineRemoval[T any](e *Editor, kind flagvalue.Type[T], name, usage string,
 				Code: api.ResultCode_RESULT_CODE_NOT_FOUND, Message: fmt.Sprintf("--%s-rm %q matches nothing in service %q", name, text, spec.Name),
 			}
 		}, err
-	}}.Bind(e.flags, name+"-rm", usage, func(parsed removal) { e.removals = append(e.removals, parsed) })
+	}}.Repeatable().Bind(e.flags, name+"-rm", usage, func(parsed removal) { e.removals = append(e.removals, parsed) })
 }
 
 // defineList defines the flags that add an item to a list, or replace the one with its key, and that remove one by its key.
 func defineList[T any](e *Editor, kind flagvalue.Type[T], name, usage string, getKey func(T) string, getList func(*api.ServiceSpec) *[]T) {
-	defineAddition(e, kind, name, usage, func(s *api.ServiceSpec, v T) { *getList(s) = lists.Set(*getList(s), v, getKey) })
+	defineAddition(e, kind.KeyedBy(getKey), name, usage, func(s *api.ServiceSpec, v T) { *getList(s) = lists.Set(*getList(s), v, getKey) })
 	subject, _, _ := strings.Cut(usage, ",")
 	defineRemoval(e, flagvalue.List, name, subject+" to remove, without any =VALUE",
 		func(s *api.ServiceSpec, key string) bool { return lists.Remove(getList(s), key, getKey) })

@@ -52,14 +52,14 @@ func (e *Editor) defineTaskFlags() {
 	defineEdit(e, flagvalue.String, "image", "image", func(s *api.ServiceSpec, v string) { s.Task.Image, s.Task.UnresolvedImage = v, false })
 	defineEdit(e, flagvalue.String, "workdir,w", "working directory", func(s *api.ServiceSpec, v string) { s.Task.WorkingDirectory = v })
 	defineList(e, environmentValue, "env,e", "environment variable, KEY=VALUE", getEnvironmentKey, func(s *api.ServiceSpec) *[]string { return &s.Task.Env })
-	flagvalue.Type[[]string]{Name: "file", Parse: e.readEnvironmentFile}.Bind(e.flags, "env-file", "file of environment variables", func(entries []string) {
+	flagvalue.Type[[]string]{Name: "file", Parse: e.readEnvironmentFile}.Repeatable().Bind(e.flags, "env-file", "file of environment variables", func(entries []string) {
 		e.fileEdits = append(e.fileEdits, func(s *api.ServiceSpec) {
 			for _, entry := range entries {
 				s.Task.Env = lists.Set(s.Task.Env, entry, getEnvironmentKey)
 			}
 		})
 	})
-	defineAddition(e, secretValue, "secret", "secret to deliver as a file, NAME or source=NAME[,target=PATH][,uid=ID][,gid=ID][,mode=0444]",
+	defineAddition(e, secretValue.KeyedBy((*api.SecretReference).GetPath), "secret", "secret to deliver as a file, NAME or source=NAME[,target=PATH][,uid=ID][,gid=ID][,mode=0444]",
 		func(s *api.ServiceSpec, v *api.SecretReference) {
 			s.Task.Secrets = lists.Set(s.Task.Secrets, v.CloneVT(), (*api.SecretReference).GetPath)
 		})
@@ -73,12 +73,10 @@ func (e *Editor) defineTaskFlags() {
 				s.Task.Ports = lists.Set(s.Task.Ports, port.CloneVT(), getPortMapping)
 			}
 		})
-	defineRemoval(e, publishValue, "publish", "remove a port by its target", func(s *api.ServiceSpec, ports []*api.Port) (found bool) {
-		for _, port := range ports {
-			found = lists.Remove(&s.Task.Ports, getPortTarget(port), getPortTarget) || found
-		}
-		return found
-	})
+	defineRemoval(e, portFilterValue, "publish", "remove the ports that match, [PUBLISHED:]TARGET[/PROTOCOL] or the long syntax",
+		func(s *api.ServiceSpec, matches func(*api.Port) bool) bool {
+			return lists.Remove(&s.Task.Ports, true, matches)
+		})
 	defineEdit(e, flagvalue.Duration, "stop-delay", "time between leaving the endpoints and the stop signal (default 2s with a port, else 0s)",
 		func(s *api.ServiceSpec, v uint32) { s.Task.StopDelayMs = &v })
 	defineEdit(e, flagvalue.CPUs, "reserve-cpu", "CPUs to reserve for each task", func(s *api.ServiceSpec, v uint32) { s.Task.CpuMillis = v })

@@ -19,7 +19,7 @@ import (
 
 func addStreamsFlag(command *cobra.Command, usage string) *[]api.EventStream {
 	var streams []api.EventStream
-	newStreamValue().Bind(command.Flags(), "stream", usage+"; may be repeated (default: all)", func(stream api.EventStream) { streams = append(streams, stream) })
+	newStreamValue().Repeatable().Bind(command.Flags(), "stream", usage+"; may be repeated (default: all)", func(stream api.EventStream) { streams = append(streams, stream) })
 	return &streams
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/samber/lo"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -94,9 +95,9 @@ func applyImageOptions(
 }
 
 // protectImageVolumes follows applyImageOptions, and returns the notices of images.Pinner.ProtectVolumes. current is the
-// service's spec until now, or nil. cluster may be nil if the image and the mounts are unchanged.
+// service until now, or nil.
 func protectImageVolumes(
-	ctx context.Context, conn *app.Connection, options *imageOptions, spec, current *api.ServiceSpec, cluster *api.ClusterInfo,
+	ctx context.Context, conn *app.Connection, options *imageOptions, spec *api.ServiceSpec, current *api.ServiceInfo, cluster *api.ClusterInfo,
 ) ([]string, error) {
 	if cluster.GetFeatureLevel() < 3 {
 		return nil, nil
@@ -146,6 +147,9 @@ func checkRenames(stack *compose.Stack, current []*api.ServiceInfo, prune bool, 
 
 // newRegistryError does not wrap cause, because a registry's timeout must not be reported as one of the managers.
 func newRegistryError(spec *api.ServiceSpec, cause error) error {
+	if images.IsRateLimited(cause) {
+		return fmt.Errorf("service %q: %s; `docker login` raises the pull limit of most registries", spec.Name, cause.Error())
+	}
 	return fmt.Errorf("service %q: %s; to deploy without the registry, give NAME@sha256:DIGEST or --no-resolve-image", spec.Name, cause.Error())
 }
 
@@ -153,17 +157,14 @@ func newRegistryError(spec *api.ServiceSpec, cause error) error {
 func applyImageOptionsToStack(
 	ctx context.Context, conn *app.Connection, options *imageOptions, stack *compose.Stack, current *api.QueryResult,
 ) error {
-	currentSpecs := map[string]*api.ServiceSpec{}
-	for _, service := range current.Services {
-		currentSpecs[getServiceName(service)] = service.GetSpec()
-	}
+	deployed := lo.KeyBy(current.Services, getServiceName)
 	written, notices := make([]*compose.Secret, len(stack.Services)), make([][]string, len(stack.Services))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentResolutions)
 	for index, spec := range stack.Services {
-		if spec.Task.SelectsContainers(currentSpecs[spec.Name].GetTask(), current.Cluster.GetFleet().GetContainerWorkers()) {
+		if spec.Task.SelectsContainers(deployed[spec.Name].GetSpec().GetTask(), current.Cluster.GetFleet().GetContainerWorkers()) {
 			// As in Swarm, a service keeps its credentials through deploys that name none.
-			currentSecrets := currentSpecs[spec.Name].GetTask().GetSecrets()
+			currentSecrets := deployed[spec.Name].GetSpec().GetTask().GetSecrets()
 			for secretIndex, reference := range currentSecrets {
 				if reference.RegistryCredentials {
 					inherited := &api.SecretReference{Name: reference.Name, RegistryCredentials: true}
@@ -179,13 +180,13 @@ func applyImageOptionsToStack(
 				}
 			}
 			group.Go(func() (err error) {
-				currentTask := currentSpecs[spec.Name].GetTask()
+				currentTask := deployed[spec.Name].GetSpec().GetTask()
 				written[index], err = applyImageOptions(groupCtx, conn, options, spec, currentTask)
 				if written[index] != nil && currentTask != nil && currentTask.GetRepository() != spec.Task.GetRepository() {
 					written[index].PullsCurrentImage = !images.AreCredentialsRefused(groupCtx, spec.Task.Image, currentTask.Image)
 				}
 				if err == nil {
-					notices[index], err = protectImageVolumes(groupCtx, conn, options, spec, currentSpecs[spec.Name], current.Cluster)
+					notices[index], err = protectImageVolumes(groupCtx, conn, options, spec, deployed[spec.Name], current.Cluster)
 				}
 				return err
 			})

@@ -77,23 +77,23 @@ func newServiceCreateCommand(a *app.App) *cobra.Command {
 }
 
 // adaptSpec reduces spec to what the cluster can do with it, pins a container's image, and prints the notices that editor
-// has collected. It returns the secret that the same command must write, if any. currentSpec is the service's spec until now, or nil.
+// has collected. It returns the secret that the same command must write, if any. deployed is the service until now, or nil.
 func adaptSpec(
-	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec, currentSpec *api.ServiceSpec,
+	ctx context.Context, conn *app.Connection, editor *specflags.Editor, image *imageOptions, spec *api.ServiceSpec, deployed *api.ServiceInfo,
 ) (credentials *compose.Secret, err error) {
-	current := currentSpec.GetTask()
-	var cluster *api.ClusterInfo
-	needsLevel3 := compose.ReduceToLevel2(spec.CloneVT()) != nil
-	if !current.IsContainer() || needsLevel3 {
-		if cluster, err = conn.GetCluster(ctx); err != nil {
-			return nil, err
-		}
-		if cluster.GetFeatureLevel() < 3 {
-			editor.AddNotice(compose.ReduceToLevel2(spec)...)
-		}
-		if !spec.Task.EqualVT(current) {
-			editor.AddNotice(compose.AdaptToCluster(spec, current, cluster)...)
-		}
+	current := deployed.GetSpec().GetTask()
+	cluster, err := conn.GetCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if cluster.GetFeatureLevel() < 3 {
+		editor.AddNotice(compose.ReduceToLevel2(spec)...)
+	}
+	if cluster.GetFeatureLevel() < api.VolumeObjectsFeatureLevel {
+		images.ReuseWorkingVolumes(spec, deployed)
+	}
+	if !spec.Task.EqualVT(current) {
+		editor.AddNotice(compose.AdaptToCluster(spec, current, cluster)...)
 	}
 	conn.PrintNotices(editor.Notices)
 	editor.Notices = nil
@@ -103,12 +103,7 @@ func adaptSpec(
 	if credentials, err = applyImageOptions(ctx, conn, image, spec, current); err != nil {
 		return nil, err
 	}
-	if cluster == nil && (spec.Task.Image != current.GetImage() || !spec.Task.Container.EqualVT(current.GetContainer())) {
-		if cluster, err = conn.GetCluster(ctx); err != nil {
-			return nil, err
-		}
-	}
-	notices, err := protectImageVolumes(ctx, conn, image, spec, currentSpec, cluster)
+	notices, err := protectImageVolumes(ctx, conn, image, spec, deployed, cluster)
 	conn.PrintNotices(notices)
 	return credentials, err
 }
@@ -194,8 +189,7 @@ func updateService(
 		if err := editor.Apply(spec); err != nil {
 			return err
 		}
-		images.ReuseWorkingVolumes(spec, before)
-		credentials, err := adaptSpec(ctx, conn, editor, image, spec, before.Spec)
+		credentials, err := adaptSpec(ctx, conn, editor, image, spec, before)
 		if err != nil {
 			return err
 		}

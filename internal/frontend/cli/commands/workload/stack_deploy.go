@@ -20,10 +20,10 @@ import (
 )
 
 type stackDeployOptions struct {
-	paths         []string
-	prune, dryRun bool
-	wait          *progress.Options
-	image         *imageOptions
+	paths                     []string
+	prune, dryRun, showValues bool
+	wait                      *progress.Options
+	image                     *imageOptions
 }
 
 func newStackDeployCommand(a *app.App) *cobra.Command {
@@ -38,6 +38,7 @@ func newStackDeployCommand(a *app.App) *cobra.Command {
 	addStackFileFlag(command, &options.paths)
 	flags.BoolVar(&options.prune, "prune", false, "remove the stack's services that the files no longer have")
 	flags.BoolVar(&options.dryRun, "dry-run", false, "show what would change and whether the cluster would accept it, and change nothing")
+	flags.BoolVar(&options.showValues, "show-values", false, "include the values of environment variables and volume options in the changes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// A wrong file is reported even if no cluster is reachable.
 		stack, err := loadStack(command.Context(), a, arguments[0], options.paths)
@@ -170,6 +171,9 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		if err := runSecretCheck(ctx, conn, conn.Client.CheckSecretOperations, plan.Operations); err != nil {
 			return err
 		}
+	}
+	if !options.showValues {
+		plan.HideValues()
 	}
 	if options.dryRun {
 		return dryRunPlan(ctx, conn, stack, plan, current.Cluster)
