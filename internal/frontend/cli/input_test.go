@@ -34,3 +34,13 @@ func TestSignalEndsTheWaitForStandardInput(t *testing.T) {
 		require.Equal(t, app.ExitFailure, <-exitCodes)
 	})
 }
+
+func TestRepeatedFlagWithAnotherValueIsAUsageError(t *testing.T) {
+	for _, line := range []string{
+		"operator add ci --prefix shop --prefix proxy", "service create --replicas 1 --replicas=2 web", "node update --label-add a=1 --label-add a=2 w1",
+	} {
+		var stderr strings.Builder
+		require.Equal(t, app.ExitUsage, Run(t.Context(), strings.Fields(line), nil, io.Discard, &stderr), line)
+		require.Contains(t, stderr.String(), "twice", line)
+	}
+}

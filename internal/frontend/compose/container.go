@@ -32,7 +32,9 @@ func (c *serviceConverter) convertContainer(config types.ServiceConfig) *api.Con
 		ShmSizeBytes: uint64(config.ShmSize), Privileged: config.Privileged,
 		HostNetwork: config.NetworkMode == HostNetwork, HostPid: config.Pid == HostNetwork, HostIpc: config.Ipc == HostNetwork,
 	}
-	c.checkError("cap_add", CheckCapabilities(config.CapAdd, config.CapDrop))
+	if CheckCapabilities(config.CapAdd, config.CapDrop) != nil {
+		c.notices.add("as in Docker, a capability that is in both cap_add and cap_drop is added", c.name)
+	}
 	container.CapAdd, container.CapDrop = opts.EffectiveCapAddCapDrop(config.CapAdd, config.CapDrop)
 	for _, namespace := range [][2]string{{"network_mode", config.NetworkMode}, {"pid", config.Pid}, {"ipc", config.Ipc}} {
 		if key, mode := namespace[0], namespace[1]; mode == "none" || key == "network_mode" && strings.Contains(mode, ":") {
@@ -104,7 +106,7 @@ func (c *serviceConverter) applyNetworks(task *api.TaskSpec, attachments map[str
 			c.failUndeclared("networks", key)
 		}
 		if value, found := declared.DriverOpts["encrypted"]; found && value != "false" {
-			c.failKey("networks", "%s has the option encrypted, which only the cluster's tunnel decides: check that `quorate network` shows wireguard, "+
+			c.failKey("networks", "%s has the option encrypted, which only the cluster's tunnel decides: check that `quorate network show` prints wireguard, "+
 				"the default, and remove the option", spec.Quote(key))
 		}
 		name := getObjectName(c.stackName, key, declared.Name, declared.External)
