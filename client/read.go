@@ -90,7 +90,8 @@ func countItems(kind api.QueryKind, result *api.QueryResult) int {
 		return len(result.Services)
 	}
 	return len(result.Tasks) + len(result.Workers) + len(result.Operators) + len(result.JoinTokens) +
-		len(result.Secrets) + len(result.Events) + len(result.Endpoints) + len(result.Grants) + len(result.Proposals)
+		len(result.Secrets) + len(result.Events) + len(result.Endpoints) + len(result.Grants) + len(result.Proposals) +
+		len(result.Volumes) + len(result.VolumeInstances)
 }
 
 // GetCluster returns the manager set, the cluster time and a summary of the fleet.

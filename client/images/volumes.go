@@ -67,8 +67,14 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service *api.ServiceSpec, d
 // keepGeneratedVolume gives service the generated volume that current has at target, unless service names other data there
 // or declares it disposable. It fails if the mount of service has settings that this volume cannot get.
 func keepGeneratedVolume(service, current *api.ServiceSpec, target string) error {
+	isListed := findMount(service, target) != nil
 	isAdded := addVolume(service, target)
 	mount, currentMount := findMount(service, target), findMount(current, target)
+	if !isListed {
+		// These keys, which the raise to feature level 5 may have added, say which data the path has.
+		mount.Volume, mount.Instance, mount.InstanceMode = currentMount.Volume, currentMount.Instance, currentMount.InstanceMode
+		mount.SharingAll = currentMount.SharingAll
+	}
 	if isAdded {
 		return checkVolumeDriver(mount, currentMount)
 	}
@@ -115,7 +121,8 @@ func checkGeneratedMounts(service, current *api.ServiceSpec, imageTargets []stri
 			return fmt.Errorf("%w: the image declares VOLUME %q, so the path needs a mount; if its data may be lost, "+
 				"mount it with the scope disposable", ErrAmbiguousVolume, target)
 		}
-		isImplicit := mount.GetSource() == api.FormatImageVolumeName(service.Name, target) && mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO
+		isImplicit := mount.GetSource() == api.FormatImageVolumeName(service.Name, target) && mount.Scope == api.MountScope_MOUNT_SCOPE_AUTO &&
+			!mount.StatesVolumeKeys()
 		if isImplicit && !isDeclared && service.Task.Image != current.Task.Image {
 			return fmt.Errorf("%w: the new image does not declare VOLUME %q, whose data is in %s; to keep the data, mount the path "+
 				"with the scope local; to run without it, use `service update --mount-rm PATH --image IMAGE`", ErrAmbiguousVolume, target, mount.Source)

@@ -50,6 +50,7 @@ func newRootCommand(a *app.App) *cobra.Command {
 		workload.NewServiceCommand(a),
 		workload.NewStackCommand(a),
 		workload.NewSecretCommand(a),
+		workload.NewVolumeCommand(a),
 		serve.NewGatewayCommand(a),
 	)
 	addSection(root, "Observe and audit:",
@@ -72,6 +73,7 @@ func newRootCommand(a *app.App) *cobra.Command {
 		access.NewTrustCommand(a),
 		cluster.NewNetworkCommand(a),
 		cluster.NewBackupCommand(a),
+		workload.NewRestoreCommand(a),
 		cluster.NewFeatureLevelCommand(a),
 		audit.NewRoundTripsCommand(a),
 	)

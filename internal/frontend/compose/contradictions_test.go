@@ -15,9 +15,9 @@ const declarations = "volumes: {aa: {}, bb: {}}\nsecrets: {a: {file: first.env},
 
 func TestContradictoryAndUnsupportedKeysAreRefused(t *testing.T) {
 	for keys, expected := range map[string]string{
-		"volumes: ['aa:/data', 'bb:/data']":                                         `volumes: two different entries have the target "/data"`,
-		"volumes: ['aa:/${MODE}', {type: volume, source: bb, target: /readonly}]":   `the target "/readonly"`,
-		"volumes: ['aa:/data', 'aa:/data:ro']":                                      `the target "/data"`,
+		"volumes: ['aa:/data', 'bb:/data']":                                       `volumes: two different entries have the target "/data"`,
+		"volumes: ['aa:/${MODE}', {type: volume, source: bb, target: /readonly}]": `the target "/readonly"`,
+		"volumes: ['aa:/data', 'aa:/data:ro']":                                    `the target "/data"`,
 		"secrets: [a, {source: b, target: /run/secrets/a}]":                       `secrets: two different entries have the target "/run/secrets/a"`,
 		"configs: [{source: a, target: /c}, {source: b, target: /c}]":             `configs: two different entries have the target "/c"`,
 		"tmpfs: ['/a:size=1m', '/a:size=2m']":                                     `the target "/a"`,

@@ -190,7 +190,7 @@ func TestErrorNamesFileKeyAndCause(t *testing.T) {
 		{inService("configs: [a]") + "\nconfigs: {a: {external: true}}", "services.web.configs", "external"},
 		{inService("networks: [absent]"), "services.web.networks", "not declared"},
 		{inService("volumes: [{type: volume, target: /a, x-quorate: {scope: nearby}}]"), "services.web.volumes.x-quorate.scope", "is not one of"},
-		{inService("volumes: [{type: volume, target: /a, x-quorate: {disposable: true}}]"), "services.web.volumes.x-quorate", "only key is scope"},
+		{inService("volumes: [{type: volume, target: /a, x-quorate: {disposable: true}}]"), "services.web.volumes.x-quorate", "unknown key"},
 		{inService("volumes: ['absent:/a']"), "services.web.volumes", "not declared"},
 		{inService("imgae: x"), "services.web", "imgae"},
 		{inService("deploy: {placement: {constraints: [node.role == manager]}}"), "services.web.deploy.placement.constraints", "label a worker"},

@@ -42,9 +42,9 @@ func (c *serviceConverter) convertMounts(config types.ServiceConfig) (mounts []*
 			}
 			mount.Source, mount.External = getObjectName(c.stackName, volume.Source, declared.Name, declared.External), bool(declared.External)
 			mount.VolumeDriver, mount.VolumeOptions = declared.Driver, c.convertOptions("volumes", declared.DriverOpts)
-			mount.Scope = c.convertScope(declared.Extensions)
+			c.applyMountKeys(mount, declared.Extensions)
 		}
-		mount.Scope = cmp.Or(c.convertScope(volume.Extensions), mount.Scope)
+		c.applyMountKeys(mount, volume.Extensions)
 		mounts = append(mounts, mount)
 	}
 	for _, entry := range config.Tmpfs {

@@ -37,6 +37,7 @@ func (c *serviceConverter) convertService(config types.ServiceConfig) (*api.Serv
 	if strings.ContainsAny(strings.Join(slices.Concat(service.Task.Command, service.Task.Env), ""), "\u00a0\r") {
 		c.notices.add("the command or the environment has a no-break space or a carriage return, which separates nothing and was kept", c.name)
 	}
+	NameAnonymousVolumes(service)
 	c.applyDeploy(service, config)
 	c.applyExtension(service, config)
 	notices, err := ApplySwarmRules(service, nil)

@@ -77,6 +77,9 @@ func (s *Stack) AdaptToCluster(current []*api.ServiceInfo, cluster *api.ClusterI
 			notices.add(notice, strings.TrimPrefix(service.Name, s.Name+"_"))
 		}
 	}
+	if cluster.GetFeatureLevel() >= api.VolumeObjectsFeatureLevel {
+		s.noteDetachedReaders(notices)
+	}
 	lines := notices.formatLines()
 	s.Notices = append(s.Notices, lines...)
 	return lines

@@ -35,6 +35,7 @@ const (
 	maxPastTasks = 1000
 	// maxWarningNames is the number of services or workers that a warning names.
 	maxWarningNames = 3
-	// maxParameterBytes bounds each parameter of a view.
+	// maxParameterBytes bounds each parameter of a view but the name, which for the volume of a host path may have maxNameBytes.
 	maxParameterBytes = 256
+	maxNameBytes      = 4608
 )

@@ -1,6 +1,7 @@
 package dashboard_test
 
 import (
+	"cmp"
 	"context"
 	"net/http/httptest"
 	"strings"
@@ -28,7 +29,7 @@ func (r *mockReader) WaitForChange(ctx context.Context, _ *api.Query, height uin
 }
 
 func openMock(t *testing.T, result *api.QueryResult, suspicions []apijson.Object, claims *api.ManagerStatus) (*mockReader, *browser) {
-	result.Cluster = &api.ClusterInfo{Fleet: &api.FleetSummary{}, TimeMs: 1, FeatureLevel: 1}
+	result.Cluster = cmp.Or(result.Cluster, &api.ClusterInfo{Fleet: &api.FleetSummary{}, TimeMs: 1, FeatureLevel: 1})
 	var managers []apijson.Object
 	for _, name := range []string{"a", "b", "c", markup} {
 		managers = append(managers, apijson.Object{"name": name, "address": markup, "unverified": apijson.ConvertMessage(claims)})

@@ -28,12 +28,23 @@ func (r *reading) getRejection() string {
 // hasResponse reports whether the query has a verified result or a verified rejection.
 func (r *reading) hasResponse() bool { return r.result != nil || r.getRejection() != "" }
 
+// addSection sets sections[name] from the result of r, or to its rejection.
+func (r *reading) addSection(sections map[string]any, name string, build func(*api.QueryResult) any) {
+	if rejection := r.getRejection(); rejection != "" {
+		sections[name] = notice{rejection}
+	} else if r.result != nil {
+		sections[name] = build(r.result)
+	}
+}
+
 type totals struct {
 	Height       uint64            `json:"height"`
 	TimeMs       int64             `json:"time_ms"`
 	CommandCount uint64            `json:"command_count"`
 	LatencyMs    float64           `json:"latency_ms"`
 	Fleet        *api.FleetSummary `json:"fleet"`
+	// IsRestoring says that no task with volumes starts until `quorate restore finish`.
+	IsRestoring bool `json:"is_restoring"`
 	// These describe the dashboard's own operator.
 	OperatorName        string `json:"operator_name"`
 	OperatorPrefix      string `json:"operator_prefix"`
@@ -54,6 +65,7 @@ func (v *view) buildSections(current readings) map[string]any {
 	sections["totals"] = totals{
 		Height: current[sourceCluster].height, TimeMs: cluster.TimeMs, CommandCount: cluster.CommandCount, Fleet: cluster.Fleet,
 		LatencyMs:    float64(current[sourceCluster].duration.Microseconds()) / 1000,
+		IsRestoring:  cluster.Volumes.GetIsRestoring(),
 		OperatorName: cluster.Reader.GetName(), OperatorPrefix: cluster.Reader.GetServicePrefix(), OperatorExpiresAtMs: cluster.Reader.GetExpiresAtMs(),
 	}
 	services := classifyServices(current[sourceServices].result.GetServices(), cluster.TimeMs)
@@ -65,12 +77,9 @@ func (v *view) buildSections(current readings) map[string]any {
 		sections["proposals"] = describeProposals(current[sourceProposals].result.GetProposals())
 	}
 	addSection := func(name string, from source, build func(*api.QueryResult) any) {
-		if rejection := current[from].getRejection(); rejection != "" {
-			sections[name] = notice{rejection}
-		} else if current[from].result != nil {
-			sections[name] = build(current[from].result)
-		}
+		current[from].addSection(sections, name, build)
 	}
+	v.addVolumeSections(sections, current)
 	pageSize := listPageSize
 	if v.kind == "overview" {
 		pageSize = panelPageSize

@@ -22,6 +22,8 @@ type taskRow struct {
 	Image   image  `json:"image"`
 	State   state  `json:"state"`
 	Cause   string `json:"cause"`
+	// VolumeInstances holds names such as data/2.
+	VolumeInstances []string `json:"volume_instances,omitempty"`
 	// UpdatedAtMs is the end of a past task.
 	UpdatedAtMs       int64  `json:"updated_at_ms"`
 	StartedAtMs       int64  `json:"started_at_ms"`
@@ -104,7 +106,7 @@ func listCurrentTasks(listed []*api.TaskInfo, past []taskEntry, service *api.Ser
 }
 
 func listTaskKeywords(task *api.TaskInfo) []string {
-	return []string{task.Worker, formatTaskID(task.Id), task.Message}
+	return append([]string{task.Worker, formatTaskID(task.Id), task.Message}, task.VolumeInstances...)
 }
 
 func formatTaskID(id uint64) string {
@@ -125,7 +127,7 @@ func describeTask(listed taskEntry) taskRow {
 	}
 	return taskRow{
 		ID: formatTaskID(task.Id), Service: task.Service, Slot: task.Slot, Worker: task.Worker, Image: splitImage(task.Image, task.Runtime),
-		State: listed.state, Cause: cause, UpdatedAtMs: task.UpdatedAtMs, StartedAtMs: task.GetEnd().GetStartedAtMs(),
+		State: listed.state, Cause: cause, VolumeInstances: task.VolumeInstances, UpdatedAtMs: task.UpdatedAtMs, StartedAtMs: task.GetEnd().GetStartedAtMs(),
 		ReplacementID: formatTaskID(task.GetEnd().GetReplacementId()), ReplacementWorker: task.GetEnd().GetReplacementWorker(),
 	}
 }

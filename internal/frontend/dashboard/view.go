@@ -23,17 +23,19 @@ const (
 	sourceTasks
 	sourcePastTasks
 	sourceEvents
+	sourceVolumes
+	sourceInstances
 	sourceCount
 )
 
 // view is what one address of the page shows.
 type view struct {
-	// kind is overview, services, workers, events, service or worker. The last two have a name.
+	// kind is overview, services, workers, volumes, events, service, worker or volume. The last three have a name.
 	kind, name string
 	search     string
-	// page selects the rows of the view's main table, and pastPage those of its past tasks.
-	page, pastPage int
-	queries        map[source]*api.Query
+	// page selects the rows of the view's main table, pastPage those of its past tasks, and volumePage those of its volumes.
+	page, pastPage, volumePage int
+	queries                    map[source]*api.Query
 }
 
 // parseView reads the parameters that docs/internals/dashboard.md lists.
@@ -43,8 +45,12 @@ func parseView(queryString string) (view, error) {
 		return view{}, fmt.Errorf("the address is invalid: %w", err)
 	}
 	for name, values := range parameters {
-		if len(values[0]) > maxParameterBytes || !utf8.ValidString(values[0]) {
-			return view{}, fmt.Errorf("the parameter %.32q is not UTF-8 text of at most %d bytes", name, maxParameterBytes)
+		limit := maxParameterBytes
+		if name == "name" {
+			limit = maxNameBytes
+		}
+		if len(values[0]) > limit || !utf8.ValidString(values[0]) {
+			return view{}, fmt.Errorf("the parameter %.32q is not UTF-8 text of at most %d bytes", name, limit)
 		}
 	}
 	parseNumber := func(name string, bitSize int) uint64 {
@@ -56,7 +62,7 @@ func parseView(queryString string) (view, error) {
 	}
 	v := view{
 		kind: parameters.Get("view"), name: parameters.Get("name"), search: parameters.Get("search"),
-		page: int(parseNumber("page", 31)), pastPage: int(parseNumber("past_page", 31)),
+		page: int(parseNumber("page", 31)), pastPage: int(parseNumber("past_page", 31)), volumePage: int(parseNumber("volume_page", 31)),
 		// Every view shows the warnings.
 		queries: map[source]*api.Query{
 			sourceCluster:   {Kind: api.QueryKind_QUERY_KIND_CLUSTER},
@@ -66,21 +72,27 @@ func parseView(queryString string) (view, error) {
 		},
 	}
 	events := &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, Limit: panelPageSize + 1, BeforeEvent: parseNumber("before", 64)}
+	if v.name == "" && (v.kind == "service" || v.kind == "worker" || v.kind == "volume") {
+		return view{}, errors.New("the parameter name is missing")
+	}
 	switch v.kind {
 	case "", "overview":
 		v.kind, v.queries[sourceEvents] = "overview", events
 	case "services", "workers":
+	case "volumes":
+		v.queries[sourceVolumes] = &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUMES}
+	case "volume":
+		v.queries[sourceVolumes] = &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUMES, Volume: v.name}
+		v.queries[sourceInstances] = &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Volume: v.name}
 	case "events":
 		events.Service, events.Worker, events.Signer = parameters.Get("service"), parameters.Get("worker"), parameters.Get("signer")
 		events.Limit, v.queries[sourceEvents] = listPageSize+1, events
 	case "service", "worker":
-		if v.name == "" {
-			return view{}, errors.New("the parameter name is missing")
-		}
 		if v.kind == "service" {
 			events.Service, v.queries[sourceService] = v.name, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: v.name, OmitTasks: true}
+			v.queries[sourceVolumes] = &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUMES, Service: v.name}
 		} else {
-			events.Worker = v.name
+			events.Worker, v.queries[sourceInstances] = v.name, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Worker: v.name}
 		}
 		// Any key can cause rejections that name this service or worker. The view of events has them.
 		events.OmitRejections = true
@@ -88,7 +100,7 @@ func parseView(queryString string) (view, error) {
 		v.queries[sourceTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: events.Service, Worker: events.Worker}
 		v.queries[sourcePastTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: events.Service, Worker: events.Worker, Limit: maxPastTasks}
 	default:
-		return view{}, fmt.Errorf("the parameter view is %.32q, expected overview, services, workers, events, service or worker", v.kind)
+		return view{}, fmt.Errorf("the parameter view is %.32q, expected overview, services, workers, volumes, events, service, worker or volume", v.kind)
 	}
 	return v, err
 }

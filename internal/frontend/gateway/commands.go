@@ -30,11 +30,9 @@ func (g *gateway) listCommandRoutes() []route {
 	return []route{
 		{
 			method: http.MethodPut, path: servicePath, operationID: "deployService", summary: "Create a service or replace its spec",
-			parameters: deployParameters,
-			switches:   map[string]string{detachParameter: "Respond at the receipt, without waiting for the end of a job."},
-			describeBody: func(schemas apijson.Schemas) apijson.Object {
-				return schemas.DescribeMessage((&api.ServiceSpec{}).ProtoReflect().Descriptor())
-			},
+			parameters:       deployParameters,
+			switches:         map[string]string{detachParameter: "Respond at the receipt, without waiting for the end of a job."},
+			describeBody:     func(schemas apijson.Schemas) apijson.Object { return describeMessage(schemas, &api.ServiceSpec{}) },
 			describeResponse: describeOutcomeSchema, handle: g.deployService,
 		},
 		{

@@ -34,6 +34,10 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	if err != nil {
 		return nil, &commandError{client.Outcome{Status: client.StatusRefused, Err: err}}
 	}
+	if err := compose.CheckMountKeys(service, cluster); err != nil {
+		return nil, newBadRequest("%w", err)
+	}
+	compose.NameAnonymousVolumes(service)
 	runsContainers := service.Task.SelectsContainers(nil, cluster.GetFleet().GetContainerWorkers())
 	var notices []string
 	if runsContainers {

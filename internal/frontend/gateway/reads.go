@@ -37,7 +37,7 @@ func (g *gateway) listReadRoutes() []route {
 		{getField(query, "after_event"), "The events after this number, instead of the newest."},
 		{getField(query, "from_oldest"), "The oldest events, instead of the newest."},
 	}
-	return []route{
+	return append([]route{
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_CLUSTER, "cluster", "getCluster", "The manager set, the cluster time and a summary of the fleet"),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_SERVICES, "services", "listServices", "The services, with their progress", stack, limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_TASKS, "tasks", "listTasks", "The tasks and pending replicas", service, worker, stack, limit),
@@ -71,7 +71,7 @@ func (g *gateway) listReadRoutes() []route {
 				return listTargetGroups(result.GetEndpoints()), err
 			},
 		},
-	}
+	}, g.listVolumeReadRoutes(service, stack, limit)...)
 }
 
 // newQueryRoute returns the route /v1/<member>, which responds with that field of the result of a query of kind.

@@ -160,6 +160,11 @@ func ParseScalar(field protoreflect.FieldDescriptor, text string) (protoreflect.
 		value = uint32(number)
 	case protoreflect.Uint64Kind:
 		value, err = strconv.ParseUint(text, 10, 64)
+	case protoreflect.Fixed64Kind:
+		expected = "16 hexadecimal digits"
+		if len(text) == 16 {
+			value, err = strconv.ParseUint(text, 16, 64)
+		}
 	case protoreflect.Int32Kind:
 		var number int64
 		number, err = strconv.ParseInt(text, 10, 32)

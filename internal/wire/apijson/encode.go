@@ -240,6 +240,9 @@ func (e *encoder) writeFieldItem(field *fieldFormat, value protoreflect.Value) {
 		e.text = strconv.AppendBool(e.text, value.Bool())
 	case protoreflect.Uint32Kind, protoreflect.Uint64Kind:
 		e.text = strconv.AppendUint(e.text, value.Uint(), 10)
+	case protoreflect.Fixed64Kind:
+		// This is the type of random IDs, which a JSON number cannot hold in every language.
+		e.text = fmt.Appendf(e.text, `"%016x"`, value.Uint())
 	case protoreflect.Int32Kind, protoreflect.Int64Kind:
 		e.text = strconv.AppendInt(e.text, value.Int(), 10)
 	default:

@@ -17,6 +17,8 @@ func (s Schemas) DescribeField(field protoreflect.FieldDescriptor) Object {
 		if schema["contentEncoding"] = "base16"; isKeyField(field) {
 			schema["contentEncoding"] = "base64url"
 		}
+	case protoreflect.Fixed64Kind:
+		schema["pattern"] = "^[0-9a-f]{16}$"
 	case protoreflect.Uint32Kind, protoreflect.Uint64Kind:
 		schema["minimum"], schema["format"] = 0, field.Kind().String()
 	case protoreflect.Int32Kind, protoreflect.Int64Kind:
@@ -46,7 +48,7 @@ func getJSONType(field protoreflect.FieldDescriptor) string {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
 		return "object"
-	case protoreflect.StringKind, protoreflect.BytesKind, protoreflect.EnumKind:
+	case protoreflect.StringKind, protoreflect.BytesKind, protoreflect.EnumKind, protoreflect.Fixed64Kind:
 		return "string"
 	case protoreflect.BoolKind:
 		return "boolean"

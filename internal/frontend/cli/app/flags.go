@@ -16,7 +16,7 @@ import (
 
 // omittedFlagValues has, for the flags that select or restrict something, the value that would act as if the flag were absent.
 var omittedFlagValues = map[string]string{
-	"config": "", "trust": "", "name": "", "service": "", "node": "", "prefix": "", "token-file": "", "evidence-dir": "",
+	"config": "", "trust": "", "name": "", "service": "", "node": "", "prefix": "", "token-file": "", "evidence-dir": "", "to": "",
 	"if-version": "0", "to-revision": "0", "task": "0",
 }
 
@@ -34,8 +34,8 @@ func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
 	return err
 }
 
-// overridableFlags do not affect what a command does, so a later occurrence may override that of a shell alias.
-var overridableFlags = []string{"format", "timeout", "log-level"}
+// overridableFlags are those that a wrapper or a shell alias gives every command. A later occurrence overrides the earlier one.
+var overridableFlags = []string{"config", "format", "timeout", "log-level"}
 
 // rejectRepeatedFlags fails if a flag that takes one value has two different ones, of which pflag would keep the last.
 func (a *App) rejectRepeatedFlags(command *cobra.Command) error {

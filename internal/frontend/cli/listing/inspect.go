@@ -9,15 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quorate/quorate/internal/frontend/cli/app"
-	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
 // NewInspectCommand returns an `inspect` command, which prints a JSON array by default, as Docker's does.
-func NewInspectCommand[M proto.Message](
+func NewInspectCommand[M any](
 	a *app.App, use, summary string, get func(*app.Connection, context.Context, string) (M, error),
 ) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.MinimumNArgs(1)}
@@ -25,7 +23,7 @@ func NewInspectCommand[M proto.Message](
 	a.AddTemplateFlag(command, "format,f")
 	command.MarkFlagsMutuallyExclusive("pretty", "format")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
-		items := make([]M, len(names))
+		items := make([]any, len(names))
 		for index, name := range names {
 			var err error
 			if items[index], err = get(conn, ctx, name); err != nil {
@@ -33,7 +31,7 @@ func NewInspectCommand[M proto.Message](
 			}
 		}
 		var encoded bytes.Buffer
-		if err := apijson.Write(&encoded, output.NewArray(items), true); err != nil {
+		if err := apijson.Write(&encoded, items, true); err != nil {
 			return err
 		}
 		switch {

@@ -55,9 +55,10 @@ func (e *Editor) defineContainerFlags() {
 
 func (e *Editor) defineFileFlags() {
 	getTarget := func(mount *api.Mount) string { return path.Clean(mount.Target) }
-	defineAddition(e, mountValue.KeyedBy(getTarget), "mount", "file system, such as type=volume,source=data,target=/data", func(s *api.ServiceSpec, v *api.Mount) {
-		getContainer(s).Mounts = lists.Set(getContainer(s).Mounts, v, getTarget)
-	})
+	defineAddition(e, mountValue.KeyedBy(getTarget), "mount",
+		"file system, such as source=data,target=/data[,scope=SCOPE][,volume=NAME][,instance=NUMBER|slot|worker][,sharing=all]", func(s *api.ServiceSpec, v *api.Mount) {
+			getContainer(s).Mounts = lists.Set(getContainer(s).Mounts, v, getTarget)
+		})
 	defineRemoval(e, flagvalue.List, "mount", "remove a mount by its target", func(s *api.ServiceSpec, v string) bool {
 		return lists.Remove(&getContainer(s).Mounts, path.Clean(v), getTarget)
 	})

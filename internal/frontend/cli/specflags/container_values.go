@@ -46,24 +46,30 @@ func parseUlimit(text string) (*api.Ulimit, error) {
 	return &api.Ulimit{Name: limit.Name, Soft: limit.Soft, Hard: limit.Hard}, nil
 }
 
-// cutMountScope returns text without the option scope, which Docker's parser does not know.
-func cutMountScope(text string) (rest string, scope api.MountScope, err error) {
-	options := strings.Split(text, ",")
-	index := slices.IndexFunc(options, func(option string) bool { return strings.HasPrefix(strings.ToLower(option), "scope=") })
-	if index < 0 {
-		return text, api.MountScope_MOUNT_SCOPE_AUTO, nil
+// cutMountKeys returns text without the options that Docker's parser does not know, and a mount that has their values.
+func cutMountKeys(text string) (rest string, stated *api.Mount, err error) {
+	var dockerOptions []string
+	stated = &api.Mount{}
+	for _, option := range splitOptions(text) {
+		if key := getOptionKey(option); slices.Contains(compose.MountKeys, key) {
+			_, value, _ := strings.Cut(option, "=")
+			if err := compose.SetMountKey(stated, key, value); err != nil {
+				return "", nil, fmt.Errorf("%s: %w", key, err)
+			}
+		} else {
+			dockerOptions = append(dockerOptions, `"`+strings.ReplaceAll(option, `"`, `""`)+`"`)
+		}
 	}
-	scope, err = flagvalue.NewChoice(compose.MountScopes).Parse(options[index][len("scope="):])
-	return strings.Join(slices.Delete(options, index, index+1), ","), scope, err
+	return cmp.Or(strings.Join(dockerOptions, ","), text), stated, nil
 }
 
 func parseMount(text string) (*api.Mount, error) {
 	if err := checkRepeatedOptions(text); err != nil {
 		return nil, err
 	}
-	text, scope, err := cutMountScope(text)
+	text, stated, err := cutMountKeys(text)
 	if err != nil {
-		return nil, fmt.Errorf("scope: %w", err)
+		return nil, err
 	}
 	var option opts.MountOpt
 	if err := option.Set(text); err != nil {
@@ -83,7 +89,8 @@ func parseMount(text string) (*api.Mount, error) {
 	driverOptions, err := compose.ConvertLabels(driver.Options)
 	return &api.Mount{
 		Type: mountType, Source: parsed.Source, Target: parsed.Target, ReadOnly: parsed.ReadOnly, Propagation: string(bind.Propagation),
-		NoCopy: volume.NoCopy, VolumeDriver: driver.Name, VolumeOptions: driverOptions, Scope: scope,
+		NoCopy: volume.NoCopy, VolumeDriver: driver.Name, VolumeOptions: driverOptions,
+		Scope: stated.Scope, Volume: stated.Volume, Instance: stated.Instance, InstanceMode: stated.InstanceMode, SharingAll: stated.SharingAll,
 		TmpfsSizeBytes: uint64(tmpfs.SizeBytes), TmpfsMode: uint32(tmpfs.Mode),
 	}, err
 }

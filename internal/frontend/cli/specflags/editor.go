@@ -89,8 +89,20 @@ func keepUnstatedSettings(task, current *api.TaskSpec) {
 		for _, mount := range task.GetContainer().GetMounts() {
 			if mount.Type == earlier.Type && mount.Source == earlier.Source && mount.Target == earlier.Target {
 				mount.External, mount.Scope = earlier.External, cmp.Or(mount.Scope, earlier.Scope)
+				keepVolumeKeys(mount, earlier)
 			}
 		}
+	}
+}
+
+// keepVolumeKeys keeps mount on the data that it had. It does not keep sharing=all, which no value could then undo, and
+// whose omission the managers check.
+func keepVolumeKeys(mount, earlier *api.Mount) {
+	if mount.ResolveVolumeScope() == api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+		return
+	}
+	if mount.Volume = cmp.Or(mount.Volume, earlier.Volume); !mount.StatesInstance() {
+		mount.Instance, mount.InstanceMode = earlier.Instance, earlier.InstanceMode
 	}
 }
 

@@ -26,11 +26,30 @@ export function createTime(timeMs) {
 }
 
 /**
- * @param {"service" | "worker"} kind
+ * @param {"service" | "worker" | "volume"} kind
  * @param {string} name
  */
 export function createDetailLink(kind, name) {
   return name ? createLink(formatAddress({ view: kind, name }), name) : "";
+}
+
+/**
+ * Returns "" for no names.
+ * @param {"service" | "worker"} kind
+ * @param {string[]} names
+ */
+export function createDetailLinks(kind, names) {
+  return createList(names.map((name) => createDetailLink(kind, name)));
+}
+
+/** @param {string[]} names Each is VOLUME/NUMBER or VOLUME/unnumbered. */
+export function createInstanceLinks(names) {
+  return createList(names.map((name) => createLink(formatAddress({ view: "volume", name: name.slice(0, name.lastIndexOf("/")) }), name)));
+}
+
+/** @param {import("./elements.js").Content[]} items */
+function createList(items) {
+  return items.length > 0 ? createElement("span", "", ...items.flatMap((item) => [", ", item]).slice(1)) : "";
 }
 
 /**

@@ -44,6 +44,15 @@ function listProblems({ managers: status, totals, warnings = [], proposals = [] 
       return { key: `manager ${manager.name}`, tone, count: 1, text: `${manager.name}: ${name.toLowerCase()}`, address: "#" };
     }));
   }
+  const lostCount = totals?.fleet?.lost_volume_instances;
+  if (lostCount) {
+    const text = `${formatNumber(lostCount)} volume ${lostCount === 1 ? "instance" : "instances"} lost`;
+    problems.push({ key: "volumes", tone: "bad", count: lostCount, text, address: formatAddress({ view: "volumes", search: "lost" }) });
+  }
+  if (totals?.is_restoring) {
+    const text = "restored: no task with volumes starts until quorate restore finish";
+    problems.push({ key: "restore", tone: "bad", count: 1, text, address: formatAddress({ view: "volumes" }) });
+  }
   if (proposals.length > 0) {
     const count = proposals.length;
     problems.push({ key: "proposals", tone: "warning", count, text: `${count} access ${count === 1 ? "change awaits" : "changes await"} approval`, address: "#" });
@@ -56,7 +65,7 @@ function listProblems({ managers: status, totals, warnings = [], proposals = [] 
 }
 
 function createNavigation() {
-  return ["Overview", "Services", "Workers", "Events"].map((label) => {
+  return ["Overview", "Services", "Workers", "Volumes", "Events"].map((label) => {
     const view = label.toLowerCase();
     const isCurrent = [getViewKind(), `${getViewKind()}s`].includes(view);
     return setAttributes(createLink(formatAddress({ view: view === "overview" ? "" : view }), label), { "aria-current": String(isCurrent) });

@@ -10,8 +10,8 @@
  * @typedef {{state: string, detail: string}} Connection
  * @typedef {{services?: number, workers?: number, down_workers?: number, running_tasks?: number, starting_tasks?: number,
  *   stopping_tasks?: number, pending_tasks?: number, desired_tasks?: number, restarting_tasks?: number,
- *   failed_tasks?: number}} FleetSummary A count of 0 is absent.
- * @typedef {{height: number, time_ms: number, command_count: number, latency_ms: number, fleet: FleetSummary,
+ *   failed_tasks?: number, lost_volume_instances?: number}} FleetSummary A count of 0 is absent.
+ * @typedef {{height: number, time_ms: number, command_count: number, latency_ms: number, fleet: FleetSummary, is_restoring: boolean,
  *   operator_name: string, operator_prefix: string, operator_expires_at_ms: number}} Totals
  * @typedef {{kind: "service" | "worker", state: State, count: number, names: string[]}} Warning
  * @typedef {{index: number, turnaround_us: number}} PeerClaims
@@ -24,7 +24,12 @@
  * @typedef {{name: string, stack: string, state: State, cause: string, image: Image, running: number, desired: number}} ServiceRow
  * @typedef {{revision: number, created_at_ms: number, state: State, image: Image, changes: Change[]}} RevisionRow
  * @typedef {{id: string, service: string, slot: number, worker: string, image: Image, state: State, cause: string,
- *   updated_at_ms: number, started_at_ms: number, replacement_id: string, replacement_worker: string}} TaskRow
+ *   updated_at_ms: number, started_at_ms: number, replacement_id: string, replacement_worker: string,
+ *   volume_instances?: string[]}} TaskRow
+ * @typedef {{name: string, state: State, kind: string, source: string, instance_count: number, workers: string[],
+ *   services: string[]}} VolumeRow
+ * @typedef {{volume: string, number: number, state: State, worker: string, copy: string, other_copies: string[], tasks: string[],
+ *   cause: string}} InstanceRow
  * @typedef {{task_count: number, cpu_millis: number, reserved_cpu_millis: number, memory_mib: number,
  *   reserved_memory_mib: number}} Usage
  * @typedef {Usage & {name: string, region: string, state: State, cause: string}} WorkerRow
@@ -44,7 +49,8 @@
  * @typedef {{totals?: Totals, managers?: StatusDocument, warnings?: Warning[], proposals?: ProposalRow[],
  *   regions?: RegionRow[] | Notice, services?: Table<ServiceRow> | Notice, workers?: Table<WorkerRow> | Notice,
  *   events?: EventPage | Notice, service?: ServiceRow | Notice, worker?: WorkerRow | Notice, spec?: Field[] | Notice,
- *   revisions?: RevisionRow[] | Notice, tasks?: Table<TaskRow> | Notice, past_tasks?: Table<TaskRow> | Notice}} Sections
+ *   revisions?: RevisionRow[] | Notice, tasks?: Table<TaskRow> | Notice, past_tasks?: Table<TaskRow> | Notice,
+ *   volumes?: Table<VolumeRow> | Notice, volume?: VolumeRow | Notice, instances?: Table<InstanceRow> | Notice}} Sections
  * @typedef {Sections & {connection: Connection}} Message
  */
 

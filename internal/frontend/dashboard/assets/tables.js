@@ -2,7 +2,9 @@
 // The tables of certified data. The server has sorted and paged their rows.
 
 import { changeAddress, formatAddress, getParameter } from "./address.js";
-import { createChanges, createDetailLink, createFields, createImage, createReplicaBar, createReservationBar, createTime } from "./cells.js";
+import {
+  createChanges, createDetailLink, createDetailLinks, createFields, createImage, createInstanceLinks, createReplicaBar, createReservationBar, createTime,
+} from "./cells.js";
 import { createBadge, createElement, createLink, formatNumber, setAttributes } from "./elements.js";
 
 /** @typedef {import("./elements.js").Content} Content */
@@ -76,8 +78,8 @@ export function createServiceTable(table) {
 /** @type {Column<import("./schema.js").Usage>[]} */
 const usageColumns = [
   ["Tasks", "labeled", (usage) => usage.task_count],
-  ["CPU", "labeled", (usage) => createReservationBar(usage.reserved_cpu_millis, usage.cpu_millis)],
-  ["Memory", "labeled", (usage) => createReservationBar(usage.reserved_memory_mib, usage.memory_mib)],
+  ["Reserved CPU", "labeled", (usage) => createReservationBar(usage.reserved_cpu_millis, usage.cpu_millis)],
+  ["Reserved memory", "labeled", (usage) => createReservationBar(usage.reserved_memory_mib, usage.memory_mib)],
 ];
 
 /** @param {import("./schema.js").Table<import("./schema.js").WorkerRow>} table */
@@ -99,6 +101,36 @@ export function createRegionTable(regions) {
       region.down_count > 0 ? createElement("b", "bad", " (", region.down_count, " down)") : "")],
     ...usageColumns,
   ], "The cluster has no workers.");
+}
+
+/**
+ * @param {import("./schema.js").Table<import("./schema.js").VolumeRow>} table
+ * @param {string} pageParameter
+ */
+export function createVolumeTable(table, pageParameter) {
+  return createPagedTable(table, pageParameter, (volume) => volume.name, [
+    ["Volume", "name", (volume) => createDetailLink("volume", volume.name)],
+    ["State", "state", (volume) => createBadge(volume.state)],
+    ["Kind", "labeled", (volume) => volume.kind],
+    ["Instances", "labeled", (volume) => volume.instance_count],
+    ["Workers", "labeled", (volume) => createDetailLinks("worker", volume.workers)],
+    ["Services", "cause", (volume) => createDetailLinks("service", volume.services)],
+  ], "The cluster has no volumes.");
+}
+
+/**
+ * @param {import("./schema.js").Table<import("./schema.js").InstanceRow>} table
+ * @param {string} pageParameter
+ */
+export function createInstanceTable(table, pageParameter) {
+  return createPagedTable(table, pageParameter, (instance) => `${instance.volume}/${instance.number || instance.copy}`, [
+    ["Instance", "name", (instance) => createInstanceLinks([`${instance.volume}/${instance.number || "unnumbered"}`])],
+    ["State", "state", (instance) => createBadge(instance.state)],
+    ["Worker", "labeled", (instance) => createDetailLink("worker", instance.worker)],
+    ["Copy", "labeled", (instance) => instance.copy],
+    ["Tasks", "labeled", (instance) => instance.tasks.join(", ")],
+    ["Details", "cause", ({ cause, other_copies: others }) => [cause, others.length > 0 && `other copies: ${others.join(", ")}`].filter(Boolean).join("; ")],
+  ], "This volume has no instances.");
 }
 
 /** @param {TaskRow} task */
@@ -129,8 +161,12 @@ function listTaskColumns(kind) {
  * @param {string} kind
  */
 export function createTaskTable(table, kind) {
+  /** @type {Column<TaskRow>[]} */
+  const volumeColumns = table.rows.some((task) => task.volume_instances)
+    ? [["Volumes", "labeled", (task) => createInstanceLinks(task.volume_instances ?? [])]] : [];
   return createPagedTable(table, "page", getTaskKey, [
     ...listTaskColumns(kind),
+    ...volumeColumns,
     ["Since", "labeled", (task) => createTime(task.updated_at_ms)],
     ["Cause", "cause", (task) => task.cause],
   ], `This ${kind} has no tasks now.`);

@@ -2,13 +2,13 @@
 // Arranges the sections of each view.
 
 import { formatAddress, getParameter, getViewKind } from "./address.js";
-import { createFields, createImage, createReplicaBar, createReservationBar } from "./cells.js";
+import { createDetailLinks, createFields, createImage, createReplicaBar, createReservationBar } from "./cells.js";
 import { createBadge, createElement, createLink, formatNumber, setAttributes } from "./elements.js";
 import { maxSearchLength } from "./limits.js";
 import { createManagerCards } from "./managers.js";
 import {
-  createEventTable, createPastTaskTable, createProposalTable, createRegionTable, createRevisionTable, createServiceTable, createTaskTable,
-  createWorkerTable,
+  createEventTable, createInstanceTable, createPastTaskTable, createProposalTable, createRegionTable, createRevisionTable, createServiceTable,
+  createTaskTable, createVolumeTable, createWorkerTable,
 } from "./tables.js";
 
 /** @typedef {import("./elements.js").Content} Content */
@@ -58,7 +58,7 @@ function createTotals({ totals, warnings = [] }) {
     ["Services", fleet.services, hasDownService ? "bad" : "warning", problemCount > 0 ? `${formatNumber(problemCount)} with a problem` : ""],
     ["Running tasks", fleet.running_tasks, "muted", fleet.desired_tasks ? `of ${formatNumber(fleet.desired_tasks)}` : ""],
     ["Starting or stopping", (fleet.starting_tasks ?? 0) + (fleet.stopping_tasks ?? 0), "", ""],
-    ["Pending tasks", fleet.pending_tasks, "warning", fleet.pending_tasks ? "fit on no worker" : ""],
+    ["Pending tasks", fleet.pending_tasks, "warning", fleet.pending_tasks ? "wait for a worker or a volume" : ""],
     ["Crashed tasks", (fleet.restarting_tasks ?? 0) + (fleet.failed_tasks ?? 0), "bad",
       fleet.failed_tasks ? `${formatNumber(fleet.failed_tasks)} not restarted` : fleet.restarting_tasks ? "await a restart" : ""],
     ["Workers", fleet.workers, "bad", fleet.down_workers ? `${formatNumber(fleet.down_workers)} down` : ""],
@@ -107,9 +107,29 @@ function createServiceSummary(service) {
 /** @param {import("./schema.js").WorkerRow} worker */
 function createWorkerSummary(worker) {
   return createSummary(worker.state, worker.cause, {
-    Region: worker.region, Tasks: worker.task_count, CPU: createReservationBar(worker.reserved_cpu_millis, worker.cpu_millis),
-    Memory: createReservationBar(worker.reserved_memory_mib, worker.memory_mib),
+    Region: worker.region, Tasks: worker.task_count, "Reserved CPU": createReservationBar(worker.reserved_cpu_millis, worker.cpu_millis),
+    "Reserved memory": createReservationBar(worker.reserved_memory_mib, worker.memory_mib),
   });
+}
+
+/** @param {import("./schema.js").VolumeRow} volume */
+function createVolumeSummary(volume) {
+  return createSummary(volume.state, "", { Kind: volume.kind, Source: volume.source, Services: createDetailLinks("service", volume.services) });
+}
+
+/**
+ * Returns no panel for a service or a worker without volumes.
+ * @param {Sections} sections
+ * @param {"service" | "worker"} kind
+ */
+function createVolumePanels({ volumes, instances }, kind) {
+  if (kind === "service" && volumes && "rows" in volumes && volumes.total > 0) {
+    return [createPanel("volumes", "", ["Volumes"], createVolumeTable(volumes, "volume_page"))];
+  }
+  if (kind === "worker" && instances && "rows" in instances && instances.total > 0) {
+    return [createPanel("instances", "", ["Volume instances with a copy here"], createInstanceTable(instances, "volume_page"))];
+  }
+  return [];
 }
 
 /**
@@ -123,6 +143,7 @@ function createDetails(sections, kind) {
       isService ? createSection(sections.service, createServiceSummary) : createSection(sections.worker, createWorkerSummary)),
     createPanel("tasks", "", ["Tasks", createInput("search", "Name, ID, worker or state")],
       createSection(sections.tasks, (table) => createTaskTable(table, kind))),
+    ...createVolumePanels(sections, kind),
     createPanel("past-tasks", "", ["Past tasks"], createSection(sections.past_tasks, (table) => createPastTaskTable(table, kind))),
     createPanel("events", "", ["Events", createLink(formatAddress({ view: "events", [kind]: getParameter("name") }), "With rejections")],
       createSection(sections.events, createEventTable)),
@@ -145,6 +166,15 @@ export function createView(sections, plots) {
       return [createPanel("services", "", ["Services", createInput("search", "Name, stack, image or state")], createSection(sections.services, createServiceTable))];
     case "workers":
       return [createPanel("workers", "", ["Workers", createInput("search", "Name, region, label or state")], createSection(sections.workers, createWorkerTable))];
+    case "volumes":
+      return [createPanel("volumes", "", ["Volumes", createInput("search", "Name, service, worker or state")],
+        createSection(sections.volumes, (table) => createVolumeTable(table, "page")))];
+    case "volume":
+      return [
+        createPanel("summary", "", [createElement("small", "", "Volume"), getParameter("name")], createSection(sections.volume, createVolumeSummary)),
+        createPanel("instances", "", ["Instances", createInput("search", "Worker, copy, task or state")],
+          createSection(sections.instances, (table) => createInstanceTable(table, "page"))),
+      ];
     case "events": {
       const filters = createElement("span", "filters", createInput("service", "Service"), createInput("worker", "Worker"), createInput("signer", "Signer"));
       return [createPanel("events", "", ["Events", createElement("small", "", "Enter applies a full name."), filters], createSection(sections.events, createEventTable))];

@@ -141,6 +141,21 @@ func addFleetRows(summary *output.Table, fleet *api.FleetSummary) {
 		output.NamedCount{Count: fleet.GetTasksAwaitingData(), State: "waiting for the worker that has their data"})...), ", "))
 }
 
+func addVolumeRows(summary *output.Table, cluster *api.ClusterInfo) {
+	if fleet := cluster.GetFleet(); fleet.GetLostVolumeInstances() > 0 {
+		summary.AddRow("Volumes:", fmt.Sprintf("%d (%d instances lost; see `quorate volume ps`)", fleet.Volumes, fleet.LostVolumeInstances))
+	} else if fleet.GetVolumes() > 0 {
+		summary.AddRow("Volumes:", fleet.Volumes)
+	}
+	if volumes := cluster.GetVolumes(); volumes.GetIsRestoring() {
+		text := "no task with volumes starts until `quorate restore finish`"
+		if volumes.AwaitedWorkerCount > 0 {
+			text += fmt.Sprintf("; %d workers have not reported their copies: %s", volumes.AwaitedWorkerCount, strings.Join(volumes.AwaitedWorkers, ", "))
+		}
+		summary.AddRow("Restore:", text)
+	}
+}
+
 func (c *ClusterStatus) printText(a *app.App, readErr error) error {
 	summary := output.NewTable("Cluster:", c.trust.ClusterID())
 	summary.AddRow("Epoch:", c.trust.Current().Epoch())
@@ -154,6 +169,7 @@ func (c *ClusterStatus) printText(a *app.App, readErr error) error {
 		summary.AddRow("Time:", output.FormatTime(c.cluster.TimeMs))
 		summary.AddRow("Feature level:", describeFeatureLevel(c.cluster.FeatureLevel))
 		addFleetRows(summary, c.cluster.GetFleet())
+		addVolumeRows(summary, c.cluster)
 		if replacement := c.cluster.Replacement; replacement != nil {
 			old := c.cluster.Managers.Managers[replacement.Index]
 			summary.AddRow("Replacement:", fmt.Sprintf("%s by %s, in progress", old.Name, replacement.Newcomer.GetName()))

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,34 +114,6 @@ func protectImageVolumes(
 		notices[index] = "service " + spec.Name + ": " + notice
 	}
 	return notices, nil
-}
-
-// checkRenames compares each service that the files of stack no longer have with each that they create.
-// It calls readPlacement, which returns the result of readStackPlacement, only for an apparent rename without prune.
-func checkRenames(stack *compose.Stack, current []*api.ServiceInfo, prune bool, readPlacement func() (*api.QueryResult, error)) error {
-	created := slices.Clone(stack.Services)
-	var omitted []*api.ServiceInfo
-	for _, existing := range current {
-		if index := slices.IndexFunc(created, func(spec *api.ServiceSpec) bool { return spec.Name == existing.GetSpec().GetName() }); index >= 0 {
-			created = slices.Delete(created, index, index+1)
-		} else if existing.GetSpec().GetStack() == stack.Name {
-			omitted = append(omitted, existing)
-		}
-	}
-	for _, existing := range omitted {
-		for _, createdSpec := range created {
-			if prune {
-				if err := images.CheckRename(existing.Spec, createdSpec); err != nil {
-					return err
-				}
-			} else if refusal := checkRetainedService(existing.Spec, createdSpec, current); refusal != nil {
-				if cluster, err := readPlacement(); err != nil || !selectsOtherWorkers(createdSpec, existing, cluster) {
-					return cmp.Or(err, refusal)
-				}
-			}
-		}
-	}
-	return nil
 }
 
 // newRegistryError does not wrap cause, because a registry's timeout must not be reported as one of the managers.

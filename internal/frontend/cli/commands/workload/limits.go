@@ -7,6 +7,8 @@ const (
 	defaultPastTaskCount = 20
 	// pastTaskTimeout is how long `ps` waits for the past tasks once it has the current ones.
 	pastTaskTimeout = 2 * time.Second
+	// reportPollInterval is how often `restore finish` checks whether the workers have reported their copies.
+	reportPollInterval = 100 * time.Millisecond
 	// maxConcurrentListReads is the number of names whose tasks `ps` reads at once.
 	maxConcurrentListReads = 8
 )

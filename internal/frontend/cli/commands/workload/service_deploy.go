@@ -86,6 +86,10 @@ func adaptSpec(
 	if err != nil {
 		return nil, err
 	}
+	if err := compose.CheckMountKeys(spec, cluster); err != nil {
+		return nil, err
+	}
+	compose.NameAnonymousVolumes(spec)
 	if cluster.GetFeatureLevel() < 3 {
 		editor.AddNotice(compose.ReduceToLevel2(spec)...)
 	}

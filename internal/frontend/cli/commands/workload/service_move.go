@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -19,13 +18,10 @@ func newServiceMoveCommand(a *app.App) *cobra.Command {
 		Use:   "move SERVICE.SLOT --without-data",
 		Short: "Restart a replica that has local volumes on another worker, without their data",
 		Long: "Restart a replica that has local volumes on another worker, without their data.\n" +
-			"The old volumes stay where they are. The new task gets the volumes of the same names on its worker, " +
-			"which are empty unless you have filled them.",
+			"This is `quorate volume move` for the instances that the replica mounts. Their old copies stay where they are.",
 		Example: "  quorate service move db.1 --without-data --to worker2",
 	}
 	move, wait := &api.MoveTask{}, progress.AddFlags(command)
-	command.Flags().StringVar(&move.Worker, "to", "", "the new worker (default: the scheduler's choice)")
-	isConfirmed := command.Flags().Bool("without-data", false, "confirm that the data stays behind")
 	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, arguments []string) (err error) {
 		// A service's name may contain dots.
 		separator := strings.LastIndex(arguments[0], ".")
@@ -35,11 +31,8 @@ func newServiceMoveCommand(a *app.App) *cobra.Command {
 				arguments[0])
 		}
 		move.Service = arguments[0][:separator]
-		if !*isConfirmed {
-			return errors.New("the replica's local volumes do not move with it; confirm that with --without-data")
-		}
 		return nil
-	})
+	}, addMoveFlags(command, &move.Worker))
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 		outcome, err := conn.Execute(ctx, &api.Operation{Kind: &api.Operation_MoveTask{MoveTask: move}})
 		if err != nil {

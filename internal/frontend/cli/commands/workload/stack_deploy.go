@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
@@ -143,14 +142,16 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	}
 	isJob := map[string]bool{}
 	for _, service := range stack.Services {
+		if err := compose.CheckMountKeys(service, current.Cluster); err != nil {
+			return err
+		}
 		isJob[service.Name] = compose.AdaptJob(service, current.Cluster)
 	}
 	conn.PrintNotices(stack.AdaptToCluster(current.Services, current.Cluster))
 	if err := applyImageOptionsToStack(ctx, conn, options.image, stack, current); err != nil {
 		return err
 	}
-	readPlacement := sync.OnceValues(func() (*api.QueryResult, error) { return readStackPlacement(ctx, conn, stack.Name) })
-	if err := checkRenames(stack, current.Services, options.prune, readPlacement); err != nil {
+	if err := checkRenamesBelowLevel5(ctx, conn, stack, current, options.prune); err != nil {
 		return err
 	}
 	// The reads have followed any reconfiguration, so the client's trust names the current managers.

@@ -23,7 +23,7 @@ import (
 // newTaskListing returns the listing of `ps`. The caller fills regions, which maps workers to them, before it prints.
 func newTaskListing(regions map[string]string) listing.Definition[*api.TaskInfo] {
 	return listing.Definition[*api.TaskInfo]{
-		Headers: []any{"ID", "NAME", "IMAGE", "NODE", "DESIRED STATE", "CURRENT STATE", "RUNTIME", "MESSAGE", "CAUSE", "REPLACEMENT"},
+		Headers: []any{"ID", "NAME", "IMAGE", "NODE", "DESIRED STATE", "CURRENT STATE", "RUNTIME", "VOLUMES", "MESSAGE", "CAUSE", "REPLACEMENT"},
 		GetRow: func(task *api.TaskInfo) []any {
 			var id any = task.Id
 			state := apijson.FormatEnum(task.State)
@@ -34,7 +34,7 @@ func newTaskListing(regions map[string]string) listing.Definition[*api.TaskInfo]
 			}
 			return []any{
 				id, formatTaskName(task.Service, task.Slot), task.Image, task.Worker, getDesiredState(task), state,
-				task.Runtime.FormatName(), task.Message, task.FormatEndCause(), formatReplacement(task),
+				task.Runtime.FormatName(), strings.Join(task.VolumeInstances, ","), task.Message, task.FormatEndCause(), formatReplacement(task),
 			}
 		},
 		Filters: map[string]listing.FilterKey[*api.TaskInfo]{

@@ -1,18 +1,61 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client/images"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/frontend/compose"
 	"github.com/quorate/quorate/internal/spec/registry"
 	"github.com/quorate/quorate/internal/state/spec"
 )
+
+// Below feature level 5, the managers do not know which volume a service means, so a deploy of a stack looks for
+// apparent renames. From that level they reject what is ambiguous, and nothing in this file runs.
+
+// checkRenamesBelowLevel5 applies checkRenames if the cluster of current, the result of readStackInputs, needs it.
+func checkRenamesBelowLevel5(ctx context.Context, conn *app.Connection, stack *compose.Stack, current *api.QueryResult, prune bool) error {
+	if current.Cluster.GetFeatureLevel() >= api.VolumeObjectsFeatureLevel {
+		return nil
+	}
+	return checkRenames(stack, current.Services, prune, sync.OnceValues(func() (*api.QueryResult, error) { return readStackPlacement(ctx, conn, stack.Name) }))
+}
+
+// checkRenames compares each service that the files of stack no longer have with each that they create.
+// It calls readPlacement, which returns the result of readStackPlacement, only for an apparent rename without prune.
+func checkRenames(stack *compose.Stack, current []*api.ServiceInfo, prune bool, readPlacement func() (*api.QueryResult, error)) error {
+	created := slices.Clone(stack.Services)
+	var omitted []*api.ServiceInfo
+	for _, existing := range current {
+		if index := slices.IndexFunc(created, func(spec *api.ServiceSpec) bool { return spec.Name == existing.GetSpec().GetName() }); index >= 0 {
+			created = slices.Delete(created, index, index+1)
+		} else if existing.GetSpec().GetStack() == stack.Name {
+			omitted = append(omitted, existing)
+		}
+	}
+	for _, existing := range omitted {
+		for _, createdSpec := range created {
+			if prune {
+				if err := images.CheckRename(existing.Spec, createdSpec); err != nil {
+					return err
+				}
+			} else if refusal := checkRetainedService(existing.Spec, createdSpec, current); refusal != nil {
+				if cluster, err := readPlacement(); err != nil || !selectsOtherWorkers(createdSpec, existing, cluster) {
+					return cmp.Or(err, refusal)
+				}
+			}
+		}
+	}
+	return nil
+}
 
 // timeZonePaths hold no data of a service, although stack files often mount them without `ro`.
 var timeZonePaths = []string{"/etc/localtime", "/etc/timezone"}

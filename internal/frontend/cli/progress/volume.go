@@ -1,0 +1,43 @@
+package progress
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/wire/apijson"
+)
+
+// ObserveInstance follows an instance of volume until it is ready. The number 0 selects the unnumbered ones that are being created.
+func ObserveInstance(conn *app.Connection, volume string, number uint32) Observer {
+	name := api.FormatInstanceName(volume, number)
+	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Volume: volume})
+	return func(ctx context.Context) (observation, error) {
+		result, err := readNext(ctx)
+		if err != nil {
+			return observation{}, fmt.Errorf("the instance %s cannot be read: %w", name, err)
+		}
+		for _, instance := range result.VolumeInstances {
+			isLost := instance.State == api.InstanceState_INSTANCE_STATE_LOST
+			if instance.Number == number && instance.State != api.InstanceState_INSTANCE_STATE_READY && (number != 0 || !isLost) {
+				return observation{
+					description: name + ": " + apijson.FormatEnum(instance.State), total: 1, remaining: 1, cause: instance.Message, isBlocked: isLost,
+				}, nil
+			}
+		}
+		return observation{description: name + ": ready", completed: 1, total: 1, done: true}, nil
+	}
+}
+
+// ObserveConversion follows the comparison of the workers' copies with a backup, which takes several blocks in a large cluster.
+func ObserveConversion(conn *app.Connection) Observer {
+	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_CLUSTER})
+	return func(ctx context.Context) (observation, error) {
+		result, err := readNext(ctx)
+		if err != nil || result.GetCluster().GetVolumes().GetIsConverting() {
+			return observation{description: "comparing the copies with the backup", total: 1, remaining: 1, hasDeadline: true}, err
+		}
+		return observation{description: "the copies are compared", completed: 1, total: 1, done: true}, nil
+	}
+}
