@@ -52,6 +52,9 @@ func countDownWorkers(cluster *testcluster.Cluster) (count uint64) {
 
 // Sent at once, the deploy's assignment updates would occupy each manager's link for 16 s, which exceeds the lease, the
 // idle timeout of a stream and the heartbeat timeout.
+// It takes minutes under the race detector.
+//
+//test:norace
 func TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask(t *testing.T) {
 	t.Parallel()
 	runVirtualSubtest(t, "scale", func(t *testing.T, start testcluster.StartFunc) { checkLargeDeployOnSlowLinks(t, start, true) })

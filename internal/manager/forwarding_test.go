@@ -63,6 +63,9 @@ func (s *latencyStream) Send(message api.Message) {
 
 // A viewer sends the followers expensive commands to forward. If that exceeded their share at the leader, the leader
 // would drop the small commands for which they time it.
+// It takes minutes under the race detector.
+//
+//test:norace
 func TestViewerCannotMakeFollowersComplainAboutTheLeader(t *testing.T) {
 	// The share of one viewer is too small to exhaust that of a follower at the leader within 2 s.
 	for viewerCount, stepCount := range map[int]int{1: 2000, 3: 700} {

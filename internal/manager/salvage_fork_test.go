@@ -88,8 +88,11 @@ func TestSalvageOfAForkWithConflictingCommandsNeedsAChoice(t *testing.T) {
 		}
 		fork.mutex.Unlock()
 		time.Sleep(3 * time.Second)
-		cluster.Managers[fork.leader].Stop()
-		cluster.Managers[fork.getFollower(2)].Stop()
+		fork.mutex.Lock()
+		leader, lastFollower := fork.leader, fork.getFollower(2)
+		fork.mutex.Unlock()
+		cluster.Managers[leader].Stop()
+		cluster.Managers[lastFollower].Stop()
 		fork.mutex.Lock()
 		fork.isCut = false
 		fork.mutex.Unlock()
