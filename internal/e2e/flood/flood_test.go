@@ -279,9 +279,8 @@ func (o *observer) runEpisode(name string, run func()) {
 }
 
 // runScenario runs flood beside honest traffic, and then waits for what it has left behind to show.
-// The latencies need the real cost of each message, and several cores.
+// The latencies need several cores.
 //
-//test:norace
 //test:alone
 func runScenario(t *testing.T, flood func(*observer, *rand.Rand)) {
 	panicCount := panics.GetCount()

@@ -5,18 +5,13 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"runtime"
-	"syscall"
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	hasPassed, err := runStages(ctx, os.Args[1:])
-	stop()
+	hasPassed, err := runStages(os.Args[1:])
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "FAILED:", err)
 		os.Exit(2)
@@ -26,7 +21,7 @@ func main() {
 	}
 }
 
-func runStages(ctx context.Context, arguments []string) (hasPassed bool, err error) {
+func runStages(arguments []string) (hasPassed bool, err error) {
 	options, err := parseOptions(arguments)
 	if err != nil {
 		return false, err
@@ -51,6 +46,6 @@ func runStages(ctx context.Context, arguments []string) (hasPassed bool, err err
 		return true, nil
 	}
 	results := newResults(os.Stdout, options.isVerbose)
-	runJobs(ctx, jobs, options, coreCount, results)
-	return results.printSummary(os.Getenv("CI") != ""), ctx.Err()
+	runJobs(jobs, options, coreCount, results)
+	return results.printSummary(os.Getenv("CI") != ""), nil
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"os"
 	"os/exec"
 	"slices"
 	"time"
@@ -19,28 +18,26 @@ var stageTitles = map[int]string{
 
 // runJobs starts each of jobs, in order, as soon as its cores are free. The first two stages may overlap, because load
 // changes none of their results. wallTimeStage starts on an idle machine.
-func runJobs(ctx context.Context, jobs []job, o options, coreCount int, results *results) {
+func runJobs(jobs []job, o options, coreCount int, results *results) {
 	freeCores, startedAt := semaphore.NewWeighted(int64(coreCount)), time.Now()
+	reserveCores := func(count int) { lo.Must0(freeCores.Acquire(context.Background(), int64(count))) }
 	waitUntilIdle := func() {
-		// The jobs end with ctx, and this waits for them also then.
-		_ = freeCores.Acquire(context.WithoutCancel(ctx), int64(coreCount))
+		reserveCores(coreCount)
 		freeCores.Release(int64(coreCount))
 	}
 	for _, stageJobs := range lo.PartitionBy(jobs, func(planned job) int { return planned.stage }) {
 		stage := stageJobs[0].stage
-		compileTests(ctx, stageJobs)
+		compileTests(stageJobs)
 		if stage == wallTimeStage {
 			waitUntilIdle()
 		}
 		results.printLine("== stage %d, after %.0f s: %s", stage, time.Since(startedAt).Seconds(), stageTitles[stage])
 		for _, planned := range stageJobs {
-			if freeCores.Acquire(ctx, int64(planned.coreCount)) != nil {
-				break
-			}
+			reserveCores(planned.coreCount)
 			go func() {
 				defer freeCores.Release(int64(planned.coreCount))
 				// `go vet` is a check of its own in .ci/run.
-				output, err := newGoCommand(ctx, planned.listTestArguments(o, "-json", "-vet=off")).CombinedOutput()
+				output, err := exec.Command("go", planned.listTestArguments(o, "-json", "-vet=off")...).CombinedOutput()
 				results.recordJob(planned, o, output, err)
 			}()
 		}
@@ -50,17 +47,10 @@ func runJobs(ctx context.Context, jobs []job, o options, coreCount int, results 
 }
 
 // compileTests fills the build cache, so that concurrent jobs do not each compile the packages that they share.
-func compileTests(ctx context.Context, jobs []job) {
+func compileTests(jobs []job) {
 	for mode, group := range lo.GroupBy(jobs, func(planned job) buildMode { return planned.buildMode }) {
 		packagePaths := lo.UniqMap(group, func(planned job, _ int) string { return planned.packagePath })
 		// The job of a package that does not compile reports the error.
-		_ = newGoCommand(ctx, slices.Concat(mode.listArguments("list"), []string{"-e", "-test", "-export"}, packagePaths)).Run()
+		_ = exec.Command("go", slices.Concat(mode.listArguments("list"), []string{"-e", "-test", "-export"}, packagePaths)...).Run()
 	}
-}
-
-func newGoCommand(ctx context.Context, arguments []string) *exec.Cmd {
-	command := exec.CommandContext(ctx, "go", arguments...)
-	// SIGKILL would leave the test binary running.
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
-	return command
 }

@@ -70,7 +70,7 @@ func TestSummaryListsFailuresAndTestsThatNeverRan(t *testing.T) {
 		mode := runMode{buildMode: buildMode{module: sampleModule}, stage: deterministicStage, packagePath: "sample"}
 		var output strings.Builder
 		collected := newResults(&output, false)
-		runJobs(t.Context(), []job{{runMode: mode, testNames: []string{test.name}, coreCount: 1}}, options{}, 1, collected)
+		runJobs([]job{{runMode: mode, testNames: []string{test.name}, coreCount: 1}}, options{}, 1, collected)
 		require.Equal(t, test.isPassed, collected.printSummary(test.failsOnSkip), "%s:\n%s", test.name, &output)
 		for _, expected := range test.expected {
 			require.Contains(t, output.String(), expected)
