@@ -110,11 +110,8 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 		}
 	}
 	if len(commands) > 0 {
-		message := &statepb.Gossip{Commands: commands}
-		// A leader of an earlier release would ignore the IDs.
-		if !parent.state.IsBelowLevel4() {
-			message.Commands, message.AwaitedCommands = a.pool.OmitLeaderCopies(view, commands)
-		}
+		message := &statepb.Gossip{}
+		message.Commands, message.AwaitedCommands = a.pool.OmitLeaderCopies(view, commands)
 		gossip = api.Encode(message)
 	}
 	signedAt, isPending := a.reports.GetOwnArrival(parent.state)

@@ -20,8 +20,7 @@ func (a application) BuildPayload(head *blockState) []byte {
 	parent := head.state
 	payload := &statepb.Payload{Reports: a.reports.SelectForBlock(parent)}
 	payload.Commands = a.pool.Select(parent, validity.MaxPayloadBytes-payload.SizeVT())
-	// A manager of an earlier release would count the wait as a delay of the leader.
-	if len(payload.Commands) > 0 && !parent.IsBelowLevel3() {
+	if len(payload.Commands) > 0 {
 		a.reportPiggyback.RecordCommandBlock()
 	}
 	return api.Encode(payload)
