@@ -1,4 +1,4 @@
-# TEST-6: some checks can pass without testing (partly fixed)
+# TEST-6: some checks can pass without testing
 
 Found by a reviewer of the code (a model).
 
@@ -12,6 +12,9 @@ it acts there (`TestBehaviorIsInactiveWithoutItsOwnAction`). That adds about thr
 
 **The slow-link test** committed its spec before it limited the links. `TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask` now runs both orders.
 
-**Not fixed.** The floods' limits grow with the delay of timers, which a flood can cause itself, since all run in one process. Fixed limits would fail on
-a busy machine. A run that needs the higher limit is now skipped as inconclusive instead of passing, and `TestDelayedTimersExcuseNoSlowOperation` is
-expected to fail. The viewer test runs in virtual time, so it cannot see CPU cost.
+**The floods' limits** grew with the delay of timers, which a flood can cause itself, since all run in one process. A run that needed the higher limit was
+first passed, and later skipped as inconclusive. Each honest operation must now succeed within 2 s, and the floods run alone in the last
+[stage](../test-stages.md). The price is that they fail if other programs take nearly all of the machine's CPU time.
+
+**The viewer test** runs on virtual time, so it cannot see CPU cost. `TestConflictingCommandsOfViewersCannotDelayHonestTraffic` now sends the same commands on
+wall time, beside the floods' honest traffic.

@@ -16,3 +16,5 @@ and leaving the block out could lose an acknowledged command.
 
 **Tests.** `TestSalvageSelectsEveryBlockThatMayHaveCommitted` and `TestSalvageOfAVotedBlockNamesTheManagerToUpgrade`.
 `TestSalvageFailsUntilASecondManagerCanFetchTheVotedBlock` shows that a block with commands is never left out.
+
+**Later.** A rolling upgrade now starts from 0.4.0, so the message that names the manager to upgrade is deleted, with its test.
