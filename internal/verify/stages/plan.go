@@ -21,7 +21,9 @@ const (
 	wallTimeCoreCount      = 4
 	// clusterTestsPerJob divides a package's tests with a cluster among processes that have one thread each.
 	clusterTestsPerJob = 3
-	jobTimeout         = "20m"
+	// clusterTestCost is the job.cost of a test with a cluster or a process.
+	clusterTestCost = 100
+	jobTimeout      = "20m"
 )
 
 // buildMode selects how a test binary is compiled.
@@ -48,6 +50,8 @@ type job struct {
 	coreCount int
 	// parallelCount is the value of -parallel, or 0 for its default.
 	parallelCount int
+	// cost estimates the duration, as a number of unit tests.
+	cost int
 }
 
 // listRunModes returns each way in which t runs. There is at least one.
@@ -98,17 +102,18 @@ func planJobs(tests []test, coreCount int) (jobs []job) {
 		template.coreCount = min(template.coreCount, coreCount)
 		shards := slices.Repeat([]job{template}, jobCount)
 		for index, member := range group {
-			shards[index%jobCount].testNames = append(shards[index%jobCount].testNames, member.name)
+			shard := &shards[index%jobCount]
+			shard.testNames = append(shard.testNames, member.name)
+			shard.cost += lo.Ternary(member.traits.has(usesCluster|usesSystem), clusterTestCost, 1)
 		}
 		jobs = append(jobs, shards...)
 	}
-	// Long jobs should start first. The number of a package's tests is an estimate of their duration.
-	testCounts := lo.CountValuesBy(tests, func(member test) string { return member.packagePath })
+	// Long jobs start first, so that the stage does not end with one of them.
 	slices.SortFunc(jobs, func(left, right job) int {
 		return cmp.Or(
 			cmp.Compare(left.stage, right.stage),
 			cmp.Compare(lo.Ternary(left.isAlone, 1, 0), lo.Ternary(right.isAlone, 1, 0)),
-			cmp.Compare(testCounts[right.packagePath], testCounts[left.packagePath]),
+			cmp.Compare(right.cost, left.cost),
 			cmp.Compare(left.formatCommand(options{}), right.formatCommand(options{})))
 	})
 	return jobs

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +25,7 @@ func TestStagesFollowFromTheCodeThatATestRefersTo(t *testing.T) {
 		for _, name := range planned.testNames {
 			if !strings.HasPrefix(name, "TestOutcome") {
 				actual[name] = append(actual[name], describeMode(planned.runMode))
+				slices.Sort(actual[name])
 			}
 		}
 	}
@@ -34,7 +36,7 @@ func TestStagesFollowFromTheCodeThatATestRefersTo(t *testing.T) {
 		"TestVirtual":         {"1", "2 race one-thread"},
 		"TestWithoutDetector": {"1"},
 		"TestSmallLimits":     {"1 small"},
-		"TestBothLimits":      {"1 small", "1", "2 race"},
+		"TestBothLimits":      {"1", "1 small", "2 race"},
 		"TestTimer":           {"3 race"},
 		"TestProcess":         {"3 race"},
 		"TestBothClocks":      {"3 race one-thread"},
@@ -44,7 +46,9 @@ func TestStagesFollowFromTheCodeThatATestRefersTo(t *testing.T) {
 }
 
 func TestShardsHoldEachTestOnce(t *testing.T) {
-	tests := lo.Times(20, func(index int) test { return test{name: fmt.Sprint("Test", index), traits: usesVirtualTime | usesCluster} })
+	tests := lo.Times(20, func(index int) test {
+		return test{name: fmt.Sprint("Test", index), traits: usesVirtualTime | usesCluster}
+	})
 	for _, coreCount := range []int{1, 2, 32} {
 		jobs := options{stages: []int{raceDetectorStage}}.selectJobs(planJobs(tests, coreCount))
 		require.Equal(t, coreCount > 1, len(jobs) > 1, "%d jobs on %d cores", len(jobs), coreCount)
