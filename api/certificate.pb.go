@@ -630,11 +630,13 @@ func (x *MerkleProof) GetSiblings() []byte {
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded Result.
-	Result        []byte           `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Path          *MerkleProof     `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Checkpoint    *CheckpointProof `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Result     []byte           `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Path       *MerkleProof     `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Checkpoint *CheckpointProof `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Replaces path and checkpoint if the managers no longer held those.
+	ResultCertificate *ResultCertificate `protobuf:"bytes,4,opt,name=result_certificate,json=resultCertificate,proto3" json:"result_certificate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -688,6 +690,67 @@ func (x *Receipt) GetCheckpoint() *CheckpointProof {
 	return nil
 }
 
+func (x *Receipt) GetResultCertificate() *ResultCertificate {
+	if x != nil {
+		return x.ResultCertificate
+	}
+	return nil
+}
+
+// ResultCertificate holds the signatures of three managers whose committed state has a result.
+type ResultCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the signers. The command may have executed in an earlier one.
+	Epoch         uint64       `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Signatures    []*Signature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultCertificate) Reset() {
+	*x = ResultCertificate{}
+	mi := &file_api_certificate_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultCertificate) ProtoMessage() {}
+
+func (x *ResultCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_certificate_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultCertificate.ProtoReflect.Descriptor instead.
+func (*ResultCertificate) Descriptor() ([]byte, []int) {
+	return file_api_certificate_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ResultCertificate) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ResultCertificate) GetSignatures() []*Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 // KeyOffer carries the keys of a surviving manager for the next epoch.
 type KeyOffer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -702,7 +765,7 @@ type KeyOffer struct {
 
 func (x *KeyOffer) Reset() {
 	*x = KeyOffer{}
-	mi := &file_api_certificate_proto_msgTypes[11]
+	mi := &file_api_certificate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +777,7 @@ func (x *KeyOffer) String() string {
 func (*KeyOffer) ProtoMessage() {}
 
 func (x *KeyOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[11]
+	mi := &file_api_certificate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +790,7 @@ func (x *KeyOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOffer.ProtoReflect.Descriptor instead.
 func (*KeyOffer) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{11}
+	return file_api_certificate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyOffer) GetManager() *Manager {
@@ -764,7 +827,7 @@ type SignedStatement struct {
 
 func (x *SignedStatement) Reset() {
 	*x = SignedStatement{}
-	mi := &file_api_certificate_proto_msgTypes[12]
+	mi := &file_api_certificate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +839,7 @@ func (x *SignedStatement) String() string {
 func (*SignedStatement) ProtoMessage() {}
 
 func (x *SignedStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[12]
+	mi := &file_api_certificate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +852,7 @@ func (x *SignedStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedStatement.ProtoReflect.Descriptor instead.
 func (*SignedStatement) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{12}
+	return file_api_certificate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignedStatement) GetDomain() string {
@@ -827,7 +890,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_api_certificate_proto_msgTypes[13]
+	mi := &file_api_certificate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +902,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_certificate_proto_msgTypes[13]
+	mi := &file_api_certificate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +915,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_api_certificate_proto_rawDescGZIP(), []int{13}
+	return file_api_certificate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Evidence) GetFormatVersion() uint32 {
@@ -941,13 +1004,19 @@ const file_api_certificate_proto_rawDesc = "" +
 	"\vcertificate\x18\x02 \x01(\v2\x1d.quorate.v1.CommitCertificateR\vcertificate\"?\n" +
 	"\vMerkleProof\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\x8b\x01\n" +
+	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\xd9\x01\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12+\n" +
 	"\x04path\x18\x02 \x01(\v2\x17.quorate.v1.MerkleProofR\x04path\x12;\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1b.quorate.v1.CheckpointProofR\n" +
-	"checkpoint\"\x82\x01\n" +
+	"checkpoint\x12L\n" +
+	"\x12result_certificate\x18\x04 \x01(\v2\x1d.quorate.v1.ResultCertificateR\x11resultCertificate\"`\n" +
+	"\x11ResultCertificate\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x125\n" +
+	"\n" +
+	"signatures\x18\x02 \x03(\v2\x15.quorate.v1.SignatureR\n" +
+	"signatures\"\x82\x01\n" +
 	"\bKeyOffer\x12-\n" +
 	"\amanager\x18\x01 \x01(\v2\x13.quorate.v1.ManagerR\amanager\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
@@ -975,7 +1044,7 @@ func file_api_certificate_proto_rawDescGZIP() []byte {
 	return file_api_certificate_proto_rawDescData
 }
 
-var file_api_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_certificate_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_certificate_proto_goTypes = []any{
 	(*Manager)(nil),           // 0: quorate.v1.Manager
 	(*ManagerSet)(nil),        // 1: quorate.v1.ManagerSet
@@ -988,9 +1057,10 @@ var file_api_certificate_proto_goTypes = []any{
 	(*CheckpointProof)(nil),   // 8: quorate.v1.CheckpointProof
 	(*MerkleProof)(nil),       // 9: quorate.v1.MerkleProof
 	(*Receipt)(nil),           // 10: quorate.v1.Receipt
-	(*KeyOffer)(nil),          // 11: quorate.v1.KeyOffer
-	(*SignedStatement)(nil),   // 12: quorate.v1.SignedStatement
-	(*Evidence)(nil),          // 13: quorate.v1.Evidence
+	(*ResultCertificate)(nil), // 11: quorate.v1.ResultCertificate
+	(*KeyOffer)(nil),          // 12: quorate.v1.KeyOffer
+	(*SignedStatement)(nil),   // 13: quorate.v1.SignedStatement
+	(*Evidence)(nil),          // 14: quorate.v1.Evidence
 }
 var file_api_certificate_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ManagerSet.managers:type_name -> quorate.v1.Manager
@@ -1003,14 +1073,16 @@ var file_api_certificate_proto_depIdxs = []int32{
 	5,  // 7: quorate.v1.CheckpointProof.certificate:type_name -> quorate.v1.CommitCertificate
 	9,  // 8: quorate.v1.Receipt.path:type_name -> quorate.v1.MerkleProof
 	8,  // 9: quorate.v1.Receipt.checkpoint:type_name -> quorate.v1.CheckpointProof
-	0,  // 10: quorate.v1.KeyOffer.manager:type_name -> quorate.v1.Manager
-	12, // 11: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
-	12, // 12: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 10: quorate.v1.Receipt.result_certificate:type_name -> quorate.v1.ResultCertificate
+	4,  // 11: quorate.v1.ResultCertificate.signatures:type_name -> quorate.v1.Signature
+	0,  // 12: quorate.v1.KeyOffer.manager:type_name -> quorate.v1.Manager
+	13, // 13: quorate.v1.Evidence.first:type_name -> quorate.v1.SignedStatement
+	13, // 14: quorate.v1.Evidence.second:type_name -> quorate.v1.SignedStatement
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_certificate_proto_init() }
@@ -1024,7 +1096,7 @@ func file_api_certificate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_certificate_proto_rawDesc), len(file_api_certificate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

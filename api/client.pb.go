@@ -255,10 +255,12 @@ type ClientResponse struct {
 	// SecretComparison.blinded_value times the manager's share. Empty if the manager has no usable share.
 	SecretComparison []byte `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
 	// The response to ClientRequest.confirm_tasks_of.
-	TasksConfirmed bool       `protobuf:"varint,21,opt,name=tasks_confirmed,json=tasksConfirmed,proto3" json:"tasks_confirmed,omitempty"`
-	RaisePlan      *RaisePlan `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	TasksConfirmed bool `protobuf:"varint,21,opt,name=tasks_confirmed,json=tasksConfirmed,proto3" json:"tasks_confirmed,omitempty"`
+	// The manager's part of a ResultCertificate, if ReadRequest.signs_result was set and the result exists.
+	ResultSignature []byte     `protobuf:"bytes,22,opt,name=result_signature,json=resultSignature,proto3" json:"result_signature,omitempty"`
+	RaisePlan       *RaisePlan `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClientResponse) Reset() {
@@ -380,6 +382,13 @@ func (x *ClientResponse) GetTasksConfirmed() bool {
 		return x.TasksConfirmed
 	}
 	return false
+}
+
+func (x *ClientResponse) GetResultSignature() []byte {
+	if x != nil {
+		return x.ResultSignature
+	}
+	return nil
 }
 
 func (x *ClientResponse) GetRaisePlan() *RaisePlan {
@@ -535,6 +544,8 @@ type ReadRequest struct {
 	// The manager responds from its first state after pinned_height with another result. After ChangeWaitTimeout, it
 	// responds with an empty reply.
 	WaitForChange bool `protobuf:"varint,4,opt,name=wait_for_change,json=waitForChange,proto3" json:"wait_for_change,omitempty"`
+	// Asks for ClientResponse.result_signature. The query must be of QUERY_KIND_COMMAND.
+	SignsResult   bool `protobuf:"varint,5,opt,name=signs_result,json=signsResult,proto3" json:"signs_result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +604,13 @@ func (x *ReadRequest) GetDigestOnly() bool {
 func (x *ReadRequest) GetWaitForChange() bool {
 	if x != nil {
 		return x.WaitForChange
+	}
+	return false
+}
+
+func (x *ReadRequest) GetSignsResult() bool {
+	if x != nil {
+		return x.SignsResult
 	}
 	return false
 }
@@ -1318,7 +1336,7 @@ const file_api_client_proto_rawDesc = "" +
 	"\x10SecretComparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\xed\x04\n" +
+	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\x98\x05\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
@@ -1334,7 +1352,8 @@ const file_api_client_proto_rawDesc = "" +
 	"\vread_height\x18\v \x01(\x04R\n" +
 	"readHeight\x12+\n" +
 	"\x11secret_comparison\x18\x14 \x01(\fR\x10secretComparison\x12'\n" +
-	"\x0ftasks_confirmed\x18\x15 \x01(\bR\x0etasksConfirmed\x124\n" +
+	"\x0ftasks_confirmed\x18\x15 \x01(\bR\x0etasksConfirmed\x12)\n" +
+	"\x10result_signature\x18\x16 \x01(\fR\x0fresultSignature\x124\n" +
 	"\n" +
 	"raise_plan\x18d \x01(\v2\x15.quorate.v1.RaisePlanR\traisePlan\"\x8f\x01\n" +
 	"\tReadiness\x12\x14\n" +
@@ -1348,13 +1367,14 @@ const file_api_client_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1b.quorate.v1.CheckpointProofR\n" +
 	"checkpoint\x12/\n" +
-	"\breceipts\x18\x02 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\"\x91\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\"\xb4\x01\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x12#\n" +
 	"\rpinned_height\x18\x02 \x01(\x04R\fpinnedHeight\x12\x1f\n" +
 	"\vdigest_only\x18\x03 \x01(\bR\n" +
 	"digestOnly\x12&\n" +
-	"\x0fwait_for_change\x18\x04 \x01(\bR\rwaitForChange\"2\n" +
+	"\x0fwait_for_change\x18\x04 \x01(\bR\rwaitForChange\x12!\n" +
+	"\fsigns_result\x18\x05 \x01(\bR\vsignsResult\"2\n" +
 	"\vReadOptions\x12#\n" +
 	"\rchanged_since\x18\x01 \x01(\x04R\fchangedSince\"|\n" +
 	"\tReadReply\x12?\n" +

@@ -112,6 +112,11 @@ func (m *ClientResponse) CloneVT() *ClientResponse {
 		copy(tmpBytes, rhs)
 		r.SecretComparison = tmpBytes
 	}
+	if rhs := m.ResultSignature; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ResultSignature = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -176,6 +181,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.PinnedHeight = m.PinnedHeight
 	r.DigestOnly = m.DigestOnly
 	r.WaitForChange = m.WaitForChange
+	r.SignsResult = m.SignsResult
 	if rhs := m.Query; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -582,6 +588,9 @@ func (this *ClientResponse) EqualVT(that *ClientResponse) bool {
 	if this.TasksConfirmed != that.TasksConfirmed {
 		return false
 	}
+	if string(this.ResultSignature) != string(that.ResultSignature) {
+		return false
+	}
 	if !this.RaisePlan.EqualVT(that.RaisePlan) {
 		return false
 	}
@@ -678,6 +687,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.WaitForChange != that.WaitForChange {
+		return false
+	}
+	if this.SignsResult != that.SignsResult {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1267,6 +1279,15 @@ func (m *ClientResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if len(m.ResultSignature) > 0 {
+		i -= len(m.ResultSignature)
+		copy(dAtA[i:], m.ResultSignature)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResultSignature)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.TasksConfirmed {
 		i--
 		if m.TasksConfirmed {
@@ -1536,6 +1557,16 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SignsResult {
+		i--
+		if m.SignsResult {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.WaitForChange {
 		i--
@@ -2311,6 +2342,10 @@ func (m *ClientResponse) SizeVT() (n int) {
 	if m.TasksConfirmed {
 		n += 3
 	}
+	l = len(m.ResultSignature)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.RaisePlan != nil {
 		l = m.RaisePlan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2382,6 +2417,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.WaitForChange {
+		n += 2
+	}
+	if m.SignsResult {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3664,6 +3702,40 @@ func (m *ClientResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TasksConfirmed = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultSignature", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResultSignature = append(m.ResultSignature[:0], dAtA[iNdEx:postIndex]...)
+			if m.ResultSignature == nil {
+				m.ResultSignature = []byte{}
+			}
+			iNdEx = postIndex
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RaisePlan", wireType)
@@ -4125,6 +4197,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitForChange = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignsResult", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SignsResult = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

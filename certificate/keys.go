@@ -30,6 +30,7 @@ const (
 	DomainKeyOffer   Domain = "quorate/key-offer/v1"
 	DomainKeyBinding Domain = "quorate/key-binding/v1"
 	DomainLogReply   Domain = "quorate/log-reply/v1"
+	DomainResult     Domain = "quorate/result/v1"
 	DomainManifest   Domain = "quorate/manifest/v1"
 )
 

@@ -123,22 +123,30 @@ func (m *Managers) VerifyCommit(commit *api.CommitCertificate) (Checkpoint, erro
 	if checkpoint.Epoch != m.Epoch() {
 		return Checkpoint{}, fmt.Errorf("certificate is for epoch %d, expected %d", checkpoint.Epoch, m.Epoch())
 	}
-	if len(commit.Signatures) > ManagerCount {
-		return Checkpoint{}, fmt.Errorf("certificate has %d signatures, limit %d", len(commit.Signatures), ManagerCount)
+	if err := m.verifyQuorum(DomainBlockVote, commit.Checkpoint, commit.Signatures); err != nil {
+		return Checkpoint{}, err
+	}
+	return checkpoint, nil
+}
+
+// verifyQuorum checks that signatures has those of three distinct members for message.
+func (m *Managers) verifyQuorum(domain Domain, message []byte, signatures []*api.Signature) error {
+	if len(signatures) > ManagerCount {
+		return fmt.Errorf("certificate has %d signatures, limit %d", len(signatures), ManagerCount)
 	}
 	var signed [ManagerCount]bool
 	signerCount := 0
-	for _, vote := range commit.Signatures {
+	for _, vote := range signatures {
 		signer := vote.GetSigner()
-		if !m.VerifySignature(signer, DomainBlockVote, commit.Checkpoint, vote.GetSignature()) || signed[signer] {
+		if !m.VerifySignature(signer, domain, message, vote.GetSignature()) || signed[signer] {
 			continue
 		}
 		signed[signer] = true
 		if signerCount++; signerCount == Quorum {
-			return checkpoint, nil
+			return nil
 		}
 	}
-	return Checkpoint{}, fmt.Errorf("certificate has valid signatures of %d distinct managers, expected %d", signerCount, Quorum)
+	return fmt.Errorf("certificate has valid signatures of %d distinct managers, expected %d", signerCount, Quorum)
 }
 
 // TrimCommit returns a verified commit without the parts that VerifyCommit ignores, which a sender can pad at will.

@@ -24,7 +24,12 @@ func mutateFields(message protoreflect.Message, prefix string, check func(path s
 			mutateList(original.List(), path, check)
 			continue
 		}
-		mutateValue(original, path, check, func(value protoreflect.Value) { message.Set(field, value) })
+		if field.Message() != nil && !wasSet {
+			message.Mutable(field)
+			check(path + " added")
+		} else {
+			mutateValue(original, path, check, func(value protoreflect.Value) { message.Set(field, value) })
+		}
 		message.Clear(field)
 		if wasSet {
 			check(path + " cleared")
@@ -110,6 +115,17 @@ func TestEveryMutationOfACertificateIsRejected(t *testing.T) {
 	})
 	t.Run("receipt", func(t *testing.T) {
 		expectMutationsRejected(t, signReceipt(managers), func(receipt *api.Receipt) error {
+			_, err := managers.VerifyReceipt(receipt)
+			return err
+		})
+	})
+	t.Run("receipt with a result certificate", func(t *testing.T) {
+		receipt := &api.Receipt{Result: api.Encode(newResult(1)), ResultCertificate: &api.ResultCertificate{Epoch: 1}}
+		for _, signer := range []int{0, 2, 3} {
+			signature := newKey(1, signer).Sign(managers.Scope(certificate.DomainResult), receipt.Result)
+			receipt.ResultCertificate.Signatures = append(receipt.ResultCertificate.Signatures, &api.Signature{Signer: uint32(signer), Signature: signature})
+		}
+		expectMutationsRejected(t, receipt, func(receipt *api.Receipt) error {
 			_, err := managers.VerifyReceipt(receipt)
 			return err
 		})

@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -38,6 +39,10 @@ func VerifyResult(verified *Checkpoint, receipt *api.Receipt) (*api.Result, erro
 	if err := VerifyMerkleProof(verified.ResultsRoot, receipt.GetResult(), receipt.GetPath()); err != nil {
 		return nil, fmt.Errorf("receipt: %w", err)
 	}
+	return decodeResult(receipt)
+}
+
+func decodeResult(receipt *api.Receipt) (*api.Result, error) {
 	result := &api.Result{}
 	if err := result.UnmarshalVT(receipt.GetResult()); err != nil {
 		return nil, fmt.Errorf("receipt: %w", err)
@@ -45,8 +50,29 @@ func VerifyResult(verified *Checkpoint, receipt *api.Receipt) (*api.Result, erro
 	return result, nil
 }
 
+// GetReceiptEpoch returns the unverified epoch of the manager set that must have signed receipt.
+func GetReceiptEpoch(receipt *api.Receipt) (uint64, error) {
+	if signed := receipt.GetResultCertificate(); signed != nil {
+		return signed.Epoch, nil
+	}
+	claimed, err := DecodeCheckpoint(receipt.GetCheckpoint().GetCertificate().GetCheckpoint())
+	return claimed.Epoch, err
+}
+
 // VerifyReceipt returns the result that receipt proves.
 func (m *Managers) VerifyReceipt(receipt *api.Receipt) (*api.Result, error) {
+	if signed := receipt.GetResultCertificate(); signed != nil {
+		if receipt.Path != nil || receipt.Checkpoint != nil {
+			return nil, errors.New("receipt: it has both a result certificate and a checkpoint proof")
+		}
+		if signed.Epoch != m.Epoch() {
+			return nil, fmt.Errorf("receipt: certificate is for epoch %d, expected %d", signed.Epoch, m.Epoch())
+		}
+		if err := m.verifyQuorum(DomainResult, receipt.Result, signed.Signatures); err != nil {
+			return nil, fmt.Errorf("receipt: %w", err)
+		}
+		return decodeResult(receipt)
+	}
 	checkpoint, err := m.VerifyCheckpointProof(receipt.GetCheckpoint())
 	if err != nil {
 		return nil, fmt.Errorf("receipt: %w", err)

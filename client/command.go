@@ -36,7 +36,7 @@ type Outcome struct {
 	CommandID certificate.Hash
 	// Result is set for an applied or rejected command.
 	Result *api.Result
-	// Receipt proves Result offline. It is nil if the managers no longer held it, and Result came from a verified read.
+	// Receipt proves Result offline. It is nil after a lookup, such as LookUpOutcome, or if managers of release 0.4.0 no longer held it.
 	// Receipts of one block share their Checkpoint, which must not be modified.
 	Receipt *api.Receipt
 	// Err is nil only for an applied command. Otherwise it is a *RejectedError or a *ProposedError, or matches ErrRefused or ErrUnknown.

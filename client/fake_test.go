@@ -29,6 +29,8 @@ const (
 type fakeCluster struct {
 	// reportsReadHeights is false for managers that respond to reads only with certificates.
 	reportsReadHeights bool
+	// ignoresSignsResult is set for managers of release 0.4.0.
+	ignoresSignsResult bool
 	t                  testing.TB
 	network            *linktest.Network
 
@@ -250,6 +252,9 @@ func (f *fakeCluster) buildResponse(index int, request *api.ClientRequest) *api.
 			response.Read.Certificate = f.epoch.Certify(certificate.Checkpoint{Height: height}, 1, 2, 3)
 		}
 		setResult(request, response, f.evaluateQuery(request.Read.Query, height))
+		if result := f.evaluateQuery(request.Read.Query, height).CommandResult; request.Read.SignsResult && !f.ignoresSignsResult {
+			response.ResultSignature = f.epoch.SigningKeys[index].Sign(f.epoch.Trust.Current().Scope(certificate.DomainResult), api.Encode(result))
+		}
 	case request.Backup != nil:
 		snapshot := f.getSnapshot(request.Backup.Height)
 		digest := sha256.Sum256(snapshot)

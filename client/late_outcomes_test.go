@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestOnlyALastingJumpOfTheManagersClocksDatesACommand(t *testing.T) {
@@ -57,7 +55,6 @@ func TestJoinReturnsToItsProofAfterARaiseOfTheFeatureLevel(t *testing.T) {
 }
 
 func TestAppliedCommandHasAReceiptAfterAllManagersHaveLostTheirs(t *testing.T) {
-	var violation error
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		f.setFilter(func(_ *api.ClientRequest, response *api.ClientResponse) bool {
 			if response.Receipts != nil && len(f.executed) == 1 {
@@ -66,9 +63,21 @@ func TestAppliedCommandHasAReceiptAfterAllManagersHaveLostTheirs(t *testing.T) {
 			}
 			return true
 		}, 0, 1, 2, 3)
-		if outcome := f.dial().ScaleService(t.Context(), "web", 1); outcome.Status == StatusApplied && outcome.Receipt == nil {
-			violation = errors.New("the outcome is applied, and has no receipt")
+		outcome, managers := f.dial().ScaleService(t.Context(), "web", 1), f.epoch.Trust.Current()
+		require.NoError(t, outcome.Err)
+		result, err := managers.VerifyReceipt(outcome.Receipt)
+		require.NoError(t, err)
+		require.True(t, result.EqualVT(outcome.Result))
+
+		for name, edit := range map[string]func(*api.Receipt){
+			"result":          func(r *api.Receipt) { r.Result[len(r.Result)-1]++ },
+			"epoch":           func(r *api.Receipt) { r.ResultCertificate.Epoch++ },
+			"repeated signer": func(r *api.Receipt) { r.ResultCertificate.Signatures[2] = r.ResultCertificate.Signatures[0] },
+		} {
+			edited := outcome.Receipt.CloneVT()
+			edit(edited)
+			_, err := managers.VerifyReceipt(edited)
+			require.Error(t, err, name)
 		}
 	})
-	knownissue.ExpectFailure(t, "CLIENT-21", violation)
 }

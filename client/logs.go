@@ -177,7 +177,7 @@ func (r *logReader) renewGrant(ctx context.Context) error {
 	for range maxAttempts {
 		outcome := r.client.Execute(ctx, &api.Operation{Kind: &api.Operation_GrantLogAccess{GrantLogAccess: request}})
 		// An outcome that was resolved by a read has no receipt to show to a worker.
-		if outcome.Err != nil || outcome.Receipt != nil {
+		if outcome.Err != nil || outcome.Receipt.GetCheckpoint() != nil {
 			r.grant, r.grantEpoch, r.grantedAt = outcome.Receipt, epoch, time.Now()
 			return outcome.Err
 		}

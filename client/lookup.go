@@ -78,7 +78,11 @@ func (c *Client) lookUpResult(pending *Pending) {
 	var outcome Outcome
 	switch result, err := c.GetCommandResult(c.ctx, pending.id); {
 	case err == nil:
-		outcome = newExecutedOutcome(pending.id, result, nil)
+		receipt, err := c.certifyResult(c.ctx, result)
+		if err != nil {
+			return
+		}
+		outcome = newExecutedOutcome(pending.id, result, receipt)
 	case GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND && bits.OnesCount8(pending.earlierClaims) >= certificate.Quorum:
 		// A quorum had executed the command before this read began, so no result will ever come.
 		outcome = newUnknownOutcome(pending.id, errResultDiscarded)

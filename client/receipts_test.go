@@ -109,6 +109,7 @@ func TestUnverifiedCopyOfCachedProofNeverReachesCaller(t *testing.T) {
 
 func TestExecutedClaimNeedsTwoManagersAndVerifiedRead(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.update(func() { f.ignoresSignsResult = true })
 		pending, id := holdCommand(t, f, f.dial())
 		claim := &api.ClientResponse{ExecutedCommands: [][]byte{{1}, id, id}}
 		f.sendFrom(0, claim)
@@ -154,8 +155,8 @@ func TestCommandsThatCommitThroughDistantDescendantsApply(t *testing.T) {
 			c := f.dial()
 			for range 3 {
 				outcome := waitFor(t, c.Submit(newScale("web")), time.Second)
-				if expectStatus(t, outcome, StatusApplied); (outcome.Receipt != nil) != (ancestorCount <= api.MaxProofAncestors) {
-					t.Errorf("with %d ancestors, the presence of a receipt is %t", ancestorCount, outcome.Receipt != nil)
+				if expectStatus(t, outcome, StatusApplied); (outcome.Receipt.GetCheckpoint() != nil) != (ancestorCount <= api.MaxProofAncestors) {
+					t.Errorf("with %d ancestors, the presence of a checkpoint is %t", ancestorCount, outcome.Receipt.GetCheckpoint() != nil)
 				}
 			}
 		})

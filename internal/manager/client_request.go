@@ -33,7 +33,8 @@ func (r *clientRequest) decodeQuery() (fieldCount int, err error) {
 
 // estimateRequestTime returns the charge for request, beside its decoding and its commands.
 func estimateRequestTime(request *clientRequest) time.Duration {
-	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil || request.ConfirmTasksOf != "" {
+	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil || request.ConfirmTasksOf != "" ||
+		request.Read.GetSignsResult() {
 		return signedRequestTime
 	}
 	return clientMessageTime
@@ -61,6 +62,9 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 	err := m.authorizeRequest(key, request)
 	if err == nil && request.Read != nil {
 		response.Read, err = m.queries.ServeRead(ctx, key, request.Read, request.query)
+	}
+	if err == nil && request.Read.GetSignsResult() {
+		response.ResultSignature, err = m.signResult(request.query, response.Read)
 	}
 	if err == nil && request.Status {
 		response.Status = m.GetStatus()

@@ -67,6 +67,10 @@ func (r *recorder) storeOutcome(sent *command, outcome client.Outcome) {
 	defer r.mutex.Unlock()
 	sent.ResolvedAt, sent.Status, sent.ID = now, outcome.Status, outcome.CommandID
 	sent.Result, sent.Receipt, sent.Error = outcome.Result, outcome.Receipt, ""
+	if outcome.Receipt.GetCheckpoint() == nil {
+		// The checks of receipts compare checkpoints, which a result certificate lacks.
+		sent.Receipt = nil
+	}
 	sent.WasUnknown = sent.WasUnknown || outcome.Status == client.StatusUnknown
 	if outcome.Err != nil {
 		sent.Error = outcome.Err.Error()

@@ -140,6 +140,10 @@ func decodeRequest(encoded []byte) (*api.LogRequest, error) {
 }
 
 func verifyGrant(receipt *api.Receipt, managers *certificate.Managers, nowMs int64) (*api.LogGrant, error) {
+	if receipt.GetResultCertificate() != nil {
+		// Such a certificate would carry a grant into a later epoch.
+		return nil, errors.New("the receipt of the log grant has no checkpoint")
+	}
 	result, err := managers.VerifyReceipt(receipt)
 	if err != nil {
 		return nil, fmt.Errorf("log grant: %w", err)

@@ -39,7 +39,7 @@ func (o *outcomeRecorder) recordCommand(command *history.Command, dueAt clock.Ti
 			command.ServiceVersion = result.ServiceVersions[0]
 		}
 	}
-	if receipt := outcome.Receipt; receipt != nil {
+	if receipt := outcome.Receipt; receipt.GetCheckpoint() != nil {
 		encoded := receipt.Checkpoint.GetCertificate().GetCheckpoint()
 		if ancestors := receipt.Checkpoint.GetAncestors(); len(ancestors) > 0 {
 			encoded = ancestors[0]

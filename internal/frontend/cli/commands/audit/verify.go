@@ -47,12 +47,11 @@ func verifyReceipt(trust *certificate.Trust, encoded []byte) (any, string, error
 	if err := receipt.UnmarshalVT(encoded); err != nil {
 		return nil, "", err
 	}
-	// The unverified checkpoint only selects the manager set that must have signed it.
-	claimed, err := certificate.DecodeCheckpoint(receipt.GetCheckpoint().GetCertificate().GetCheckpoint())
+	epoch, err := certificate.GetReceiptEpoch(receipt)
 	if err != nil {
 		return nil, "", err
 	}
-	managers, err := trust.GetManagers(claimed.Epoch)
+	managers, err := trust.GetManagers(epoch)
 	if err != nil {
 		return nil, "", err
 	}
@@ -64,8 +63,8 @@ func verifyReceipt(trust *certificate.Trust, encoded []byte) (any, string, error
 	copy(id[:], result.CommandId)
 	outcome := client.DescribeResult(id, result)
 	document := app.DescribeOutcome(outcome)
-	document["cluster_id"], document["epoch"], document["message"] = trust.ClusterID(), claimed.Epoch, result.Message
-	line := fmt.Sprintf("valid: command %s was %s at height %d of epoch %d", id, outcome.Status, result.Height, claimed.Epoch)
+	document["cluster_id"], document["epoch"], document["message"] = trust.ClusterID(), epoch, result.Message
+	line := fmt.Sprintf("valid: command %s was %s at height %d of epoch %d", id, outcome.Status, result.Height, epoch)
 	if outcome.Status == client.StatusRejected {
 		line += ": " + result.Message
 	}

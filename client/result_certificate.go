@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+)
+
+var errResultNotCertified = errors.New("fewer than three managers have signed the result")
+
+// certifyResult returns a receipt for result, which a verified read has returned. Both results are nil if an honest manager
+// runs release 0.4.0, which signs no result.
+func (c *Client) certifyResult(ctx context.Context, result *api.Result) (*api.Receipt, error) {
+	current := c.getEpoch()
+	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
+	defer cancel()
+	query := api.Encode(&api.Query{Kind: api.QueryKind_QUERY_KIND_COMMAND, CommandId: result.CommandId})
+	attempts := make(chan attempt[*api.ClientResponse], certificate.ManagerCount)
+	for index := range certificate.ManagerCount {
+		go func() {
+			response, err := c.callManager(ctx, current, index, &api.ClientRequest{Read: &api.ReadRequest{Query: query, SignsResult: true}})
+			attempts <- attempt[*api.ClientResponse]{index, response, err}
+		}()
+	}
+	managers, unsignedCount := current.trust.Current(), 0
+	signed := &api.ResultCertificate{Epoch: managers.Epoch()}
+	receipt := &api.Receipt{Result: api.Encode(result), ResultCertificate: signed}
+	for range certificate.ManagerCount {
+		received := <-attempts
+		signer, signature := uint32(received.index), received.value.GetResultSignature()
+		if received.err == nil && len(signature) == 0 {
+			unsignedCount++
+		} else if received.err == nil && managers.VerifySignature(signer, certificate.DomainResult, receipt.Result, signature) {
+			signed.Signatures = append(signed.Signatures, &api.Signature{Signer: signer, Signature: signature})
+		}
+		if len(signed.Signatures) == certificate.Quorum {
+			return receipt, nil
+		}
+		if unsignedCount == certificate.Witnesses {
+			return nil, nil
+		}
+	}
+	return nil, errResultNotCertified
+}
