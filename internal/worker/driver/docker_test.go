@@ -187,8 +187,8 @@ func TestDockerPublishedPortAndProbeReachOnlyTheirOwnContainer(t *testing.T) {
 func TestDockerImageSuppliesHealthCheckAndStopSignal(t *testing.T) {
 	f := newParallelDockerFixture(t)
 	image := lo.Must(shared.registry.PushProgram("unhealthy:1", v1.Config{
-		Cmd: []string{"print=ready", "wait"}, StopSignal: "SIGUSR1", Shell: []string{"/program", "print=no database"},
-		Healthcheck: &v1.HealthConfig{Test: []string{"CMD-SHELL", "exit=3"}, Interval: 100 * time.Millisecond, Retries: 2},
+		Cmd: []string{"print=ready", "wait"}, StopSignal: "SIGUSR1",
+		Healthcheck: &v1.HealthConfig{Test: []string{"CMD", "/program", "print=no database", "exit=3"}, Interval: 100 * time.Millisecond, Retries: 2},
 	}))
 	f.launchTask(1, &api.TaskSpec{Image: image})
 	f.launchTask(2, &api.TaskSpec{Image: image, HealthCheck: &api.HealthCheck{ImageCommand: true, Retries: 1}})

@@ -34,9 +34,8 @@ func mergeHealthCheck(check *api.HealthCheck, image *imagespec.DockerOCIImageCon
 	case !merged.ImageCommand:
 	case test[0] == "CMD":
 		merged.Command = test[1:]
-	case len(image.Shell) > 0:
-		merged.Command = slices.Concat(image.Shell, test[1:])
 	default:
+		// The engine does not copy the image's SHELL to a container.
 		merged.Command = append([]string{"/bin/sh", "-c"}, test[1:]...)
 	}
 	inheritValue := func(field *uint32, value int64) { *field = cmp.Or(*field, uint32(min(max(value, 0), math.MaxUint32))) }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	imagespec "github.com/moby/docker-image-spec/specs-go/v1"
 	"github.com/moby/moby/api/types/container"
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,10 @@ func TestRestartedAgentKnowsThatATaskWasHealthy(t *testing.T) {
 	e.configure(func() { e.execInspection = container.ExecInspectResponse{ExitCode: new(1), Pid: 77} })
 	require.True(t, e.restartAgent()[0].Status.Healthy)
 	require.Contains(t, e.waitForExit(1).Message, "unhealthy")
+}
+
+func TestHealthCheckOfAnImageIgnoresItsShell(t *testing.T) {
+	image := &imagespec.DockerOCIImageConfig{}
+	image.Shell, image.Healthcheck = []string{"/bin/bash", "-o", "pipefail", "-c"}, &imagespec.HealthcheckConfig{Test: []string{"CMD-SHELL", "a | b"}}
+	require.Equal(t, []string{"/bin/sh", "-c", "a | b"}, mergeHealthCheck(nil, image).Command)
 }
