@@ -72,6 +72,7 @@ type fakeEngine struct {
 type logLine struct {
 	timestamp time.Time
 	text      string
+	isStderr  bool
 }
 
 const localImageName = "local.test/app:1"
@@ -121,7 +122,7 @@ func (e *fakeEngine) createHandler() http.Handler {
 		_ = json.NewDecoder(request.Body).Decode(new(any))
 		connection, _ := lo.Must2(http.NewResponseController(response).Hijack())
 		_, _ = io.WriteString(connection, "HTTP/1.1 101 UPGRADED\r\nConnection: Upgrade\r\nUpgrade: tcp\r\n\r\n")
-		e.configure(func() { writeFrame(connection, e.execOutput) })
+		e.configure(func() { writeFrame(connection, false, e.execOutput) })
 		_ = connection.Close()
 	})
 	mux.HandleFunc("GET /containers/{id}/logs", func(response http.ResponseWriter, request *http.Request) {
@@ -129,7 +130,7 @@ func (e *fakeEngine) createHandler() http.Handler {
 		e.configure(func() {
 			for _, line := range e.logLines {
 				if float64(line.timestamp.Unix()) >= sinceSeconds {
-					writeFrame(response, line.timestamp.UTC().Format("2006-01-02T15:04:05.000000000Z ")+line.text)
+					writeFrame(response, line.isStderr, line.timestamp.UTC().Format("2006-01-02T15:04:05.000000000Z ")+line.text)
 				}
 			}
 		})
@@ -166,9 +167,9 @@ func (e *fakeEngine) createHandler() http.Handler {
 	})
 }
 
-// writeFrame writes text as one message of stdout.
-func writeFrame(output io.Writer, text string) {
-	_, _ = output.Write(append(binary.BigEndian.AppendUint32([]byte{1, 0, 0, 0}, uint32(len(text))), text...))
+// writeFrame writes text as one message of stdout or stderr.
+func writeFrame(output io.Writer, isStderr bool, text string) {
+	_, _ = output.Write(append(binary.BigEndian.AppendUint32([]byte{lo.Ternary[byte](isStderr, 2, 1), 0, 0, 0}, uint32(len(text))), text...))
 }
 
 func findObject[T any](objects map[string]T, name string) (int, any) {

@@ -54,6 +54,8 @@ const (
 
 	// maxMessageBytes is the length at which the engine splits a line of output.
 	maxMessageBytes = 16 << 10
+	// maxOpenLineBytes bounds the parts of a line that wait in memory for its end.
+	maxOpenLineBytes = 1 << 20
 	// streamSkew bounds how much later than a message of stdout an earlier one of stderr is stored, and the reverse.
 	streamSkew = time.Second
 	// The engine keeps at least four whole files of each container's output. It adds less to each line than a timestamp,

@@ -31,6 +31,12 @@ import (
 type streamPosition struct {
 	timestamp    time.Time
 	messageCount int
+	// openLine holds the parts of a long line, with their timestamp, until its last part. Another stream would split it in the file.
+	openLine []byte
+	// isOpen is set if the newest message is a part that another one follows, unless the container exits.
+	isOpen bool
+	// hasWrittenPart is set once the file has a message with timestamp.
+	hasWrittenPart bool
 }
 
 // outputCursor is how much of a container's output this Driver has copied.
@@ -87,20 +93,29 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 	cursor := &t.output
 	cursor.mutex.Lock()
 	defer cursor.mutex.Unlock()
+	d.mutex.Lock()
+	hasExited := t.status.Exited
+	d.mutex.Unlock()
 	startedAt, setback := time.Now().Round(0), d.clock.measureSetback()
 	options := client.ContainerLogsOptions{ShowStdout: true, ShowStderr: true, Timestamps: true}
 	if last := cursor.lastStream; last != nil {
 		earliest := slices.MinFunc([]time.Time{last.timestamp, cursor.copiedAt}, time.Time.Compare)
+		// The engine filters by timestamp, and the remaining parts of a line have that of the first.
+		for _, position := range cursor.positions {
+			if position.isOpen && position.timestamp.Before(earliest) {
+				earliest = position.timestamp
+			}
+		}
 		options.Since = earliest.Add(cursor.setback - setback - streamSkew).Format(time.RFC3339Nano)
 		cursor.skippedCount = last.messageCount
 	} else {
 		cursor.skippedCount, cursor.copiedAt, cursor.setback = 0, startedAt, setback
 	}
-	err := d.appendMessages(ctx, t, options)
+	err := d.appendMessages(ctx, t, options, hasExited)
 	if err == nil && cursor.skippedCount > 0 {
 		// The engine has discarded the last copied message, so all that it has are newer.
 		cursor.skippedCount = 0
-		err = d.appendMessages(ctx, t, options)
+		err = d.appendMessages(ctx, t, options, hasExited)
 	}
 	if err == nil {
 		cursor.copiedAt, cursor.setback = startedAt, setback
@@ -108,14 +123,18 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 	return err
 }
 
-func (d *Driver) appendMessages(ctx context.Context, t *task, options client.ContainerLogsOptions) error {
+func (d *Driver) appendMessages(ctx context.Context, t *task, options client.ContainerLogsOptions, hasExited bool) error {
 	cursor := &t.output
 	messages, err := d.getEngine().ContainerLogs(ctx, t.containerID, options)
-	if errdefs.IsConflict(err) {
-		return nil // The container is being removed.
+	// After a conflict, the container is being removed.
+	if err != nil && (errdefs.IsConflict(err) || ignoreNotFound(err) == nil) {
+		if !cursor.hasCopied {
+			return nil
+		}
+		messages, err, hasExited = io.NopCloser(bytes.NewReader(nil)), nil, true
 	}
 	if err != nil {
-		return ignoreNotFound(err)
+		return err
 	}
 	defer messages.Close()
 	flags := os.O_RDWR | os.O_CREATE | os.O_APPEND
@@ -134,6 +153,10 @@ func (d *Driver) appendMessages(ctx context.Context, t *task, options client.Con
 	} else {
 		// StdCopy writes each frame, which is one message, in one call.
 		_, err = stdcopy.StdCopy(stdout, stderr, messages)
+	}
+	if hasExited && err == nil && cursor.skippedCount == 0 {
+		cursor.flushLine(&cursor.positions[0], output)
+		cursor.flushLine(&cursor.positions[1], output)
 	}
 	writeErr := output.Flush()
 	if cursor.hasCopied = writeErr == nil; !cursor.hasCopied {
@@ -189,19 +212,37 @@ func (c *outputCursor) newStreamWriter(stream int, output *bufio.Writer) writerF
 			}
 			return
 		case !timestamp.Equal(position.timestamp):
+			c.flushLine(position, output)
 			*position = streamPosition{timestamp: timestamp}
 		}
 		position.messageCount++
 		c.lastStream = position
 		// Engine 20.10 omits the newline of a long line's last part, so only the timestamp tells a part from the next line.
-		if c.unterminatedStream == position && position.messageCount > 1 {
+		if len(position.openLine) > 0 {
 			message = text
-		} else if c.unterminatedStream != nil {
-			_ = output.WriteByte('\n')
 		}
-		_, _ = output.Write(message)
-		if c.unterminatedStream = nil; !bytes.HasSuffix(message, []byte{'\n'}) {
-			c.unterminatedStream = position
+		position.openLine = append(position.openLine, message...)
+		position.isOpen = len(text) == maxMessageBytes && !bytes.HasSuffix(text, []byte{'\n'})
+		if !position.isOpen || len(position.openLine) >= maxOpenLineBytes {
+			c.flushLine(position, output)
 		}
 	}
+}
+
+// flushLine writes position.openLine. It continues the file's last line if that has the earlier parts.
+func (c *outputCursor) flushLine(position *streamPosition, output *bufio.Writer) {
+	line := position.openLine
+	if len(line) == 0 {
+		return
+	}
+	if c.unterminatedStream == position && position.hasWrittenPart {
+		_, line, _ = bytes.Cut(line, []byte{' '})
+	} else if c.unterminatedStream != nil {
+		_ = output.WriteByte('\n')
+	}
+	_, _ = output.Write(line)
+	if c.unterminatedStream = nil; !bytes.HasSuffix(line, []byte{'\n'}) {
+		c.unterminatedStream = position
+	}
+	position.openLine, position.hasWrittenPart = nil, true
 }

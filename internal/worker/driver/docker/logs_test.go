@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ func TestEachLineIsCopiedOnceAcrossAStepOfTheClock(t *testing.T) {
 	running := e.tasks[1]
 	e.Driver.mutex.Unlock()
 	copyLine := func(clockOffset time.Duration, text string) (copied string) {
-		e.configure(func() { e.logLines = append(e.logLines, logLine{time.Now().Add(clockOffset), text + "\n"}) })
+		e.configure(func() { e.logLines = append(e.logLines, logLine{time.Now().Add(clockOffset), text + "\n", false}) })
 		require.NoError(t, e.copyOutput(t.Context(), running))
 		data, _ := lo.Must2(e.logs.Read("web", 1, 0, 1000))
 		for line := range strings.Lines(string(data)) {
@@ -33,4 +34,39 @@ func TestEachLineIsCopiedOnceAcrossAStepOfTheClock(t *testing.T) {
 	// The engine discards old lines.
 	e.configure(func() { e.logLines = nil })
 	require.Equal(t, "abcd", copyLine(0, "d"))
+}
+
+func TestLongLineStaysWholeIfTheOtherStreamWritesMeanwhile(t *testing.T) {
+	part, lineTime := strings.Repeat("x", maxMessageBytes), time.Now().Add(-time.Minute)
+	warning := logLine{time.Now(), "warning\n", true}
+	for name, test := range map[string]struct {
+		messages      []logLine
+		expectedLines []string
+	}{
+		"last part with a newline":    {[]logLine{{lineTime, part, false}, warning, {lineTime, "end\n", false}}, []string{"warning", part + "end"}},
+		"last part without a newline": {[]logLine{{lineTime, part, false}, warning, {lineTime, "end", false}}, []string{"warning", part + "end"}},
+		"no last part":                {[]logLine{{lineTime, part, false}, warning, {lineTime, part, false}}, []string{"warning", part + part}},
+		"line above maxOpenLineBytes": {slices.Repeat([]logLine{{lineTime, part, false}}, 70), []string{strings.Repeat(part, 70)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newFakeEngine(t)
+			c := e.launchTask(createTask(1))
+			e.Driver.mutex.Lock()
+			running := e.tasks[1]
+			e.Driver.mutex.Unlock()
+			for _, message := range test.messages {
+				e.configure(func() { e.logLines = append(e.logLines, message) })
+				require.NoError(t, e.copyOutput(t.Context(), running))
+			}
+			e.configure(func() { e.exitContainer(c, 0) })
+			e.waitForExit(1)
+			require.NoError(t, e.copyOutput(t.Context(), running))
+			data, _ := lo.Must2(e.logs.Read("web", 1, 0, 2*maxOpenLineBytes))
+			var lines []string
+			for line := range strings.Lines(string(data)) {
+				lines = append(lines, strings.TrimSpace(line[timestampBytes:]))
+			}
+			require.True(t, slices.Equal(test.expectedLines, lines), "the lines are %.20q", lines)
+		})
+	}
 }
