@@ -52,6 +52,8 @@ type Config struct {
 	// procDirectory is /proc.
 	procDirectory string
 	lacksRouter   bool
+	// selinuxEnforcementPath has the default /sys/fs/selinux/enforce.
+	selinuxEnforcementPath string
 	// lacksGates is the initial value of Driver.lacksGates in a test.
 	lacksGates bool
 	// runtimeCheckTimeout, unless 0, replaces the constant in a test.
@@ -77,6 +79,8 @@ type Driver struct {
 
 	// routerError, if set, is why no container can be attached. It is set if router is nil.
 	routerError error
+	// lacksFileAccess is set if Open has found an engineSetup.accessError.
+	lacksFileAccess bool
 	// gatesDirectory holds the gates of new containers.
 	gatesDirectory string
 	// owner is the value of ownerLabel on this worker's containers. The driver touches no others.
@@ -119,6 +123,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		}
 	}
 	config.procDirectory = cmp.Or(config.procDirectory, procfs.DefaultMountPoint)
+	config.selinuxEnforcementPath = cmp.Or(config.selinuxEnforcementPath, "/sys/fs/selinux/enforce")
 	config.MaxDiskPercent = cmp.Or(config.MaxDiskPercent, defaultMaxDiskPercent)
 	config.EngineTimeout = cmp.Or(config.EngineTimeout, defaultEngineTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -153,10 +158,10 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		// The router stays for the ingress ports and the adopted containers.
 		d.routerError = d.checkNamespaces(ctx)
 	}
-	if d.routerError == nil {
+	if d.restrictToAccessibleFiles(ctx); d.routerError == nil {
 		d.gatesDirectory = d.router.GetGatesDirectory()
 	}
-	d.problem.Store(d.findProblem(""))
+	d.problem.Store(d.findProblem(engineSetup{}))
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
 	d.background.Go(func() { d.removeLevel2Bridge(d.ctx) })
 	return d, nil

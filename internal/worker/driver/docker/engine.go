@@ -38,21 +38,21 @@ func (d *Driver) connectEngine() error {
 // monitorEngine measures an outage from its first failed ping, so that a pause of the agent is none.
 func (d *Driver) monitorEngine(endEngineContext context.CancelFunc) {
 	var firstFailureAt, runtimeCheckedAt time.Time
-	var apiVersion, engineDirectory string
+	var apiVersion string
+	var setup engineSetup
 	for wait.Sleep(d.ctx, pingInterval) == nil {
 		d.clock.measureSetback()
 		ctx, cancel := context.WithTimeout(d.ctx, d.config.EngineTimeout/3)
 		response, err := d.getEngine().Ping(ctx, client.PingOptions{})
 		// An upgraded engine may refuse the version that its predecessor has agreed to.
 		if err == nil && response.APIVersion != apiVersion {
-			apiVersion, engineDirectory, err = response.APIVersion, "", d.connectEngine()
+			apiVersion, setup, err = response.APIVersion, engineSetup{}, d.connectEngine()
 		}
-		if err == nil && engineDirectory == "" {
-			// The next ping repeats a failed request.
-			info, _ := d.getEngine().Info(ctx, client.InfoOptions{})
-			engineDirectory = info.Info.DockerRootDir
+		// An engine that was unavailable may have other settings. The next ping repeats a failed request.
+		if err == nil && (setup.directories == nil || !firstFailureAt.IsZero()) {
+			setup, _ = d.inspectSetup(ctx)
 		}
-		d.problem.Store(d.findProblem(engineDirectory))
+		d.problem.Store(d.findProblem(setup))
 		if cancel(); err == nil && time.Since(runtimeCheckedAt) >= runtimeCheckInterval {
 			if err = d.checkRuntime(d.ctx); err == nil {
 				runtimeCheckedAt = time.Now()

@@ -14,6 +14,7 @@ import (
 	imagespec "github.com/moby/docker-image-spec/specs-go/v1"
 	"github.com/moby/moby/api/pkg/authconfig"
 	imagetypes "github.com/moby/moby/api/types/image"
+	"github.com/moby/moby/api/types/jsonstream"
 	registrytypes "github.com/moby/moby/api/types/registry"
 	"github.com/moby/moby/client"
 
@@ -193,7 +194,13 @@ func (d *Driver) releasePull(name string) {
 func (d *Driver) pullImage(ctx context.Context, name reference.Named, credentials string) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	pull := d.pullWatchdog.watchPull(cancel)
+	infoCtx, cancelInfo := context.WithTimeout(ctx, requestTimeout)
+	defer cancelInfo()
+	engine, err := d.getEngine().Info(infoCtx, client.InfoOptions{})
+	if err != nil {
+		return err
+	}
+	pull := d.pullWatchdog.watchPull(hasContainerdStore(&engine.Info), cancel)
 	defer pull.stopWatching()
 	// The engine may drop the message that a layer is queued. A second request joins the downloads of the first, and gets
 	// the newest status of each.
@@ -205,7 +212,7 @@ func (d *Driver) pullImage(ctx context.Context, name reference.Named, credential
 	return d.requestPull(ctx, name, credentials, pull.recordMessage)
 }
 
-func (d *Driver) requestPull(ctx context.Context, name reference.Named, credentials string, onMessage func(layerID, status string)) error {
+func (d *Driver) requestPull(ctx context.Context, name reference.Named, credentials string, onMessage func(jsonstream.Message)) error {
 	response, err := d.getEngine().ImagePull(ctx, name.String(), client.ImagePullOptions{RegistryAuth: credentials})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -219,7 +226,7 @@ func (d *Driver) requestPull(ctx context.Context, name reference.Named, credenti
 		if message.Error != nil {
 			return message.Error
 		}
-		onMessage(message.ID, message.Status)
+		onMessage(message)
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
-// removeUnusedImages removes images that this worker has downloaded, oldest first, while the engine's disk is fuller than
+// removeUnusedImages removes images that this worker has downloaded, oldest first, while the disk of the images is fuller than
 // Config.MaxDiskPercent. With room on the disk they stay, since a rollback may need them while the registry is down.
 func (d *Driver) removeUnusedImages(ctx context.Context, request driver.Task) {
 	imageIDs := d.imageAccess.listRemovableImages(time.Now().Add(-minUnusedImageAge))
@@ -22,8 +22,8 @@ func (d *Driver) removeUnusedImages(ctx context.Context, request driver.Task) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
-	if err != nil || !d.isDiskFull(engine.Info.DockerRootDir) {
+	setup, err := d.inspectSetup(ctx)
+	if err != nil || !d.isDiskFull(setup.getImageDirectory()) {
 		return
 	}
 	containers, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true})
@@ -31,7 +31,7 @@ func (d *Driver) removeUnusedImages(ctx context.Context, request driver.Task) {
 		return
 	}
 	for _, imageID := range imageIDs {
-		if ctx.Err() != nil || !d.isDiskFull(engine.Info.DockerRootDir) {
+		if ctx.Err() != nil || !d.isDiskFull(setup.getImageDirectory()) {
 			return
 		}
 		isUsed := slices.ContainsFunc(containers.Items, func(summary container.Summary) bool { return summary.ImageID == imageID })

@@ -16,14 +16,20 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
-// findProblem returns the gravest fault that keeps this worker from running some containers, or nil. engineDirectory
-// is the engine's data root, or "" if that is unknown.
-func (d *Driver) findProblem(engineDirectory string) *api.WorkerProblem {
-	return driver.AddSecretsProblem(d.findDiskOrNetworkProblem(engineDirectory), d.config.SecretsDirectory)
+// findProblem returns the gravest fault that keeps this worker from running some containers, or nil.
+func (d *Driver) findProblem(setup engineSetup) *api.WorkerProblem {
+	if setup.accessError != nil && !d.lacksFileAccess {
+		return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_CONTAINERS, fmt.Errorf("the engine has changed, so restart the worker: %w", setup.accessError))
+	}
+	problem := d.findDiskOrNetworkProblem(setup.directories)
+	if d.lacksFileAccess {
+		problem.BlocksSecretFiles = true
+	}
+	return driver.AddSecretsProblem(problem, d.config.SecretsDirectory)
 }
 
-func (d *Driver) findDiskOrNetworkProblem(engineDirectory string) *api.WorkerProblem {
-	for _, directory := range []string{engineDirectory, d.config.Directory} {
+func (d *Driver) findDiskOrNetworkProblem(engineDirectories []string) *api.WorkerProblem {
+	for _, directory := range slices.Concat(engineDirectories, []string{d.config.Directory}) {
 		if driver.LacksSpace(directory, minFreeDiskBytes, minFreeInodes) {
 			return overlay.NewProblem(
 				api.ProblemScope_PROBLEM_SCOPE_CONTAINERS,
@@ -31,7 +37,7 @@ func (d *Driver) findDiskOrNetworkProblem(engineDirectory string) *api.WorkerPro
 			)
 		}
 	}
-	if err := d.checkDisksWritable(engineDirectory); err != nil {
+	if err := d.checkDisksWritable(engineDirectories); err != nil {
 		return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_CONTAINERS, err)
 	}
 	if d.routerError != nil {
@@ -41,15 +47,15 @@ func (d *Driver) findDiskOrNetworkProblem(engineDirectory string) *api.WorkerPro
 }
 
 // checkDisksWritable writes nothing, so it neither wears a disk nor blocks on a frozen one.
-func (d *Driver) checkDisksWritable(engineDirectory string) error {
+func (d *Driver) checkDisksWritable(engineDirectories []string) error {
 	file, err := os.OpenFile(d.lock.Path(), os.O_WRONLY, 0)
 	if err == nil {
 		_ = file.Close()
 	} else if errors.Is(err, unix.EROFS) || errors.Is(err, unix.EIO) {
 		return fmt.Errorf("the disk of %s is read-only or has failed", d.config.Directory)
 	}
-	if engineDirectory != "" && d.isFileSystemReadOnly(engineDirectory) {
-		return fmt.Errorf("the disk of %s is read-only", engineDirectory)
+	if index := slices.IndexFunc(engineDirectories, d.isFileSystemReadOnly); index >= 0 {
+		return fmt.Errorf("the disk of %s is read-only", engineDirectories[index])
 	}
 	return nil
 }
