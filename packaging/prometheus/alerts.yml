@@ -67,9 +67,13 @@ groups:
           summary: Manager {{ $labels.instance }} is down or not ready.
           description: The cluster tolerates no further fault. Its /readyz and its log give the reason.
 
-      # Clock reports keep blocks coming in an idle cluster.
+      # Clock reports keep blocks coming in an idle cluster. A window with one sample shows no change, so slow scrapes need the second.
       - alert: QuorateCommitsStalled
-        expr: count by (job) (group by (job, instance) (changes(quorate_consensus_height{job=~"quorate-manager.*"}[2m]) == 0)) >= 2
+        expr: |
+          count by (job) (group by (job, instance) (
+            changes(quorate_consensus_height{job=~"quorate-manager.*"}[2m]) == 0 and count_over_time(quorate_consensus_height[2m]) >= 2
+              or changes(quorate_consensus_height{job=~"quorate-manager.*"}[10m]) == 0 and count_over_time(quorate_consensus_height[10m]) >= 2
+          )) >= 2
         for: 1m
         labels:
           severity: critical
@@ -151,6 +155,23 @@ groups:
         annotations:
           summary: Tasks cannot be replaced or moved, because their volumes are on a worker that is down, draining or full.
           description: Run `quorate service ps`, whose messages name the worker and the command that releases each task.
+
+      - alert: QuorateVolumeLost
+        expr: count by (job) (group by (job, instance) (quorate_manager_lost_volume_instances{job=~"quorate-manager.*"} > 0)) >= 2
+        labels:
+          severity: critical
+        annotations:
+          summary: The copy of a volume is missing, or a restore has left open which copy is current.
+          description: Run `quorate volume ps --filter state=lost`, whose messages name the copies and the command that ends the state.
+
+      - alert: QuorateRestoreUnfinished
+        expr: count by (job) (group by (job, instance) (quorate_manager_restore_unfinished{job=~"quorate-manager.*"} == 1)) >= 2
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: The cluster has been restored, and starts no task with volumes.
+          description: Move all workers, and run `quorate restore finish`.
 
       - alert: QuorateWorkerHasNoLease
         expr: group by (job, instance) (quorate_worker_ready{job=~"quorate-worker.*"} == 0)

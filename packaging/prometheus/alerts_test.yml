@@ -82,6 +82,33 @@ tests:
           - {labels: '{alertname="QuorateRolloutPaused"}', value: 1}
           - {labels: '{alertname="QuorateTasksAwaitData"}', value: 1}
 
+  - name: lost volumes and an unfinished restore raise alerts
+    interval: 1m
+    input_series:
+      - {series: 'quorate_manager_lost_volume_instances{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_lost_volume_instances{job="quorate-manager", instance="b"}', values: 1x30}
+      - {series: 'quorate_manager_restore_unfinished{job="quorate-manager", instance="a"}', values: 1x30}
+      - {series: 'quorate_manager_restore_unfinished{job="quorate-manager", instance="b"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="QuorateVolumeLost"}', value: 1}
+          - {labels: '{alertname="QuorateRestoreUnfinished"}', value: 1}
+
+  - name: scrapes every three minutes show a stall, and no other
+    interval: 3m
+    input_series:
+      - {series: 'quorate_consensus_height{job="quorate-manager", instance="a"}', values: 0+9x5 45x9}
+      - {series: 'quorate_consensus_height{job="quorate-manager", instance="b"}', values: 0+9x5 45x9}
+    promql_expr_test:
+      - expr: count(last_over_time(ALERTS{alertname="QuorateCommitsStalled", alertstate="firing"}[15m]))
+        eval_time: 15m
+        exp_samples: []
+      - expr: count(ALERTS{alertname="QuorateCommitsStalled", alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: one restart does not
     interval: 1m
     input_series:

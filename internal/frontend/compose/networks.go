@@ -7,6 +7,7 @@ import (
 	"github.com/compose-spec/compose-go/v2/types"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // listExternalNetworks returns the sorted external networks that services attach to.
@@ -36,10 +37,15 @@ func hasAttachment(task *api.TaskSpec, network string) bool {
 }
 
 // CheckExternalNetworks fails for an external network of the stack that none of services is attached to. A network
-// exists only while it has a service, so the stack would be alone on it.
-func (s *Stack) CheckExternalNetworks(services []*api.ServiceInfo) error {
+// exists only while it has a service, so the stack would be alone on it. prefix is that of the operator.
+func (s *Stack) CheckExternalNetworks(services []*api.ServiceInfo, prefix string) error {
 	for _, name := range s.externalNetworks {
-		if !slices.ContainsFunc(services, func(service *api.ServiceInfo) bool { return isAttached(service.Spec, name) }) {
+		switch {
+		case slices.ContainsFunc(services, func(service *api.ServiceInfo) bool { return isAttached(service.Spec, name) }):
+		case !spec.Scope{Prefix: prefix}.Covers(name):
+			return fmt.Errorf("external network %q is outside this key's prefix %q, so the stack cannot join it: "+
+				"ask an administrator to attach the services on it to a network of this stack", name, prefix)
+		default:
 			return fmt.Errorf("external network %q does not exist, because no service that this key sees is attached to it: "+
 				"correct its name or, to create it with this stack, declare it with `name: %[1]s` instead of `external`", name)
 		}

@@ -177,7 +177,7 @@ func (s Sealer) sealSecret(stackName string, declared Secret) (*api.PutSecret, e
 	}
 	digest := secret.Digest(payload)
 	fingerprints := []*api.Label{{Key: ownFingerprintLabel, Value: s.computeOwnFingerprint(digest[:], declared.Value)}}
-	// A program of release 0.2.0, which may still deploy below level 3, would take another label for a change.
+	// Below feature level 3, the managers cannot compare a value with this fingerprint.
 	if s.CompareValue != nil {
 		fingerprints = append(fingerprints, &api.Label{Key: api.FingerprintLabel, Value: sharedFingerprint})
 	}

@@ -144,7 +144,7 @@ func applyImageOptionsToStack(
 						inherited.Version = reference.Version
 					}
 					if len(spec.Task.Secrets) != len(currentSecrets)-1 {
-						// The tasks are replaced anyway, and a client of 0.3.0 expects the reference at the end.
+						// The tasks are replaced anyway, and the old index may be out of range.
 						secretIndex = len(spec.Task.Secrets)
 					}
 					spec.Task.Secrets = slices.Insert(spec.Task.Secrets, secretIndex, inherited)

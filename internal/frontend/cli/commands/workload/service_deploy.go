@@ -201,6 +201,9 @@ func updateService(
 		if err != nil {
 			return err
 		}
+		if spec.Task.EqualVT(before.Spec.Task) {
+			conn.PrintNotices(describeSkippedJob(before))
+		}
 		deploy := newUpdateOperation(spec, before, expectedVersion)
 		operations := append(slices.Clip(secretWrites), deploy)
 		// A write of a secret that the service already uses raises its revision, so the compare-and-set must come first.

@@ -137,7 +137,7 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err != nil {
 		return err
 	}
-	if err := checkExternalNetworks(ctx, conn, stack, current.Services); err != nil {
+	if err := checkExternalNetworks(ctx, conn, stack, current); err != nil {
 		return err
 	}
 	isJob := map[string]bool{}
@@ -173,15 +173,17 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 			return err
 		}
 	}
-	if !options.showValues {
+	skippedJobs := listSkippedJobs(plan, current.Services)
+	conn.PrintNotices(skippedJobs)
+	if stack.Notices = append(stack.Notices, skippedJobs...); !options.showValues {
 		plan.HideValues()
 	}
 	if options.dryRun {
-		return dryRunPlan(ctx, conn, stack, plan, current.Cluster)
+		return addMissingGrants(ctx, conn, stack, dryRunPlan(ctx, conn, stack, plan, current.Cluster))
 	}
 	outcome, err := conn.ExecuteIf(ctx, plan.Preconditions, plan.Operations...)
 	if err != nil {
-		return err
+		return addMissingGrants(ctx, conn, stack, err)
 	}
 	var observers []progress.Observer
 	for _, change := range plan.Changes {
@@ -205,16 +207,17 @@ func hasUnreadableVersion(info *api.SecretInfo) bool {
 	return slices.ContainsFunc(info.Versions, func(version *api.SecretVersionInfo) bool { return !version.IsReadable() })
 }
 
-// checkExternalNetworks reads all services only if those in known, which are the stack's own, lack an external network.
-func checkExternalNetworks(ctx context.Context, conn *app.Connection, stack *compose.Stack, known []*api.ServiceInfo) error {
-	if stack.CheckExternalNetworks(known) == nil {
+// checkExternalNetworks reads all services only if those in current, which are the stack's own, lack an external network.
+func checkExternalNetworks(ctx context.Context, conn *app.Connection, stack *compose.Stack, current *api.QueryResult) error {
+	prefix := current.Cluster.GetReader().GetServicePrefix()
+	if stack.CheckExternalNetworks(current.Services, prefix) == nil {
 		return nil
 	}
 	all, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES})
 	if err != nil {
 		return err
 	}
-	return stack.CheckExternalNetworks(all.Services)
+	return stack.CheckExternalNetworks(all.Services, prefix)
 }
 
 // dryRunPlan prints the changes of plan, and fails as its deploy would.
