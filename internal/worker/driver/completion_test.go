@@ -102,24 +102,28 @@ func TestDockerOutcomeOfAJobOutlastsTheAgentTheContainerAndTheEngine(t *testing.
 	f.expectExit(2, anyFailure, "interrupted by a stop signal")
 }
 
-func TestDockerJobHasAGateWithoutARouterAndOnANoexecDisk(t *testing.T) {
-	f := newDockerFixture(t)
-	require.NoError(t, f.Driver.(*docker.Driver).RemoveAll(t.Context()))
-	f.closeDriver()
-	f.directory = filepath.Join(f.directory, "noexec")
-	require.NoError(t, os.Mkdir(f.directory, 0o700))
-	require.NoError(t, syscall.Mount("tmpfs", f.directory, "tmpfs", syscall.MS_NOEXEC, ""))
-	t.Cleanup(func() {
-		require.NoError(t, f.Driver.(*docker.Driver).RemoveAll(context.Background()))
-		f.closeDriver()
-		require.NoError(t, syscall.Unmount(f.directory, syscall.MNT_DETACH))
-	})
-	// Without nft, the worker has no router.
-	t.Setenv("PATH", "")
-	f.restartAgent()
-	require.Contains(t, f.GetTraits().GetProblem().GetMessage(), "nftables")
-	job := f.launchLabelledJob(1, &api.ContainerSpec{})
-	require.Equal(t, "/.quorate/gate", job.Path)
-	lo.Must(shared.engine.ContainerKill(t.Context(), job.ID, client.ContainerKillOptions{Signal: "SIGUSR1"}))
-	f.expectExit(1, 0, "")
+func TestDockerJobHasAGateWithoutARouterUnlessItsDiskIsNoexec(t *testing.T) {
+	for expectedPath, mountFlags := range map[string]uintptr{"/.quorate/gate": 0, "/program": syscall.MS_NOEXEC} {
+		t.Run(filepath.Base(expectedPath), func(t *testing.T) {
+			f := newDockerFixture(t)
+			removeDriver := func() {
+				require.NoError(t, f.Driver.(*docker.Driver).RemoveAll(context.Background()))
+				f.closeDriver()
+			}
+			removeDriver()
+			require.NoError(t, syscall.Mount("tmpfs", f.directory, "tmpfs", mountFlags, ""))
+			defer func() {
+				removeDriver()
+				require.NoError(t, syscall.Unmount(f.directory, syscall.MNT_DETACH))
+			}()
+			// Without nft, the worker has no router.
+			t.Setenv("PATH", "")
+			f.restartAgent()
+			require.Contains(t, f.GetTraits().GetProblem().GetMessage(), "nftables")
+			job := f.launchLabelledJob(1, &api.ContainerSpec{})
+			require.Equal(t, expectedPath, job.Path)
+			lo.Must(shared.engine.ContainerKill(t.Context(), job.ID, client.ContainerKillOptions{Signal: "SIGUSR1"}))
+			f.expectExit(1, 0, "")
+		})
+	}
 }

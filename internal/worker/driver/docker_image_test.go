@@ -48,7 +48,7 @@ func TestDockerCachedPrivateImageRunsOnlyForServicesThatTheRegistryAdmits(t *tes
 	require.NoError(t, prepareTask("owner", image, login))
 	require.NoError(t, prepareTask("owner", tag, login))
 	require.ErrorContains(t, prepareTask("other", image), "credentials")
-	require.ErrorContains(t, prepareTask("other", image, wrongLogin), "unauthorized")
+	require.ErrorContains(t, prepareTask("other", image, wrongLogin), selectByImageStore("unauthorized", "401 Unauthorized"))
 	require.ErrorContains(t, prepareTask("other", tag), "credentials")
 
 	f.closeDriver()
@@ -70,6 +70,9 @@ func TestDockerPullTimeoutExcludesTheTimeInTheEngineQueue(t *testing.T) {
 	// The test occupies the download slots of the shared engine, so it does not run in parallel.
 	const pullTimeout, downloadSlotCount = 3 * time.Second, 3
 	f, registry := newDockerFixture(t), dockertest.StartRegistry(t)
+	if selectByImageStore(false, true) {
+		t.Skip("the containerd store does not show that a pull waits behind that of another client")
+	}
 	blocking, queued := lo.Must(random.Image(64, downloadSlotCount)), lo.Must(random.Image(64, 1))
 	blockingName, queuedName := lo.Must(registry.PushImage("blocking:1", blocking)), lo.Must(registry.PushImage("queued:1", queued))
 	var blockedCount atomic.Int32

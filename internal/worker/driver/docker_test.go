@@ -215,7 +215,7 @@ func TestDockerRunsTheDigestWhereverTheTagPoints(t *testing.T) {
 	f.launchTask(3, &api.TaskSpec{Image: tag})
 	f.expectExit(3, anyFailure, "has no digest")
 	f.launchTask(4, &api.TaskSpec{Image: tag + "@sha256:" + strings.Repeat("0", 64)})
-	f.expectExit(4, anyFailure, "manifest unknown")
+	f.expectExit(4, anyFailure, selectByImageStore("manifest unknown", ": not found"))
 
 	registry.Close()
 	f.launchTask(5, &api.TaskSpec{Image: pinned})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/moby/moby/client"
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
@@ -265,4 +267,10 @@ func (f *fixture) readOutput(taskID uint64) string {
 		output.WriteString(rest)
 	}
 	return output.String()
+}
+
+// selectByImageStore returns the value for the image store of the shared engine.
+func selectByImageStore[T any](graphDriverValue, containerdValue T) T {
+	status := lo.Must(shared.engine.Info(context.Background(), client.InfoOptions{})).Info.DriverStatus
+	return lo.Ternary(slices.Contains(status, [2]string{"driver-type", "io.containerd.snapshotter.v1"}), containerdValue, graphDriverValue)
 }

@@ -160,6 +160,8 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	}
 	if d.restrictToAccessibleFiles(ctx); d.routerError == nil {
 		d.gatesDirectory = d.router.GetGatesDirectory()
+	} else if forbidsExecution(config.Directory) {
+		d.disableGates("the worker has no router, and its data directory is mounted with noexec")
 	}
 	d.problem.Store(d.findProblem(engineSetup{}))
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })

@@ -97,6 +97,6 @@ func (d *Driver) restrictToAccessibleFiles(ctx context.Context) {
 	// findProblem covers an engine that does not respond now.
 	if setup, _ := d.inspectSetup(ctx); setup.accessError != nil {
 		d.routerError, d.lacksFileAccess = setup.accessError, true
-		d.lacksGates.Store(true)
+		d.disableGates("the engine's containers cannot use the worker's files")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/mount"
 	"github.com/moby/moby/client"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/network/gate"
@@ -34,6 +35,19 @@ type gatedCommand struct {
 
 // errGateInvisible means that the engine has another mount namespace, as for an agent in a container.
 var errGateInvisible = errors.New("the engine does not see the directory of the task's gate")
+
+// disableGates makes later containers without an attachment run their command directly.
+func (d *Driver) disableGates(cause string) {
+	if !d.lacksGates.Swap(true) {
+		d.config.Logger.Warn("containers run without a gate, so a restart of the engine can fail a task that never ran, or repeat a completed job",
+			"cause", cause, "directory", d.config.Directory)
+	}
+}
+
+func forbidsExecution(directory string) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(directory, &fileSystem) == nil && fileSystem.Flags&unix.ST_NOEXEC != 0
+}
 
 // addGate makes the gate the entrypoint of the container in options. With remainsInit, the gate replaces docker-init.
 func (d *Driver) addGate(t *task, image *localImage, remainsInit bool, options *client.ContainerCreateOptions) error {

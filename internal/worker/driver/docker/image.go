@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -117,7 +118,7 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 		d.config.Logger.Warn("cannot pull an image; running the engine's copy", "image", spec.Image, "error", pullErr)
 		return image, nil
 	}
-	return nil, fmt.Errorf("pull %s: %s", reference.FamiliarName(name), abbreviateDigest(describeEngineError(cmp.Or(credentialsErr, pullErr)), name))
+	return nil, fmt.Errorf("pull %s: %s", reference.FamiliarName(name), abbreviatePullError(describeEngineError(cmp.Or(credentialsErr, pullErr)), name))
 }
 
 // checkRegistryAccess makes the engine request the manifest of an image from its registry.
@@ -138,8 +139,12 @@ func (d *Driver) listImageIDs(ctx context.Context) (imageIDs []string, _ error) 
 	return imageIDs, err
 }
 
-// abbreviateDigest leaves room for the cause in a task's status message.
-func abbreviateDigest(message string, name reference.Named) string {
+// resolutionPrefixPattern matches the containerd store's repetition of the image's name.
+var resolutionPrefixPattern = regexp.MustCompile(`^(unknown: )?failed to resolve reference "[^"]*": `)
+
+// abbreviatePullError leaves room for the cause in a task's status message.
+func abbreviatePullError(message string, name reference.Named) string {
+	message = resolutionPrefixPattern.ReplaceAllString(message, "")
 	if digested, hasDigest := name.(reference.Digested); hasDigest {
 		encoded := digested.Digest().Encoded()
 		return strings.ReplaceAll(message, encoded, encoded[:12])

@@ -2,17 +2,12 @@ package docker
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"io"
 	"maps"
 	"net"
-	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/distribution/reference"
@@ -31,9 +26,6 @@ import (
 
 // dockerHub serves a manifest only to those who may read all its layers. Engines often reach it only through a mirror.
 const dockerHub = "docker.io"
-
-// engineCertificatesDirectory has a directory for each registry whose certificate authority only the engine trusts.
-const engineCertificatesDirectory = "/etc/docker/certs.d"
 
 // checkLayerAccess verifies that the registry of imageName has each layer of image that the engine may have taken from
 // a private image of another registry.
@@ -121,7 +113,7 @@ func listForeignSources(host string, access imageAccess, repositoryDigests []str
 }
 
 // openRemoteImage reaches the registry of imageName as the engine does: without TLS or its verification if the engine
-// lists it as insecure, and otherwise also with the engine's certificate authorities.
+// lists it as insecure, and otherwise also with the engine's certificate authorities and client certificates.
 func (d *Driver) openRemoteImage(ctx context.Context, imageName reference.Named, request driver.Task, platform v1.Platform) (v1.Image, error) {
 	// As in the pull, unusable credentials count as none.
 	credentials, _ := findCredentials(imageName, request)
@@ -129,19 +121,20 @@ func (d *Driver) openRemoteImage(ctx context.Context, imageName reference.Named,
 	if err != nil {
 		return nil, err
 	}
-	host, transport := reference.Domain(imageName), remote.DefaultTransport.(*http.Transport).Clone()
+	host := reference.Domain(imageName)
+	isInsecure := isInsecureRegistry(ctx, engine.Info.RegistryConfig, host)
+	transport := registry.NewTransport(host, isInsecure)
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
-	transport.TLSClientConfig = &tls.Config{RootCAs: loadRegistryAuthorities(host)}
-	nameOptions, roundTripper := []name.Option(nil), registry.RequireTLS(transport)
-	if isInsecureRegistry(ctx, engine.Info.RegistryConfig, host) {
-		nameOptions, roundTripper, transport.TLSClientConfig.InsecureSkipVerify = []name.Option{name.Insecure}, transport, true
+	var nameOptions []name.Option
+	if isInsecure {
+		nameOptions = append(nameOptions, name.Insecure)
 	}
 	location, err := name.ParseReference(imageName.String(), nameOptions...)
 	if err != nil {
 		return nil, err
 	}
 	return remote.Image(location, remote.WithContext(ctx), remote.WithAuth(authn.FromConfig(credentials)),
-		remote.WithTransport(roundTripper), remote.WithPlatform(platform))
+		remote.WithTransport(transport), remote.WithPlatform(platform))
 }
 
 // isInsecureRegistry reports whether the engine's config names host as insecure, or a range with one of its addresses.
@@ -158,23 +151,6 @@ func isInsecureRegistry(ctx context.Context, config *registrytypes.ServiceConfig
 	return slices.ContainsFunc(config.InsecureRegistryCIDRs, func(prefix netip.Prefix) bool {
 		return slices.ContainsFunc(addresses, func(address netip.Addr) bool { return prefix.Contains(address.Unmap()) })
 	})
-}
-
-// loadRegistryAuthorities skips what it cannot read, which the TLS handshake then reports. nil selects the system's.
-func loadRegistryAuthorities(host string) *x509.CertPool {
-	authorities, err := x509.SystemCertPool()
-	if err != nil {
-		return nil
-	}
-	directory := filepath.Join(engineCertificatesDirectory, host)
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == ".crt" {
-			content, _ := os.ReadFile(filepath.Join(directory, entry.Name()))
-			authorities.AppendCertsFromPEM(content)
-		}
-	}
-	return authorities
 }
 
 // verifyLayer downloads the layer with diffID, and compares its hash. The registry chooses every other digest.

@@ -34,9 +34,7 @@ func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 		case err == nil || ctx.Err() != nil:
 			return err
 		case errors.Is(err, errGateInvisible):
-			d.lacksGates.Store(true)
-			d.config.Logger.Warn("the engine does not see the worker's data directory at the same path, so containers run without a gate, "+
-				"and a job may run again after a restart of the engine", "directory", d.config.Directory)
+			d.disableGates("the engine does not see the worker's data directory at the same path")
 		case d.trackRuntimeOutage(err):
 			_ = wait.Sleep(ctx, retryInterval)
 		case d.checkEngineInstance(ctx, instance) == nil:
