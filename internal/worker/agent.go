@@ -9,6 +9,7 @@
 //   - Package guard decides which assignment is authorized, and for how long. Its state is private to it.
 //   - stream.go passes the messages of one manager to the guard, and peer.go bounds what they can cost.
 //   - reconcile.go and launch.go are the only code that stops or starts a task. They ask the guard before each action.
+//   - volume_orders.go is the only code that changes the store of volumes, and asks the guard in the same way.
 //   - unknown_key.go also stops the writers of shared volumes if three managers do not know the worker.
 //   - secrets.go combines secret shares, and logs.go verifies the grant of each log request.
 //   - enrolment.go and succession.go decide when the worker gives up its key or moves to a restored cluster.
@@ -17,7 +18,8 @@
 // # The other parts
 //
 // heartbeat.go renews the lease, status.go sends task status updates, and identity.go and mark.go write the data
-// directory. The packages under driver run tasks as containers, as processes or in memory, and network/overlay
+// directory. The other volume_*.go files open the store, make tasks wait for it and report on it.
+// The packages under driver run tasks as containers, as processes or in memory, and network/overlay
 // programs the kernel for service networks. They receive only verified input, and never talk to a manager.
 //
 // An idle agent has one timer, and one goroutine per manager besides the caller of Run. Config.Endpoints adds one of
@@ -25,6 +27,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,6 +61,10 @@ type Config struct {
 	Trust *certificate.Trust
 	// DataDirectory holds the trust chain and the mark. It is created if necessary.
 	DataDirectory string
+	// VolumesDirectory is the store of volumes. Default: GetDefaultVolumesDirectory.
+	VolumesDirectory string
+	// ReplacesStore accepts or creates another store than the one that the worker has used, whose copies it then lacks.
+	ReplacesStore bool
 	Driver        driver.Driver
 	Network       transport.Network
 	// CPUMillis, MemoryMiB and Address, unless zero, replace the values in the worker's spec.
@@ -127,6 +134,12 @@ type Agent struct {
 	launcher  launcher
 	status    statusBatch
 
+	store        storeAccess
+	orders       copyOrders
+	waitingTasks map[driver.Identity]waitingTask
+	inventory    *inventory
+	volumeSender volumeStatusSender
+
 	fetches     map[secretKey]*secretFetch
 	lastFetchID uint64
 
@@ -153,7 +166,11 @@ func New(config Config) (*Agent, error) {
 	case stored.ClusterID() == config.Trust.ClusterID() && stored.Current().Epoch() > config.Trust.Current().Epoch():
 		config.Trust = stored
 	}
-	agent := &Agent{config: config, trust: config.Trust, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{}}
+	config.VolumesDirectory = cmp.Or(config.VolumesDirectory, GetDefaultVolumesDirectory(config.DataDirectory))
+	agent := &Agent{
+		config: config, trust: config.Trust, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{},
+		orders: copyOrders{running: map[uint64]bool{}}, waitingTasks: map[driver.Identity]waitingTask{}, inventory: &inventory{},
+	}
 	agent.guard = guard.New(config.Key.Public(), config.Trust.Current())
 	agent.launcher.traits = config.Driver.GetTraits()
 	for index := range agent.peers {
@@ -176,6 +193,8 @@ func (a *Agent) Run(parent context.Context) error {
 	var ctx context.Context
 	ctx, a.endRun = context.WithCancelCause(parent)
 	defer a.endRun(nil)
+	a.store.ctx = ctx
+	defer a.closeStore()
 	mark, err := a.openMark()
 	if err != nil {
 		return err

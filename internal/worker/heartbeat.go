@@ -87,6 +87,7 @@ func (a *Agent) sendHeartbeats() {
 		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: heartbeat})
 	}
 	a.retryFetches(now)
+	a.requestStoreCheck()
 	a.exitAfterFinalStatus(now)
 
 	readyError := a.checkReadyLocked(now)

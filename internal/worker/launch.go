@@ -44,9 +44,10 @@ func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlot
 		switch {
 		case known == nil:
 			isAuthorized = a.admitTask(assignment, assigned, occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
-		case known.phase != phasePrepared || known.isOmitted:
+		case known.phase != phasePrepared || known.isOmitted || known.request == nil:
 		case assigned.Held:
 			a.recordStatus(driver.Status{TaskID: known.ID, Prepared: true})
+		case !a.mayMountVolumes(assignment, assigned, known.request.Spec):
 		case !occupiedSlots[known.getSlot()] && !slices.ContainsFunc(known.WritableSources, isOccupiedSource):
 			isAuthorized = a.startTask(assignment, known)
 		}
@@ -71,6 +72,10 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 	request.Address, request.FeatureLevel = assigned.Address, a.getFeatureLevel()
 	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
 	request.RunsToCompletion = assigned.RunsToCompletion
+	request.ChecksImageVolumes = assigned.ChecksImageVolumes
+	if err == nil && !a.mayMountVolumes(assignment, assigned, request.Spec) {
+		return true
+	}
 	var fetches []*secretFetch
 	if err == nil {
 		fetches = a.fetchSecrets(request.Spec.Secrets)
@@ -90,13 +95,13 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 	switch {
 	case err != nil:
 		a.failLaunch(admitted, err)
-	case isImmediate:
+	case isImmediate && len(assigned.CopyIds) == 0:
 		var status driver.Status
 		if isAuthorized = a.callDriver(assignment, func(d driver.Driver) { status = d.Start(request) }); isAuthorized {
 			a.finishLaunch(admitted, status)
 		}
 	default:
-		isAuthorized = a.prepareTask(assignment, admitted, request)
+		isAuthorized = a.prepareTask(assignment, admitted, request, assigned.CopyIds)
 	}
 	if !isAuthorized {
 		admitted.releaseRequest()
@@ -132,24 +137,35 @@ func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (dri
 	return request, nil
 }
 
-// prepareTask runs Prepare in the background, and reports whether assignment stayed authorized.
-func (a *Agent) prepareTask(assignment *workerpb.Assignment, t *task, request driver.Task) bool {
+// prepareTask locates the copies with copyIDs and runs Prepare in the background, and reports whether assignment stayed authorized.
+func (a *Agent) prepareTask(assignment *workerpb.Assignment, t *task, request driver.Task, copyIDs []uint64) bool {
 	for index, value := range request.Secrets {
 		request.Secrets[index] = bytes.Clone(value)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	request.Cancelled = ctx.Done()
 	t.phase, t.request, t.cancelPrepare = phasePreparing, &request, cancel
+	store, finishedOrderCount := a.findStore(assignment), a.orders.finishedCount
 	return a.callDriver(assignment, func(d driver.Driver) {
 		a.background.Go(func() {
-			err := d.Prepare(ctx, request)
+			resolved, err := request, error(nil)
+			if len(copyIDs) > 0 {
+				resolved, err = store.ResolveMounts(ctx, request, copyIDs)
+			}
+			if err == nil {
+				err = d.Prepare(ctx, resolved)
+			}
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
 			// A cancelled task has not failed. It is omitted or the agent has stopped, so it is never started either.
 			if t.phase = phasePrepared; ctx.Err() != nil {
 				t.releaseRequest()
+			} else if a.recordMountResult(t, err, finishedOrderCount) {
+				t.abandonLaunch()
 			} else if err != nil {
 				a.failLaunch(t, err)
+			} else {
+				t.request, t.WritableSources = &resolved, driver.ListWritableSources(resolved.Spec)
 			}
 			a.requestReconcile()
 		})
@@ -186,9 +202,7 @@ func (a *Agent) startTask(assignment *workerpb.Assignment, t *task) bool {
 			if status.Started || status.Exited {
 				a.finishLaunch(t, status)
 			} else {
-				// The next pass removes the task as if it were omitted, and then admits it again.
-				t.releaseRequest()
-				t.phase, t.isOmitted = phasePrepared, true
+				t.abandonLaunch()
 			}
 			a.requestReconcile()
 		})
@@ -198,6 +212,12 @@ func (a *Agent) startTask(assignment *workerpb.Assignment, t *task) bool {
 		a.launcher.startingCount--
 	}
 	return isAuthorized
+}
+
+// abandonLaunch makes the next pass remove t as if it were omitted, and then admit it again.
+func (t *task) abandonLaunch() {
+	t.releaseRequest()
+	t.phase, t.isOmitted = phasePrepared, true
 }
 
 func (a *Agent) failLaunch(t *task, cause error) {

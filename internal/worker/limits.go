@@ -47,6 +47,20 @@ const (
 	// markDelay coalesces the writes of the mark.
 	markDelay = 10 * time.Second
 
+	// storeCheckInterval is the time between checks that the store of volumes is present, or attempts to open it.
+	storeCheckInterval = 3 * time.Second
+	// maxConcurrentOrders is the number of copies that the store changes at once.
+	maxConcurrentOrders = 8
+	// An order that has failed is repeated after firstOrderRetryDelay. After that, orders and tasks try every volumeRetryInterval.
+	firstOrderRetryDelay = time.Second
+	volumeRetryInterval  = 2 * time.Second
+	// maxMissingCopies and inventoryPageBytes keep a status of the store within workerpb.MaxVolumeStatusBytes.
+	maxMissingCopies   = 256
+	inventoryPageBytes = 192 << 10
+	// The delay after a status of the store limits those to half of a worker's share of a manager's time.
+	minVolumeStatusInterval  = 4 * time.Millisecond
+	volumeStatusDelayPerByte = 10 * time.Microsecond
+
 	// secretReplyTimeout is the time after which an outstanding secret request is repeated.
 	secretReplyTimeout = 10 * time.Second
 	// secretTimeout is the time after which the tasks that wait for a secret fail.

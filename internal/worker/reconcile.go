@@ -94,6 +94,8 @@ func (a *Agent) reconcile() {
 		assignment, err := a.guard.AuthorizeAction(time.Now())
 		height := a.guard.GetMark().Height
 		hasActed := err == nil && a.applyAssignment(assignment)
+		a.requestStoreCheck()
+		a.sendVolumeStatus()
 		a.sendStatus()
 		if hasActed && assignment.Removed && len(a.tasks) == 0 {
 			a.finishRemoval()
@@ -111,9 +113,11 @@ func (a *Agent) reconcile() {
 // applyAssignment runs one pass, and reports whether the agent has acted on assignment: it stayed authorized, and no
 // task that it omits can start any more. Every later start is checked against this assignment or a newer one.
 func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
-	if !a.stopOmittedTasks(assignment) {
+	a.recordOrders(assignment)
+	if !a.stopOmittedTasks(assignment) || !a.startOrders(assignment) {
 		return false
 	}
+	a.requestInventory(assignment)
 	occupiedSlots, isStartingOmittedTask := a.getOccupiedSlots()
 	if isStartingOmittedTask {
 		// The managers would take the new change counter as proof that this task has no process.
@@ -125,7 +129,7 @@ func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 	return a.startAssignedTasks(assignment, occupiedSlots)
 }
 
-// callDriver is a running agent's only path to a call that prepares, starts, stops or removes a task. It runs call, without the mutex,
+// callDriver is a running agent's only path to a call that prepares, starts, stops or removes a task, or changes a copy. It runs call, without the mutex,
 // only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new
 // pass.
 func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Driver)) bool {
@@ -195,14 +199,15 @@ func (a *Agent) markOmitted(t *task) {
 }
 
 // getUnpreparedSlots returns the slots whose assigned container is not ready to start. Its predecessor keeps running
-// meanwhile, so that the pull of an image is no part of a stop-first update's downtime.
+// meanwhile, so that the pull of an image is no part of a stop-first update's downtime. That does not apply to a container that waits for
+// a restore or for the store, because those may wait for the predecessor's exit.
 func (a *Agent) getUnpreparedSlots(assignment *workerpb.Assignment) map[slotKey]bool {
-	if a.launcher.traits.Runtime != api.Runtime_RUNTIME_CONTAINER {
+	if a.launcher.traits.Runtime != api.Runtime_RUNTIME_CONTAINER || assignment.RestoreId != 0 {
 		return nil
 	}
 	slots := map[slotKey]bool{}
 	for _, assigned := range assignment.Tasks {
-		if known := a.tasks[assigned.Id]; known == nil || known.phase == phasePreparing {
+		if known := a.tasks[assigned.Id]; (known == nil || known.phase == phasePreparing) && !a.lacksVolumes(assignment, assigned) {
 			slots[slotKey{assigned.Service, assigned.Slot}] = true
 		}
 	}

@@ -134,6 +134,9 @@ func (a *Agent) openStream(s *managerStream) {
 	s.stream.Send(&workerpb.WorkerRequest{
 		Heartbeat: a.createHeartbeat(s, true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true, Agent: a.description,
 	})
+	if a.volumeSender.sent != nil {
+		s.stream.Send(&workerpb.WorkerRequest{Volumes: a.volumeSender.sent})
+	}
 	if err := a.guard.CheckLease(now); err != nil {
 		a.retrySoon()
 	}

@@ -51,6 +51,7 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		config := agent.config
 		config.Logger.Warn("moving to the restored cluster", "cluster", successor.ClusterID())
+		config.ReplacesStore = config.ReplacesStore && !agent.store.wasOpened
 		if config.Trust = successor; config.Metrics != nil {
 			config.Metrics.Unregister(newCollector(agent))
 		}

@@ -52,6 +52,8 @@ type Traits struct {
 	Problem *atomic.Pointer[api.WorkerProblem]
 	// Tunnel is nil unless the driver's tasks have service networks.
 	Tunnel *api.WorkerTunnel
+	// Volumes is nil unless the driver's tasks can have mounts.
+	Volumes VolumeEngine
 }
 
 // GetProblem returns the current value of Problem.
@@ -81,6 +83,10 @@ type Task struct {
 	Address uint32
 	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
 	RequiredVolumeMask, AdoptedVolumeMask uint64
+	// StoreCopyMask has the bit of each volume that binds a copy in the worker's store.
+	StoreCopyMask uint64
+	// ChecksImageVolumes is that of workerpb.AssignedTask.
+	ChecksImageVolumes bool
 	// PerTaskVolumeMask has the bit of each volume whose name is unique to this task.
 	PerTaskVolumeMask uint64
 	// FeatureLevel is a lower bound of the cluster's feature level. What the driver creates for the task must stay usable

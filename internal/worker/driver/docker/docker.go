@@ -226,6 +226,7 @@ func (d *Driver) runInBackground(work func()) {
 // GetTraits implements driver.Driver.
 func (d *Driver) GetTraits() driver.Traits {
 	traits := driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.startHold.LacksEngine, Problem: &d.problem}
+	traits.Volumes = volumeEngine{d}
 	if d.router != nil {
 		traits.Tunnel = d.router.GetTunnel()
 	}

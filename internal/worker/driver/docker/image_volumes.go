@@ -3,6 +3,7 @@ package docker
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 // An image volume is the anonymous volume at a VOLUME path of the image, unless the spec declares that path
@@ -23,6 +25,24 @@ import (
 
 // Besides serviceLabel and taskLabel, an image volume has the slot of its task and its path as labels.
 const slotLabel, targetLabel = "quorate.slot", "quorate.target"
+
+// checkImageVolumes fails if the engine would give the task an empty volume at a path where a deploy that had read image would have
+// mounted a named one.
+func checkImageVolumes(request driver.Task, image *localImage) error {
+	if !request.ChecksImageVolumes {
+		return nil
+	}
+	specMounts := request.Spec.GetContainer().GetMounts()
+	for _, declared := range slices.Sorted(maps.Keys(image.config.Volumes)) {
+		target := path.Join("/", declared)
+		index := slices.IndexFunc(specMounts, func(specMount *api.Mount) bool { return path.Clean(specMount.Target) == target })
+		if !api.IsTemporaryPath(target) && (index < 0 || specMounts[index].NeedsImageVolume()) {
+			return fmt.Errorf("the image declares VOLUME %.60q, whose data the next task would lack; mount a named volume there, or one with "+
+				"the scope disposable, or deploy again with access to the registry", target)
+		}
+	}
+	return nil
+}
 
 // labelImageVolumes labels the image volumes in host, and first adds the mounts that the engine would add. An anonymous
 // volume that specMounts declares disposable gets only taskLabel, which distinguishes it from one of 0.3.0.

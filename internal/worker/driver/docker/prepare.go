@@ -121,7 +121,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	if err != nil {
 		return err
 	}
-	if t.Volumes, err = d.ensureVolumes(ctx, request); err != nil {
+	if t.Volumes, err = d.prepareVolumes(ctx, request, image, options.HostConfig); err != nil {
 		return err
 	}
 	if err := d.addFileMounts(ctx, t, request, options.HostConfig); err != nil {

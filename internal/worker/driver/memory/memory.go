@@ -16,6 +16,7 @@ type Driver struct {
 	mutex   sync.Mutex
 	records map[uint64]driver.Record
 	report  func(driver.Status)
+	volumes volumeEngine
 }
 
 // New returns a driver without tasks.
@@ -37,7 +38,9 @@ func (d *Driver) Detach() {
 }
 
 // GetTraits implements driver.Driver.
-func (d *Driver) GetTraits() driver.Traits { return driver.Traits{IsImmediate: true} }
+func (d *Driver) GetTraits() driver.Traits {
+	return driver.Traits{IsImmediate: true, Volumes: &d.volumes}
+}
 
 // Prepare implements driver.Driver. A record needs no preparation.
 func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }
@@ -50,6 +53,7 @@ func (d *Driver) Start(task driver.Task) driver.Status {
 	if !found {
 		record = driver.NewRecord(task.Identity, driver.Status{TaskID: task.ID, Started: true, Healthy: true}, task.Spec)
 		d.records[task.ID] = record
+		d.volumes.addVolumes(task.Spec)
 	}
 	return record.Status
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"syscall"
 
@@ -34,10 +35,10 @@ const (
 
 // workerOptions are the flags of `quorate worker`.
 type workerOptions struct {
-	dataDirectory, token, tokenPath, trustPath, secretsDirectory, driverName string
+	dataDirectory, volumesDirectory, token, tokenPath, trustPath, secretsDirectory, driverName string
 	// spec is what the worker states when it joins.
-	spec                           *api.WorkerSpec
-	allowCommands, stopTasksOnExit bool
+	spec                                          *api.WorkerSpec
+	allowCommands, stopTasksOnExit, replacesStore bool
 }
 
 // NewWorkerCommand returns `quorate worker`.
@@ -52,6 +53,8 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 	options := &workerOptions{spec: &api.WorkerSpec{}}
 	flags := command.Flags()
 	flags.StringVar(&options.dataDirectory, "data-dir", defaultWorkerDataDirectory, "`directory` of the worker's key, task records and logs")
+	flags.StringVar(&options.volumesDirectory, "volumes-dir", "", "`directory` of the volumes' data, outside the data directory (default: its path with the suffix -volumes)")
+	flags.BoolVar(&options.replacesStore, "new-store", false, "continue without the volumes that the worker has had, if --volumes-dir no longer has them; pass it only once")
 	flags.StringVar(&options.token, "join", "", "join `token`; other users of this machine can read command lines, so prefer --join-file")
 	flags.StringVar(&options.tokenPath, "join-file", "", "`file` that holds a join token, or - for standard input")
 	flags.StringVar(&options.trustPath, "trust", "", "trust `file` of a restored cluster or a newer manager set, for an enrolled worker")
@@ -78,6 +81,9 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 }
 
 func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOptions) (err error) {
+	if err := checkVolumesDirectory(options); err != nil {
+		return err
+	}
 	_, loadErr := bootstrap.LoadWorker(options.dataDirectory)
 	if options.tokenPath != "" {
 		// An enrolled worker's token may have been deleted.
@@ -118,6 +124,7 @@ func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOption
 	agent, err := worker.NewService(worker.Config{
 		CPUMillis: stated.CpuMillis, MemoryMiB: stated.MemoryMib, Address: stated.Address,
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
+		VolumesDirectory: options.volumesDirectory, ReplacesStore: options.replacesStore,
 		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry, Endpoints: bootstrap.GetEndpointConsumer(tasks),
 	})
 	if err != nil {
@@ -131,6 +138,19 @@ func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOption
 		return &app.ExitError{Code: exitNotRestartable, Err: err}
 	}
 	return err
+}
+
+// checkVolumesDirectory refuses a store that the documented removal or copy of the data directory would include.
+func checkVolumesDirectory(options *workerOptions) error {
+	if options.volumesDirectory == "" {
+		return nil
+	}
+	dataDirectory, dataErr := filepath.Abs(options.dataDirectory)
+	volumesDirectory, volumesErr := filepath.Abs(options.volumesDirectory)
+	if relativePath, err := filepath.Rel(dataDirectory, volumesDirectory); err == nil && filepath.IsLocal(relativePath) {
+		return fmt.Errorf("--volumes-dir %s must be outside --data-dir %s, which may be deleted to enrol the worker again", volumesDirectory, dataDirectory)
+	}
+	return cmp.Or(dataErr, volumesErr)
 }
 
 // exitNotRestartable is EX_CONFIG of sysexits.h. It tells a service manager that a restart does not help.

@@ -1,0 +1,72 @@
+package docker
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/moby/moby/client"
+
+	"github.com/quorate/quorate/api"
+)
+
+// volumeEngine implements driver.VolumeEngine.
+type volumeEngine struct{ *Driver }
+
+func (e volumeEngine) HasVolume(ctx context.Context, specMount *api.Mount) (bool, error) {
+	if specMount.Type == api.MountType_MOUNT_TYPE_BIND {
+		// The engine may have access to a path that the agent cannot search.
+		_, err := os.Stat(specMount.Source)
+		return !errors.Is(err, fs.ErrNotExist), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	existing, err := e.findVolume(ctx, specMount.Source)
+	return existing != nil, shortenEngineError(err)
+}
+
+func (e volumeEngine) CreateVolume(ctx context.Context, specMount *api.Mount) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return shortenEngineError(e.ensureVolume(ctx, volumeRequest{Mount: specMount, isAdopted: true, resistsPrune: true}))
+}
+
+func (e volumeEngine) RemoveVolume(ctx context.Context, name string) error {
+	e.mutex.Lock()
+	for _, t := range e.removedTasks {
+		if slices.Contains(t.Volumes, name) {
+			t.endRetention()
+		}
+	}
+	e.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := e.getEngine().VolumeRemove(ctx, name, client.VolumeRemoveOptions{})
+	return shortenEngineError(ignoreNotFound(err))
+}
+
+func (e volumeEngine) GetContainerRoot(ctx context.Context) (uid, gid int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	root, err := e.getContainerRoot(ctx)
+	return root.uid, root.gid, shortenEngineError(err)
+}
+
+func (e volumeEngine) GetOwner() string { return e.owner }
+
+func (e volumeEngine) CountContainers(ctx context.Context, owner string) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	listed, err := e.getEngine().ContainerList(ctx, client.ContainerListOptions{Filters: client.Filters{}.Add("label", ownerLabel+"="+owner)})
+	return len(listed.Items), shortenEngineError(err)
+}
+
+// shortenEngineError returns nil for nil.
+func shortenEngineError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(describeEngineError(err))
+}
