@@ -15,7 +15,9 @@ writes into each packet would stop all traffic at each flush.
 **Test.** `TestVXLANAcceptsOnlyPeersWithoutTheHostsTable`.
 
 **A regression.** The first version replaced the device of release 0.3.0, and an independent tester (a model) saw connections fail during the upgrade. The agent now enables learning in
-place (`TestUpgradeKeepsTheVXLANDevice`). Such a device has no limit on the entries that it learns while the host's table is missing, but they expire.
+place. Such a device has no limit on the entries that it learns while the host's table is missing, but they expire.
 
 **Limits.** VXLAN still trusts source addresses. That includes the address of a worker's
 machine that the engine gives to its own containers, if that machine has lost the worker's table but not the engine's rules.
+
+That conversion was removed when a rolling upgrade began to require 0.4.0. A device without learning is now replaced.

@@ -10,6 +10,6 @@ Found by an independent tester of operations (a model).
 
 **Fix.** An agent that exits removes its router if it has no container, and the cluster has no tunnel key for it, as is the case below feature level 3.
 
-**Test.** `TestOnlyAnUnusedRouterOfLevel2IsRemoved`.
+**Test.** The fix and its test were removed with the support for a return to 0.2.0.
 
 **Cost.** At level 2, a worker without containers serves no ingress port while its agent is stopped. A killed agent still leaves the router.

@@ -11,6 +11,6 @@ Found by an independent tester of operations (a model).
 
 **Fix.** The agent no longer remembers a listener on the port of such a container.
 
-**Test.** `TestListenerOfTheEngineDoesNotHoldAHostPort`.
+**Test.** The fix and its test were removed with the adoption of the networks of 0.2.0.
 
 **Cost.** None.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/moby/moby/client"
+	"github.com/miekg/dns"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -23,8 +22,8 @@ import (
 	"github.com/quorate/quorate/internal/verify/release"
 )
 
-// startLevel2Network runs managers of this release on a cluster that the executable of the previous one has created.
-func startLevel2Network(t *testing.T, previousExecutable string) *network {
+// startPreviousNetwork runs managers of this release on a cluster that the executable of the previous one has created.
+func startPreviousNetwork(t *testing.T, previousExecutable string) *network {
 	directory := t.TempDir()
 	getPath := func(kind string, index int) string { return filepath.Join(directory, fmt.Sprint(kind, index)) }
 	runPrevious := func(arguments ...string) []byte {
@@ -69,15 +68,15 @@ func startLevel2Network(t *testing.T, previousExecutable string) *network {
 		t.Cleanup(func() { child.Kill(managers.GetProcess(name)) })
 	}
 	n := newNetwork(t, filepath.Join(clusterDirectory, "admin.yaml"), addresses)
-	n.waitForOutput("feature-level", "Feature level: 2")
+	n.waitForOutput("feature-level", "Feature level: 4")
 	return n
 }
 
 func TestUpgradedWorkersKeepTheirContainersRunningAndReachable(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	t.Parallel()
-	previousExecutable := release.BuildProgram(t, release.ExtractCommit(t, release.Level2Commit), "./cmd/quorate")
-	n := startLevel2Network(t, previousExecutable)
+	previousExecutable := release.BuildProgram(t, release.ExtractCommit(t, release.Level4Commit), "./cmd/quorate")
+	n := startPreviousNetwork(t, previousExecutable)
 	machines, outside := n.addMachines(2, previousExecutable), n.getOutsideAddress()
 	serveInNamespace(t, outsideNamespace, outside+":9000", func(net.Conn) {})
 	n.pushImage("web:1", "1")
@@ -126,34 +125,24 @@ func TestUpgradedWorkersKeepTheirContainersRunningAndReachable(t *testing.T) {
 	}
 	expectTraffic()
 
+	existing := []containerNetwork{tasks["local"], tasks["remote"]}
 	for index, m := range machines {
 		m.killAgent()
 		m.executable = executablePath
 		m.startAgent()
-		n.waitUntil("the removal of the previous table", func() bool {
-			tables := n.expectScript(m.namespace, "nft list tables")
-			return strings.Contains(tables, "quorate0\n") && strings.Count(tables, "quorate") == 1
+		n.waitUntil("the replacement of the resolver", func() bool {
+			addresses, _ := existing[index].queryDNS("server.a", dns.TypeA, time.Second)
+			return len(addresses) == 1
 		})
 		name := fmt.Sprint("new", index)
 		tasks[name] = m.createService(name, "--network a")
 		expectTraffic()
-		if index == 0 {
-			n.expectFailure("network update --address-range 10.64.0.0/10", "feature level")
-		}
 	}
 
-	n.expectSuccess("feature-level 3", "")
-	n.waitForTunnel("wireguard", machines)
+	n.expectSuccess("feature-level 5", "")
 	expectTraffic()
-	n.expectSuccess("network update --address-range 10.64.0.0/10", "")
-	n.expectSuccess("network show", "Address range: 10.64.0.0/10\nTunnel: wireguard\n")
 	n.expectSuccess("service update --force --update-monitor 1s remote", "")
-	n.waitUntil("the removal of the engine's bridge", func() bool {
-		options := client.NetworkListOptions{Filters: client.Filters{}.Add("label", "quorate.owner")}
-		return len(lo.Must(machines[1].engine.NetworkList(t.Context(), options)).Items) == 0
-	})
 	moved := listContainerNetworks(machines[1].engine, "remote")[0]
-	require.True(t, netip.MustParseAddr(moved.address).IsPrivate())
 	n.waitForConnection(moved, "server")
 	n.waitForConnection(tasks["server"], "remote")
 }

@@ -122,7 +122,6 @@ func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ er
 		if err != nil {
 			return nil, fmt.Errorf("label %s of container %.12s: %w", recordLabel, summary.ID, err)
 		}
-		completeLevel2Record(&labelled, summary)
 		// Containers that are not ours have the labels too if they are copies, as after `docker commit`.
 		if saved, isStored := stored[summary.ID]; isStored {
 			addAdoption(saved, summary.ID, summary)

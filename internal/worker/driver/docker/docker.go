@@ -165,7 +165,6 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	}
 	d.problem.Store(d.findProblem(engineSetup{}))
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
-	d.background.Go(func() { d.removeLevel2Bridge(d.ctx) })
 	return d, nil
 }
 
@@ -208,12 +207,10 @@ func (d *Driver) Close() error {
 	for _, t := range d.tasks {
 		t.lockedFiles.Unlock()
 	}
-	var routerErr error
 	if d.router != nil {
-		routerErr = d.router.RemoveIfUnusedAtLevel2(context.Background())
 		d.router.Close()
 	}
-	return errors.Join(routerErr, d.getEngine().Close(), d.lock.Close())
+	return errors.Join(d.getEngine().Close(), d.lock.Close())
 }
 
 // runInBackground does nothing after Close. The caller holds the mutex.

@@ -23,6 +23,9 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
+// level2RecordVersion is that of the containers of release 0.2.0. Their records are read, but their networks are not converted.
+const level2RecordVersion = 1
+
 // The engine gives a task's container a network namespace with only loopback, and runs the gate in it. The driver then
 // has the router connect that namespace, and lets the gate execute the task's command.
 

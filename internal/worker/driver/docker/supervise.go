@@ -203,9 +203,6 @@ func (d *Driver) removeTask(t *task) {
 			d.removeStateFiles(t)
 			d.removeGate(t)
 		}
-		if t.Attachment != nil && t.Attachment.IsOfEngine {
-			d.removeLevel2Bridge(d.ctx)
-		}
 		if hasOutput {
 			if err := d.logs.Retire(t.getIdentity()); err != nil {
 				d.config.Logger.Error("cannot remove a task's log", "error", err)

@@ -59,7 +59,7 @@ func TestNewTaskReachesAWorkerThatKnowsOnlyThePreviousRange(t *testing.T) {
 		require.NoError(t, wait.Until(ctx, checkInterval, func() bool { return routers[0].update(ctx, true) == nil && isDone() }))
 	}
 	own, p := routers[0].path.peers.own, routers[0].path.peers.ordered[0]
-	probeUntil(func() bool { return p.hasResponded })
+	probeUntil(func() bool { return !p.reportedAt.IsZero() })
 	requireSource(own.PreviousSubnet+2, own.PreviousSubnet+2)
 	requireSource(own.Subnet+3, own.PreviousSubnet+1)
 

@@ -210,7 +210,7 @@ func (d *dataPath) writeRouter(ctx context.Context, isCheck bool) error {
 			d.tunnels.update(ctx, d.peers, hasNewPeers),
 		)
 		if d.routes.hasKernelChanged() || hasNewPeers || !d.isComplete {
-			return d.writeRoutes(ctx)
+			return d.writeRoutes()
 		}
 	}
 	return nil
@@ -266,7 +266,7 @@ func (d *dataPath) writeHost(ctx context.Context, isCheck bool) {
 	d.problems.set(portProblem, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, conflict)
 }
 
-func (d *dataPath) writeRoutes(ctx context.Context) error {
+func (d *dataPath) writeRoutes() error {
 	if err := d.routes.writeBase(d.ownSubnets); err != nil {
 		return fmt.Errorf("write the router's routes: %w", err)
 	}
@@ -275,7 +275,7 @@ func (d *dataPath) writeRoutes(ctx context.Context) error {
 		api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
 		d.routes.writePeers(d.peers, d.tunnels, d.ownSubnets[0]),
 	)
-	err := errors.Join(d.routes.repairTasks(d.planner.tasks), removeLevel2Rules(ctx, d.site))
+	err := d.routes.repairTasks(d.planner.tasks)
 	d.problems.set(tasksProblem, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, err)
 	return nil
 }
@@ -297,9 +297,7 @@ func (d *dataPath) removeAll(ctx context.Context) error {
 		return nil
 	}
 	// The kernel removes a namespace in the background, and the ports of its tunnels would stay in use meanwhile.
-	err := errors.Join(
-		d.uplink.remove(ctx), d.tunnels.remove(ctx), d.stopHelpers(ctx),
-		removeLevel2Tunnel(d.site), removeLevel2Rules(ctx, d.site), d.site.removeDirectory())
+	err := errors.Join(d.uplink.remove(ctx), d.tunnels.remove(ctx), d.stopHelpers(ctx), d.site.removeDirectory())
 	d.close()
 	return err
 }

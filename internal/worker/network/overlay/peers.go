@@ -26,7 +26,7 @@ const (
 	noTransport transport = iota
 	wireGuardTransport
 	vxlanTransport
-	// level2Transport is VXLAN as the release of feature level 2 uses it. Only one worker of a machine can receive it.
+	// level2Transport is VXLAN below feature level 3, where workers have no tunnel keys. Only one worker of a machine can receive it.
 	level2Transport
 	transportCount
 )

@@ -23,8 +23,6 @@ type probeState struct {
 	// missedCount is the number of probes since the last response, the newest included.
 	missedCount   int
 	isUnreachable bool
-	// hasResponded stays set. A worker of feature level 2 never responds.
-	hasResponded bool
 	// needsReset asks for a new WireGuard session.
 	needsReset bool
 	// report responds to the probe of reportedAt, which is zero without one.
@@ -35,10 +33,6 @@ type probeState struct {
 // lacksTask reports whether connections to address, which has been ready since readyAt, would fail. p may be nil.
 func (p *peer) lacksTask(address netip.Addr, readyAt time.Time) bool {
 	return p != nil && (p.isUnreachable || (p.reportedAt.After(readyAt) && !p.report.contains(address)))
-}
-
-func (p *peer) isExpectedToRespond() bool {
-	return p.hasResponded || p.sendTransport != level2Transport
 }
 
 type prober struct {
@@ -72,13 +66,13 @@ func (pr *prober) probePeers(
 	var changedSubnets []netip.Prefix
 	for p := range pr.probed {
 		if !selected[p] {
-			p.probeState = probeState{hasResponded: p.hasResponded}
+			p.probeState = probeState{}
 			changedSubnets = append(changedSubnets, p.subnets...)
 		}
 	}
 	pr.probed = selected
 	for p := range selected {
-		p.isUnreachable = p.missedCount >= maxMissedProbes && p.isExpectedToRespond()
+		p.isUnreachable = p.missedCount >= maxMissedProbes
 		changedSubnets = append(changedSubnets, p.subnets...)
 		if p.isUnreachable {
 			peers.lookups.markSuspect(p.route.Address)
@@ -108,7 +102,7 @@ func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.A
 	if !pr.probed[p] || sender != getGateway(getSubnet(sender)) || len(payload) < resolver.ProbeBytes {
 		return
 	}
-	p.missedCount, p.hasResponded = 0, true
+	p.missedCount = 0
 	if getSubnet(sender) == p.subnets[0] {
 		peers.hasChanged = peers.hasChanged || p.mayLackCurrentRange()
 		p.confirmedSubnet = p.subnets[0]
@@ -167,7 +161,7 @@ func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 	hasReachablePeer := false
 	for _, p := range ps.ordered {
 		switch {
-		case p.route.IsDown || p.missedCount == 0 || !p.isExpectedToRespond():
+		case p.route.IsDown || p.missedCount == 0:
 		case p.missedCount > isolationProbes:
 			silent = append(silent, p)
 		case !p.isOnThisMachine && !p.isUnreachable:

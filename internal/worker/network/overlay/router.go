@@ -37,9 +37,6 @@ type Attachment struct {
 	HasNextDNSServer bool         `json:"has_own_dns_servers,omitempty"`
 	// Sysctls holds the settings of the task's interface, by their paths under /proc/sys/net.
 	Sysctls map[string]string `json:"sysctls,omitempty"`
-	// IsOfEngine is set for a container that an earlier release has started on a bridge of the engine. The engine still
-	// has a DNS server in it, which forwards to the gateway, and listens on its host ports.
-	IsOfEngine bool `json:"-"`
 	// Service is the name of the task's service, which the label has elsewhere.
 	Service string `json:"-"`
 }
@@ -115,7 +112,6 @@ func Open(config Config) (*Router, error) {
 		site: s, changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(),
 		tasks: map[uint64]*localTask{}, pending: inputs{tasks: map[uint64]*localTask{}},
 	}
-	adoptLevel2Requests(s)
 	r.path = newDataPath(s)
 	return r, nil
 }

@@ -161,7 +161,7 @@ func configureInterface(links *netlink.Handle, task *Attachment) error {
 			HardwareAddr: makeMAC(macOfRouter, task.Address.AsSlice()),
 		}),
 		links.RouteReplace(&netlink.Route{LinkIndex: index, Gw: gateway, Flags: unix.RTNH_F_ONLINK}))
-	if err != nil || task.IsOfEngine {
+	if err != nil {
 		return err
 	}
 	// The route is more specific than that of the loopback range, so the resolver needs no socket in each task.

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -53,7 +52,8 @@ func (ps *peerSet) listUsedTransports() (isUsed [transportCount]bool) {
 
 func (t *tunnels) update(ctx context.Context, peers *peerSet, hasNewPeers bool) error {
 	t.isWireGuardCurrent = t.isWireGuardCurrent && !hasNewPeers
-	isUsed, errs := peers.listUsedTransports(), []error{removeLevel2Tunnel(t.site)}
+	isUsed := peers.listUsedTransports()
+	var errs []error
 	for kind := wireGuardTransport; kind < transportCount; kind++ {
 		link, err := findLink(t.site.links, t.getLinkName(kind))
 		switch {
@@ -170,8 +170,8 @@ func (t *tunnels) ensureVXLAN(link netlink.Link, kind transport, peers *peerSet)
 	existing, _ := link.(*netlink.Vxlan)
 	// Until the worker's own host name is resolved, an adopted device keeps its address.
 	hasSource := existing != nil && (convertIP(existing.SrcAddr) == peers.sourceAddress || !peers.ownAddress.IsValid())
-	if hasSource && existing.VxlanId == id && bytes.Equal(existing.HardwareAddr, mac) {
-		return link, t.enableLearning(existing)
+	if hasSource && existing.VxlanId == id && bytes.Equal(existing.HardwareAddr, mac) && existing.Learning {
+		return link, nil
 	}
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.HardwareAddr, attributes.Namespace = t.getLinkName(
@@ -192,29 +192,6 @@ func (t *tunnels) ensureVXLAN(link netlink.Link, kind transport, peers *peerSet)
 		return nil, fmt.Errorf("create a VXLAN device on UDP port %d: %w", VXLANPort, err)
 	}
 	return t.site.links.LinkByName(attributes.Name)
-}
-
-// enableLearning changes a device of release 0.3.0 in place, because a replacement would fail connections. The netlink
-// library sends every attribute, and the kernel rejects those that it cannot change, such as the limit.
-func (t *tunnels) enableLearning(device *netlink.Vxlan) error {
-	if device.Learning {
-		return nil
-	}
-	message, info := nl.NewIfInfomsg(unix.AF_UNSPEC), nl.NewRtAttr(unix.IFLA_LINKINFO, nil)
-	message.Index = int32(device.Index)
-	info.AddRtAttr(nl.IFLA_INFO_KIND, nl.NonZeroTerminated(device.Type()))
-	settings := info.AddRtAttr(nl.IFLA_INFO_DATA, nil)
-	settings.AddRtAttr(nl.IFLA_VXLAN_LEARNING, nl.Uint8Attr(1))
-	settings.AddRtAttr(nl.IFLA_VXLAN_AGEING, nl.Uint32Attr(learnedEntrySeconds))
-	request := nl.NewNetlinkRequest(unix.RTM_NEWLINK, unix.NLM_F_ACK)
-	request.AddData(message)
-	request.AddData(info)
-	return t.site.router.Run(func() error {
-		if _, err := request.Execute(unix.NETLINK_ROUTE, 0); err != nil {
-			return fmt.Errorf("enable learning on the VXLAN device: %w", err)
-		}
-		return nil
-	})
 }
 
 // writeVXLANPeers gives each peer a neighbor entry from its next hop to its MAC address, and a forwarding entry from

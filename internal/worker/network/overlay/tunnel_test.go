@@ -11,7 +11,6 @@ import (
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
-	"github.com/vishvananda/netlink"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
@@ -88,17 +87,10 @@ func TestVXLANConnectsTwoWorkersOfOneMachine(t *testing.T) {
 	require.NoError(t, sendRequest(client, "tcp4", "10.64.0.1:80", 0))
 }
 
-func TestUpgradeKeepsTheVXLANDevice(t *testing.T) {
+func TestWorkersWithoutTunnelKeysUseTheTransportOfLevel2(t *testing.T) {
 	dockertest.RequireIsolation(t)
-	router := openRoutersWithTunnel(t, discovery.View{}, api.TunnelKind_TUNNEL_KIND_VXLAN, makeRemoteRoute(2))[0]
-	require.NoError(t, deleteLink(router.site.links, vxlanName))
-	id, mac := getVXLANIdentity(vxlanTransport, router.path.peers.own)
-	attributes := netlink.NewLinkAttrs()
-	attributes.Name, attributes.HardwareAddr, attributes.Namespace = vxlanName, mac, netlink.NsFd(router.site.router.Fd())
-	require.NoError(t, hostLinks.LinkAdd(&netlink.Vxlan{LinkAttrs: attributes, VxlanId: id, Port: VXLANPort, UDPCSum: true}))
-	expectedIndex := lo.Must(router.site.links.LinkByName(vxlanName)).Attrs().Index
-
-	device := lo.Must(restartRouter(t, router).site.links.LinkByName(vxlanName)).(*netlink.Vxlan)
-	require.Equal(t, expectedIndex, device.Index)
-	require.True(t, device.Learning)
+	router := openRoutersWithTunnel(t, discovery.View{}, api.TunnelKind_TUNNEL_KIND_UNSPECIFIED, makeRemoteRoute(2))[0]
+	routes := lo.Must(router.path.routes.listRoutes(peersTable))
+	device := lo.Must(router.site.links.LinkByName(level2VXLANName))
+	require.Equal(t, device.Attrs().Index, routes[getSubnet(ConvertAddress(getTaskAddress(2, 0)))].LinkIndex)
 }

@@ -193,11 +193,6 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 	elements, served := elementMap{}, maps.Clone(u.requested)
 	var occupied []string
 	for listener, state := range u.listeners {
-		if task := hostPorts[listener.port]; task != nil && task.IsOfEngine {
-			// This is the engine's listener, which must not hold the port against the task's successor.
-			delete(u.listeners, listener)
-			continue
-		}
 		if !u.requested[listener.port] {
 			continue
 		}

@@ -3,7 +3,6 @@ package overlay
 import (
 	"context"
 	"log/slog"
-	"net"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -17,18 +16,18 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
-func openSingleRouter(t *testing.T, hasTunnelKey bool) *Router {
+func openSingleRouter(t *testing.T) *Router {
 	dockertest.RequireIsolation(t)
 	router := lo.Must(Open(Config{Owner: "0123456789ac", Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
 	t.Cleanup(func() { require.NoError(t, router.RemoveAll(context.Background())) })
-	workerKey, tunnel := certificate.PublicKey{1}, lo.Ternary(hasTunnelKey, router.GetTunnel(), nil)
+	workerKey, tunnel := certificate.PublicKey{1}, router.GetTunnel()
 	router.ApplyView(workerKey, discovery.View{routesSelection: buildFleetRoutes(1, workerKey, tunnel)})
 	require.NoError(t, router.update(t.Context(), false))
 	return router
 }
 
 func TestRepairCompletesAnInterfaceThatACrashHasLeftUnconfigured(t *testing.T) {
-	s, command := openSingleRouter(t, true).site, exec.Command("sleep", "1h")
+	s, command := openSingleRouter(t).site, exec.Command("sleep", "1h")
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
@@ -45,28 +44,4 @@ func TestRepairCompletesAnInterfaceThatACrashHasLeftUnconfigured(t *testing.T) {
 	links := lo.Must(container.OpenNetlink())
 	defer links.Close()
 	require.NotEmpty(t, lo.Must(links.RouteList(nil, netlink.FAMILY_V4)))
-}
-
-func TestListenerOfTheEngineDoesNotHoldAHostPort(t *testing.T) {
-	u, socket := openSingleRouter(t, true).path.uplink, lo.Must(net.Listen("tcp4", ":0"))
-	port := Port{false, uint16(socket.Addr().(*net.TCPAddr).Port)}
-	u.requested = map[Port]bool{port: true}
-	require.NoError(t, u.planPorts(newRecordedPlanner().planner, map[Port]*localTask{port: {Attachment: &Attachment{IsOfEngine: true}}}))
-	require.NoError(t, socket.Close())
-	require.NoError(t, u.planPorts(newRecordedPlanner().planner, map[Port]*localTask{port: {Attachment: &Attachment{}}}))
-	require.True(t, u.served[port])
-}
-
-func TestOnlyAnUnusedRouterOfLevel2IsRemoved(t *testing.T) {
-	for _, test := range []struct{ hasTunnelKey, hasTask bool }{{true, false}, {false, true}, {false, false}} {
-		t.Run("", func(t *testing.T) {
-			router := openSingleRouter(t, test.hasTunnelKey)
-			if test.hasTask {
-				router.AddTask(1, &Attachment{Address: ConvertAddress(getTaskAddress(0, 2))})
-			}
-			require.NoError(t, router.RemoveIfUnusedAtLevel2(t.Context()))
-			hasUplink := lo.Must(findLink(hostLinks, router.site.getHostName())) != nil
-			require.Equal(t, test.hasTunnelKey || test.hasTask, hasUplink, "%+v", test)
-		})
-	}
 }
