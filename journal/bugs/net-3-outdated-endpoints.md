@@ -1,4 +1,4 @@
-# NET-3: an outdated endpoint led to another tenant's task
+# NET-3: an outdated endpoint led to another tenant's task (partly fixed)
 
 Found by independent testers of the service networks and of the operator's tools (models).
 
@@ -27,12 +27,22 @@ task. A worker checks its connections to its own tasks too. Task IDs are not reu
 - The header has room for 22 bits of a tag in a SYN, 15 in a datagram with the DF flag, and 6 in one that may be fragmented. A constant identification there
   would mix the fragments of different datagrams. So such a datagram still passes for 1 in 90 reused addresses.
 - The tag is not secret. A deployer who creates millions of tasks, or 46,000 for UDP, can get a matching one while a worker is outdated.
-- A worker of release 0.3.0 writes no tag, and its packets pass as before, unless their TTL is in the range of the tags.
 
 **Failed attempt.** A build put 9 bits of the tag into the identification of fragmented datagrams too, and kept its low 7 bits. That refused the datagram of the test below.
 But with 1% packet loss, the receiver assembled 243 of 40,000 datagrams of 5,000 bytes from the fragments of different ones. Without the change it assembled none wrongly,
 although it delivered only 16,076. Only the 16-bit UDP checksum stops such a datagram, so plain use would get corrupt data. The change was dropped.
 
-No receiver can check a packet of release 0.3.0: the packet is the same whether its sender has the current endpoint or an outdated one.
+**Untagged packets.** Release 0.3.0 wrote no tag, so its packets passed. A rolling upgrade now starts from 0.4.0, and a packet without a tag can only continue a flow
+(`TestUntaggedPacketOpensNoFlow`). A segment of an old TCP connection can still reach the kernel of the address's next task, which resets it.
+
+**Designs for an exact check.** No tag that fits the header is exact. None of these has been built.
+
+- Refusing datagrams from a worker that is down to the tasks that have started since needs no new state. But it leaves the 10 s before the mark and the first poll
+  after it open, and refuses valid traffic if that worker returns while the receiver's agent is stopped.
+- A confirmation of each endpoint by the sender's agent needs traffic between all pairs of workers or, on demand, loses the first datagrams.
+- A copy of each first packet with the whole task ID, made with `dup`, needs no agent. It doubles those packets, and needs another kernel module and a feature level.
+- Workers could report the height that their data path has applied. The state would reuse an address only once all have passed its release. If the subnet is
+  exhausted, or after a restore, it would mark the lagging workers' routes, and receivers would refuse their new flows to later tasks. That costs nothing without
+  a fault, and is the preferred design. It changes reports, the address allocator and the routes.
 
 **Still open.** `TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL` shows the remainder, and is expected to fail.

@@ -13,6 +13,11 @@ Found by an independent tester of the workers (a model).
 **Tests.** `TestWorkerAcceptsThePeersTransportAfterAChangeIsUndone` and `TestRestartedAgentContinuesAChangeOfTransport`. With an agent killed 1 s after a change, 20 of
 159 requests took over 0.9 s before the fix, and none after it.
 
-**Still open.** A worker whose agent is stopped before it learns of a change has no device for the new tunnel, and is cut off after 3 s until the agent runs. After a
-change to WireGuard, its peers cannot wait for it, because they would keep accepting unauthenticated packets. After a change to VXLAN they could, which was not attempted.
-`TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped` is expected to fail.
+**A stopped agent.** A worker whose agent is stopped before it learns of a change has no device for the new tunnel, and was cut off after 3 s. After a change to
+VXLAN, its peers now keep WireGuard for it while it is down, or while its resolver's responses to probes name WireGuard as its setting. The mark alone would leave
+the 10 s before it open, and probes alone would give up during a link outage. `TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped` and
+`TestChangeToVXLANKeepsAStoppedAgentsTasksReachable` show it.
+
+**Still open.** After a change to WireGuard, the stopped worker still sends VXLAN. Its peers cannot tell those packets from forged ones, so they cannot both honor the
+setting and wait for it. `TestWorkerKeepsVXLANForAPeerWhoseAgentIsStopped` is expected to fail. After a change to VXLAN, a worker that joins or reboots later does
+not know of the change, and does not reach the stopped one.

@@ -171,3 +171,23 @@ func TestLargeTransferNeedsNoFragmentsOnEitherTunnel(t *testing.T) {
 		require.Equal(t, "0", strings.Fields(lines[1])[slices.Index(strings.Fields(lines[0]), "FragCreates")])
 	}
 }
+
+func TestChangeToVXLANKeepsAStoppedAgentsTasksReachable(t *testing.T) {
+	t.Parallel()
+	n, _ := startNetwork(t, testcluster.Options{})
+	machines := n.addMachines(2, executablePath)
+	n.pushImage("web:1", "1")
+	client, server := machines[0].createService("client", "--network a"), machines[1].createService("server", "--network a")
+	n.waitForConnection(client, "server")
+	n.waitForConnection(server, "client")
+	machines[1].killAgent()
+	n.expectSuccess("network update --tunnel vxlan", "")
+	// Without the peer's acknowledgment, the change would end after 10 s.
+	for deadline := time.Now().Add(12 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		require.NotEmpty(t, fetchTaskID(client.namespace, server.address+":80", 5*time.Second))
+		require.NotEmpty(t, fetchTaskID(server.namespace, client.address+":80", 5*time.Second))
+	}
+	machines[1].startAgent()
+	n.waitForTunnel("vxlan", machines)
+	n.waitForConnection(client, "server")
+}

@@ -27,12 +27,12 @@ func TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL(t *testing.T) {
 	knownissue.ExpectFailure(t, "NET-3", violation)
 }
 
-func TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped(t *testing.T) {
+func TestWorkerKeepsVXLANForAPeerWhoseAgentIsStopped(t *testing.T) {
 	route, changedAt := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{}, IsDown: true}, time.Unix(0, 0)
-	peers, p := &peerSet{own: route, settings: &api.NetworkSettings{Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD}}, &peer{route: route}
+	peers, p := &peerSet{own: route, settings: &api.NetworkSettings{Tunnel: api.TunnelKind_TUNNEL_KIND_VXLAN}}, &peer{route: route}
 	peers.refreshTransport(p, changedAt.Add(-time.Hour))
 	atStoppedAgent := p.transportState
-	peers.settings.Tunnel = api.TunnelKind_TUNNEL_KIND_VXLAN
+	peers.settings.Tunnel = api.TunnelKind_TUNNEL_KIND_WIREGUARD
 	peers.refreshTransport(p, changedAt)
 	peers.refreshTransport(p, changedAt.Add(transportSwitchDelay))
 	var violation error

@@ -111,6 +111,7 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 func (d *dataPath) applyInputs(changes inputs) {
 	if changes.view != nil {
 		d.peers.applyRoutes(changes.workerKey, changes.view[routesSelection])
+		d.planner.setTunnel(d.peers.settings.GetTunnel())
 		d.planner.setAddressRanges(directory.ListAddressRanges(d.peers.settings))
 	}
 	d.planner.setTasks(changes.tasks)

@@ -34,7 +34,8 @@ type planner struct {
 	records   *entries[resolver.Key]
 	balancers *balancers
 
-	tasks map[uint64]*localTask
+	tasks  map[uint64]*localTask
+	tunnel api.TunnelKind
 	// view holds the selections that are in effect. names and networks are derived from it.
 	view     discovery.View
 	names    map[directory.Selection]*directory.Node
@@ -108,7 +109,19 @@ func (p *planner) setTasks(changes map[uint64]*localTask) {
 		}
 		p.planTask(taskID, task)
 	}
-	p.records.replace(routerOwner{}, recordMap{resolver.ProbeKey: encodeRecord(p.reportTasks())})
+	p.planReport()
+}
+
+// setTunnel tells other workers the setting that this one has applied.
+func (p *planner) setTunnel(tunnel api.TunnelKind) {
+	if tunnel != p.tunnel {
+		p.tunnel = tunnel
+		p.planReport()
+	}
+}
+
+func (p *planner) planReport() {
+	p.records.replace(routerOwner{}, recordMap{resolver.ProbeKey: encodeRecord(append(p.reportTasks(), byte(p.tunnel)))})
 }
 
 func (p *planner) reportTasks() (report taskReport) {
@@ -324,7 +337,7 @@ func (p *planner) findIngressTask(port Port) *localTask {
 }
 
 // taskReport tells other workers which tasks exist. For each subnet, it has its first address and one bit for each
-// host.
+// host. The response to a probe ends with one more byte, the api.TunnelKind, which release 0.4.0 omits and ignores.
 type taskReport []byte
 
 const reportEntryBytes = 4 + directory.SubnetSize/8
@@ -336,6 +349,13 @@ func (r taskReport) findBitmap(address netip.Addr) []byte {
 		}
 	}
 	return nil
+}
+
+func (r taskReport) getTunnel() api.TunnelKind {
+	if len(r)%reportEntryBytes == 0 {
+		return api.TunnelKind_TUNNEL_KIND_UNSPECIFIED
+	}
+	return api.TunnelKind(r[len(r)/reportEntryBytes*reportEntryBytes])
 }
 
 func (r taskReport) add(address netip.Addr) taskReport {

@@ -126,6 +126,9 @@ func selectProbedPeers(
 		if len(selected) < samplePeerCount && !p.route.IsDown && p.sendTransport != noTransport {
 			selected[p] = true
 		}
+		if p.isLeavingWireGuard() && p.sendTransport == wireGuardTransport && !p.route.IsDown {
+			selected[p] = true
+		}
 		if slices.ContainsFunc(p.subnets, hasEndpoints) {
 			used = append(used, p)
 		}

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"os"
 	"time"
+
+	"github.com/quorate/quorate/api"
 )
 
 // transportsFileName is the file in the worker's runtime directory that passes unfinished changes of transport to the next agent.
@@ -19,6 +21,18 @@ type transportState struct {
 	// replacedAt holds when each earlier transport was replaced, for transportOverlap. The peer may have switched to any of
 	// them, even if this worker has not.
 	replacedAt [transportCount]time.Time
+	// isAwaited is set while a change from WireGuard to VXLAN waits for the peer to learn of it. The opposite change waits for
+	// no peer, because the worker would keep accepting unauthenticated packets.
+	isAwaited bool
+}
+
+func (s *transportState) isLeavingWireGuard() bool {
+	return s.transport == vxlanTransport && s.uses(wireGuardTransport)
+}
+
+// mayLackVXLAN reports whether the peer's agent is down, or its last response to a probe says that it uses WireGuard.
+func (p *peer) mayLackVXLAN() bool {
+	return p.route.IsDown || (!p.isUnreachable && p.report.getTunnel() == api.TunnelKind_TUNNEL_KIND_WIREGUARD)
 }
 
 // uses reports whether packets of the peer may arrive on kind.
@@ -37,12 +51,19 @@ func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
 		}
 		p.transport, p.changedAt = selected, now
 	}
+	p.isAwaited = p.isLeavingWireGuard() && p.mayLackVXLAN()
+	if before.isAwaited && !p.isAwaited && p.isLeavingWireGuard() {
+		// The peer's own change has only just begun.
+		p.replacedAt[wireGuardTransport] = now
+	}
 	for kind, replacedAt := range p.replacedAt {
-		if now.Sub(replacedAt) >= transportOverlap {
+		if now.Sub(replacedAt) >= transportOverlap && (!p.isAwaited || transport(kind) != wireGuardTransport) {
 			p.replacedAt[kind] = time.Time{}
 		}
 	}
-	if now.Sub(p.changedAt) >= transportSwitchDelay || !p.uses(p.sendTransport) {
+	if p.isAwaited {
+		p.sendTransport = wireGuardTransport
+	} else if now.Sub(p.changedAt) >= transportSwitchDelay || !p.uses(p.sendTransport) {
 		p.sendTransport = p.transport
 	}
 	if p.isChanging() {
@@ -56,6 +77,7 @@ type storedTransports struct {
 	Send       transport                 `json:"send"`
 	ChangedAt  time.Time                 `json:"changed_at"`
 	ReplacedAt [transportCount]time.Time `json:"replaced_at"`
+	IsAwaited  bool                      `json:"is_awaited,omitempty"`
 }
 
 // loadTransports returns the states in the file at path by hexadecimal key prefix, or none if it is unreadable.
@@ -66,14 +88,14 @@ func loadTransports(path string) map[string]transportState {
 	}
 	loaded, now := map[string]transportState{}, time.Now()
 	for prefix, entry := range stored {
-		state := transportState{transport: entry.Current, sendTransport: entry.Send, changedAt: restoreTime(entry.ChangedAt, now)}
+		state := transportState{transport: entry.Current, sendTransport: entry.Send, changedAt: restoreTime(entry.ChangedAt, now), isAwaited: entry.IsAwaited}
 		for kind, replacedAt := range entry.ReplacedAt {
 			if !replacedAt.IsZero() {
 				state.replacedAt[kind] = restoreTime(replacedAt, now)
 			}
 		}
 		isValid := min(entry.Current, entry.Send) >= noTransport && max(entry.Current, entry.Send) < transportCount
-		if isValid && now.Sub(state.changedAt) < transportOverlap {
+		if isValid && (state.isAwaited || now.Sub(state.changedAt) < transportOverlap) {
 			loaded[prefix] = state
 		}
 	}
@@ -84,7 +106,7 @@ func (ps *peerSet) saveTransports(path string) {
 	stored := map[string]storedTransports{}
 	for _, p := range ps.ordered {
 		if p.isChanging() {
-			stored[hex.EncodeToString(p.route.KeyPrefix)] = storedTransports{p.transport, p.sendTransport, p.changedAt, p.replacedAt}
+			stored[hex.EncodeToString(p.route.KeyPrefix)] = storedTransports{p.transport, p.sendTransport, p.changedAt, p.replacedAt, p.isAwaited}
 		}
 	}
 	if encoded, err := json.Marshal(stored); err == nil {

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 func TestWorkerAcceptsThePeersTransportAfterAChangeIsUndone(t *testing.T) {
@@ -62,4 +64,37 @@ func TestRestartedAgentContinuesAChangeOfTransport(t *testing.T) {
 		require.True(t, p.usesVXLAN())
 		require.False(t, restartAfter(transportOverlap-transportSwitchDelay).usesVXLAN())
 	})
+}
+
+func TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped(t *testing.T) {
+	createReport := func(kind api.TunnelKind) (report taskReport) {
+		p := newRecordedPlanner()
+		p.setTasks(map[uint64]*localTask{1: {Attachment: &Attachment{Address: ConvertAddress(getTaskAddress(1, 2))}}})
+		p.setTunnel(kind)
+		require.NoError(t, json.Unmarshal([]byte(p.writtenRecords[resolver.ProbeKey]), &report))
+		return report
+	}
+	route, changedAt := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{}}, time.Now().Add(-time.Hour)
+	peers, p := &peerSet{own: route, settings: &api.NetworkSettings{Tunnel: api.TunnelKind_TUNNEL_KIND_WIREGUARD}}, &peer{route: route}
+	peers.ordered, p.report = []*peer{p}, createReport(peers.settings.Tunnel)
+	peers.refreshTransport(p, changedAt.Add(-time.Hour))
+	peers.settings.Tunnel = api.TunnelKind_TUNNEL_KIND_VXLAN
+	requireTransport := func(age time.Duration, expected transport, acceptsWireGuard bool) {
+		t.Helper()
+		peers.refreshTransport(p, changedAt.Add(age))
+		require.Equal(t, expected, p.sendTransport)
+		require.Equal(t, acceptsWireGuard, p.uses(wireGuardTransport))
+	}
+	requireTransport(0, wireGuardTransport, true)
+	requireTransport(2*transportOverlap, wireGuardTransport, true)
+
+	// The cluster marks the peer as down, and this agent restarts.
+	path := filepath.Join(t.TempDir(), transportsFileName)
+	peers.saveTransports(path)
+	route.IsDown, p.probeState, p.transportState = true, probeState{}, loadTransports(path)[""]
+	requireTransport(time.Hour, wireGuardTransport, true)
+
+	route.IsDown, p.report = false, createReport(peers.settings.Tunnel)
+	requireTransport(2*time.Hour, vxlanTransport, true)
+	requireTransport(2*time.Hour+transportOverlap, vxlanTransport, false)
 }
