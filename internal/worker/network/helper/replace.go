@@ -11,9 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReplaceIfOutdated restarts the helper if it runs another executable than the caller. The successor gets the fileCount files
-// of its predecessor, so a socket among them stays open, and queues what arrives meanwhile.
-func (p Process) ReplaceIfOutdated(ctx context.Context, fileCount int) error {
+// FileSelector reports whether descriptor is the expected file.
+type FileSelector func(descriptor int) bool
+
+// ReplaceIfOutdated restarts the helper if it runs another executable than the caller. For each of selectors, the successor gets
+// the matching file of its predecessor, so a socket stays open, and queues what arrives meanwhile.
+func (p Process) ReplaceIfOutdated(ctx context.Context, selectors []FileSelector) error {
 	candidates, err := procfs.AllProcs()
 	index := slices.IndexFunc(candidates, p.isInstance)
 	if index < 0 {
@@ -25,10 +28,10 @@ func (p Process) ReplaceIfOutdated(ctx context.Context, fileCount int) error {
 	if err := errors.Join(ownErr, runningErr); err != nil || os.SameFile(own, running) {
 		return err
 	}
-	return p.replaceInstance(ctx, instance, fileCount)
+	return p.replaceInstance(ctx, instance, selectors)
 }
 
-func (p Process) replaceInstance(ctx context.Context, instance procfs.Proc, fileCount int) error {
+func (p Process) replaceInstance(ctx context.Context, instance procfs.Proc, selectors []FileSelector) error {
 	pidfd, err := unix.PidfdOpen(instance.PID, 0)
 	if err != nil {
 		return fmt.Errorf("open the process of %s: %w", p.Name, err)
@@ -38,17 +41,37 @@ func (p Process) replaceInstance(ctx context.Context, instance procfs.Proc, file
 	if !p.isInstance(instance) {
 		return nil
 	}
-	files := make([]*os.File, fileCount)
-	for index := range files {
-		descriptor, err := unix.PidfdGetfd(pidfd, FirstDescriptor+index, 0)
-		if err != nil {
-			return fmt.Errorf("copy descriptor %d of %s: %w", FirstDescriptor+index, p.Name, err)
+	// The helper may have moved its files to other descriptors.
+	descriptors, err := instance.FileDescriptors()
+	if err != nil {
+		return err
+	}
+	files := make([]*os.File, len(selectors))
+	for index, isSelected := range selectors {
+		if files[index], err = copyFile(pidfd, descriptors, isSelected); err != nil {
+			return fmt.Errorf("copy file %d of %s: %w", index, p.Name, err)
 		}
-		files[index] = os.NewFile(uintptr(descriptor), p.Name)
 		defer files[index].Close()
 	}
 	if err := p.Stop(ctx); err != nil {
 		return err
 	}
 	return p.Start(files...)
+}
+
+func copyFile(pidfd int, descriptors []uintptr, isSelected FileSelector) (*os.File, error) {
+	for _, descriptor := range descriptors {
+		copied, err := unix.PidfdGetfd(pidfd, int(descriptor), 0)
+		switch {
+		case errors.Is(err, unix.EBADF):
+			// The process has closed it since the listing.
+		case err != nil:
+			return nil, err
+		case isSelected(copied):
+			return os.NewFile(uintptr(copied), "inherited"), nil
+		default:
+			_ = unix.Close(copied)
+		}
+	}
+	return nil, os.ErrNotExist
 }

@@ -8,16 +8,13 @@ import (
 	"os"
 
 	"github.com/miekg/dns"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/worker/network/helper"
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
-const (
-	programName = "quorate-resolver-v2"
-	// socketCount is the number of files that EnsureProcess passes to serveSockets.
-	socketCount = 3
-)
+const programName = "quorate-resolver-v2"
 
 // ProbeBytes is the length of a probe, which its response repeats.
 const ProbeBytes = 8
@@ -66,7 +63,21 @@ func (d Directory) EnsureProcess(router namespace.Namespace) error {
 
 // ReplaceOutdatedProcess replaces a running resolver of another release, and keeps its sockets open meanwhile.
 func (d Directory) ReplaceOutdatedProcess(ctx context.Context) error {
-	return d.GetProcess().ReplaceIfOutdated(ctx, socketCount)
+	return d.GetProcess().ReplaceIfOutdated(ctx, []helper.FileSelector{
+		selectServerSocket(unix.SOCK_DGRAM, Port), selectServerSocket(unix.SOCK_STREAM, Port), selectServerSocket(unix.SOCK_DGRAM, ProbePort),
+	})
+}
+
+// selectServerSocket selects the socket of socketType that is bound to port, and no accepted connection.
+func selectServerSocket(socketType, port int) helper.FileSelector {
+	return func(descriptor int) bool {
+		// These calls fail for a file that is no socket.
+		actualType, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TYPE)
+		isListening, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
+		address, _ := unix.Getsockname(descriptor)
+		bound, isIPv4 := address.(*unix.SockaddrInet4)
+		return isIPv4 && bound.Port == port && actualType == socketType && (socketType != unix.SOCK_STREAM || isListening != 0)
+	}
 }
 
 func serveSockets(directory string) error {
