@@ -101,18 +101,27 @@ func JoinWorkerWithKey(
 	return c.Trust(), outcome
 }
 
-// executeJoin sends proof only if the cluster's feature level accepts it.
+// executeJoin sends proof and the architecture in spec only if the cluster's feature level accepts them.
 func (c *Client) executeJoin(ctx context.Context, spec *api.WorkerSpec, proof []byte) Outcome {
 	sendJoin := func(proof []byte) Outcome {
 		return c.Execute(ctx, &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: &api.JoinWorker{Spec: spec, PossessionProof: proof}}})
 	}
 	outcome := sendJoin(proof)
-	// A token cannot read the feature level. Below level 4, the proof is rejected as an unknown field.
-	if proof != nil && outcome.Result.GetCode() == api.ResultCode_RESULT_CODE_INVALID && strings.Contains(outcome.Result.Message, " at feature level ") {
+	// A token cannot read the feature level. Below level 5 the architecture is rejected as an unknown field, and below level 4 the proof.
+	if spec.GetArchitecture() != "" && hasUnknownField(outcome) {
+		spec = spec.CloneVT()
+		spec.Architecture = ""
+		outcome = sendJoin(proof)
+	}
+	if proof != nil && hasUnknownField(outcome) {
 		// The level may rise between the two commands.
 		if outcome = sendJoin(nil); strings.Contains(outcome.Result.GetMessage(), "which feature level 4 requires") {
 			outcome = sendJoin(proof)
 		}
 	}
 	return outcome
+}
+
+func hasUnknownField(outcome Outcome) bool {
+	return outcome.Result.GetCode() == api.ResultCode_RESULT_CODE_INVALID && strings.Contains(outcome.Result.Message, " at feature level ")
 }

@@ -30,8 +30,8 @@ type Pinner struct {
 	EditsCurrentSpec bool
 	// resolvers maps an image to a func() (string, error).
 	resolvers sync.Map
-	// volumeReaders maps an image with a digest to a func() ([]string, error).
-	volumeReaders sync.Map
+	// imageReaders maps an image with a digest to a func() (imageDescription, error).
+	imageReaders sync.Map
 }
 
 // PinImage sets the digest or UnresolvedImage in task, which must describe containers: see api.TaskSpec.SelectsContainers.

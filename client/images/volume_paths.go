@@ -23,23 +23,33 @@ const firstResponseTimeout = 3 * time.Second
 var errUnavailable = errors.New("the image is not available to this client")
 
 func (p *Pinner) readVolumesOnce(ctx context.Context, image string, needsRegistry bool) ([]string, error) {
-	read, _ := p.volumeReaders.LoadOrStore(image, sync.OnceValues(func() ([]string, error) { return readVolumes(ctx, image, needsRegistry) }))
-	targets, err := read.(func() ([]string, error))()
+	description, err := p.describeImageOnce(ctx, image, needsRegistry)
 	if err != nil {
 		return nil, fmt.Errorf("read the volumes of image %q: %w", image, err)
 	}
-	return targets, nil
+	return description.volumes, nil
 }
 
-// readVolumes returns the sorted VOLUME paths of image. Without needsRegistry, the error may be errUnavailable.
-func readVolumes(ctx context.Context, image string, needsRegistry bool) ([]string, error) {
+// imageDescription is what a deploy reads from the manifest and the configuration of an image.
+type imageDescription struct {
+	// volumes holds the sorted VOLUME paths, and architectures the result of listArchitectures.
+	volumes, architectures []string
+}
+
+func (p *Pinner) describeImageOnce(ctx context.Context, image string, needsRegistry bool) (imageDescription, error) {
+	read, _ := p.imageReaders.LoadOrStore(image, sync.OnceValues(func() (imageDescription, error) { return describeImage(ctx, image, needsRegistry) }))
+	return read.(func() (imageDescription, error))()
+}
+
+// describeImage asks the registry of image. Without needsRegistry, the error may be errUnavailable.
+func describeImage(ctx context.Context, image string, needsRegistry bool) (description imageDescription, _ error) {
 	_, location, err := parseImage(image)
 	if err != nil {
-		return nil, err
+		return description, err
 	}
 	conn, err := connect(ctx, location)
 	if err != nil {
-		return nil, err
+		return description, err
 	}
 	defer conn.CloseIdleConnections()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -50,30 +60,31 @@ func readVolumes(ctx context.Context, image string, needsRegistry bool) ([]strin
 		}
 	}).Stop()
 	descriptor, err := remote.Get(location, conn.listOptions(ctx)...)
-	var targets []string
 	if err == nil {
-		targets, err = listVolumePaths(descriptor)
+		description, err = describeManifest(descriptor)
 	}
 	if err != nil && !needsRegistry && (!conn.hasResponse.Load() || isWithheld(err)) {
-		return nil, fmt.Errorf("%w: %w", errUnavailable, err)
+		return description, fmt.Errorf("%w: %w", errUnavailable, err)
 	}
-	return targets, err
+	return description, err
 }
 
-func listVolumePaths(descriptor *remote.Descriptor) ([]string, error) {
+func describeManifest(descriptor *remote.Descriptor) (description imageDescription, _ error) {
 	linuxImage, err := selectLinuxImage(descriptor)
 	if linuxImage == nil || err != nil {
-		return nil, err
+		return description, err
 	}
 	file, err := linuxImage.ConfigFile()
 	if err != nil {
-		return nil, err
+		return description, err
 	}
 	targets := map[string]bool{}
 	for target := range file.Config.Volumes {
 		targets[path.Join("/", target)] = true
 	}
-	return slices.Sorted(maps.Keys(targets)), nil
+	description.volumes = slices.Sorted(maps.Keys(targets))
+	description.architectures, err = listArchitectures(descriptor, file)
+	return description, err
 }
 
 // selectLinuxImage returns nil for an index without such an image. It prefers amd64, whose entry every mirror has.

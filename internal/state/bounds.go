@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-func validateBounds(operator *api.Operator) error {
+func (c *clusterContext) validateBounds(operator *api.Operator) error {
 	bounds := operator.Bounds
 	switch isScaler := operator.Role == api.Role_ROLE_SCALER; {
 	case bounds.SizeVT() == 0:
@@ -27,7 +27,11 @@ func validateBounds(operator *api.Operator) error {
 	case max(bounds.ReplicaQuota, bounds.ServiceQuota, bounds.SecretQuota, bounds.CpuMillisQuota, bounds.MemoryMibQuota) > maxQuota:
 		return fmt.Errorf("a quota exceeds the limit of %d", uint64(maxQuota))
 	}
-	_, err := spec.ParsePlacement(&api.Placement{Constraints: bounds.Constraints})
+	parsePlacement := spec.ParsePlacement
+	if c.IsBelowLevel5() {
+		parsePlacement = spec.ParsePlacementAtLevel4
+	}
+	_, err := parsePlacement(&api.Placement{Constraints: bounds.Constraints})
 	return err
 }
 

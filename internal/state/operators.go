@@ -81,7 +81,7 @@ func (c accessController) addOperator(operator *api.Operator) error {
 	case c.operators.byName.Len() >= MaxOperators:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d operators, which is the limit", MaxOperators)
 	}
-	if err := cmp.Or(c.checkKeyUnused(operator.Key), c.validateExpiry(operator.ExpiresAtMs), validateBounds(operator)); err != nil {
+	if err := cmp.Or(c.checkKeyUnused(operator.Key), c.validateExpiry(operator.ExpiresAtMs), c.validateBounds(operator)); err != nil {
 		return err
 	}
 	// A command with an unknown field is rejected before it gets here.
@@ -181,7 +181,7 @@ func (c accessController) updateOperator(update *api.UpdateOperator) error {
 	if update.Bounds != nil {
 		operator.Bounds = update.Bounds.CloneVT()
 	}
-	if err := validateBounds(operator); err != nil {
+	if err := c.validateBounds(operator); err != nil {
 		return err
 	}
 	c.setOperator(operator)

@@ -18,8 +18,10 @@ const (
 // claim is one manager's unconfirmed knowledge about a task. The zero value is no claim.
 type claim struct {
 	prepared, started, healthy, failing, exited bool
-	exitCode                                    int32
-	message                                     string
+	// completed is part of the outcome, like exitCode and message.
+	completed bool
+	exitCode  int32
+	message   string
 }
 
 // taskClaims is indexed by manager.
@@ -33,6 +35,7 @@ func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
 	c.failing = c.failing || statusUpdate.GetFailing()
 	if statusUpdate.GetExited() && !c.exited {
 		c.exited, c.exitCode, c.message = true, statusUpdate.ExitCode, truncateText(statusUpdate.Message, statepb.MaxStatusUpdateMessageBytes)
+		c.completed = statusUpdate.Completed
 	}
 	return c
 }
@@ -87,7 +90,7 @@ func encodeClaims(claims taskClaims) *statepb.TaskClaims {
 		if claim.prepared || claim.started || claim.healthy || claim.failing || claim.exited {
 			stored.StatusUpdates[index] = &statepb.TaskStatusUpdate{
 				Prepared: claim.prepared, Started: claim.started, Healthy: claim.healthy, Failing: claim.failing,
-				Exited: claim.exited, ExitCode: claim.exitCode, Message: claim.message,
+				Exited: claim.exited, ExitCode: claim.exitCode, Message: claim.message, Completed: claim.completed,
 			}
 		}
 	}
@@ -181,11 +184,11 @@ func (c witnessController) settleClaims(taskID uint64, stored, claims *taskClaim
 		confirmed.Started, confirmed.Healthy, confirmed.Failing = progress.Started, progress.Healthy, progress.Failing
 	}
 	comparesStart := !confirmed.Started && !progress.IgnoresStart && !c.IsBelowLevel4()
-	exit := confirmExit(claims, progress.Stopping, comparesStart)
+	exit := confirmExit(claims, progress, comparesStart)
 	if confirmed != progress || exit.exited {
 		c.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
 			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
-			Failing: confirmed.Failing, Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message,
+			Failing: confirmed.Failing, Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message, Completed: exit.completed,
 		})
 	}
 	for index := range claims {
@@ -201,8 +204,9 @@ func (c witnessController) settleClaims(taskID uint64, stored, claims *taskClaim
 
 // confirmExit returns the exit that claims establish, or the zero claim. No part of the outcome ever depends on one
 // manager's claim. With comparesStart, two claims of a negative exit code must also agree on whether the task has started,
-// because such an exit without a start withdraws the task's volume claims.
-func confirmExit(claims *taskClaims, isStopping, comparesStart bool) claim {
+// because such an exit without a start withdraws the task's volume claims. The same holds for any exit of a job, which may
+// then run again.
+func confirmExit(claims *taskClaims, progress query.TaskProgress, comparesStart bool) claim {
 	exitCount := 0
 	for index, first := range claims {
 		if !first.exited {
@@ -210,14 +214,14 @@ func confirmExit(claims *taskClaims, isStopping, comparesStart bool) claim {
 		}
 		exitCount++
 		for _, second := range claims[index+1:] {
-			isStartDisputed := comparesStart && first.exitCode < 0 && second.started != first.started
-			if second.exited && second.exitCode == first.exitCode && second.message == first.message && !isStartDisputed {
+			isStartDisputed := comparesStart && (first.exitCode < 0 || progress.IsJob) && second.started != first.started
+			if second.exited && second.exitCode == first.exitCode && second.message == first.message && second.completed == first.completed && !isStartDisputed {
 				return first
 			}
 		}
 	}
 	switch {
-	case isStopping && exitCount >= certificate.Witnesses:
+	case progress.Stopping && !progress.IsJob && exitCount >= certificate.Witnesses:
 		// The outcome of a task that was told to stop decides nothing.
 		return claim{exited: true}
 	case exitCount >= certificate.Quorum:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -47,8 +48,13 @@ func resolveDirectory(directory string) (string, error) {
 
 func describeAgent(config *Config) (*workerpb.AgentDescription, error) {
 	instanceID, err := GetInstanceID(config.DataDirectory)
+	architecture := runtime.GOARCH
+	if config.Driver.GetTraits().IsImmediate {
+		// The tasks run no code, so a large simulated fleet needs no condition for each worker.
+		architecture = ""
+	}
 	return &workerpb.AgentDescription{
-		InstanceId: instanceID, CpuMillis: config.CPUMillis, MemoryMib: config.MemoryMiB, Address: config.Address,
+		InstanceId: instanceID, CpuMillis: config.CPUMillis, MemoryMib: config.MemoryMiB, Address: config.Address, Architecture: architecture,
 		Runtime: new(config.Driver.GetTraits().Runtime), Tunnel: config.Driver.GetTraits().Tunnel,
 	}, err
 }

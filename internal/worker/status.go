@@ -79,7 +79,7 @@ func createStatusUpdate(status driver.Status) *statepb.TaskStatusUpdate {
 	}
 	return &statepb.TaskStatusUpdate{
 		TaskId: status.TaskID, Prepared: status.Prepared, Started: status.Started, Healthy: status.Healthy,
-		Failing: status.Failing, Exited: status.Exited, ExitCode: status.ExitCode, Message: message,
+		Failing: status.Failing, Exited: status.Exited, ExitCode: status.ExitCode, Message: message, Completed: status.Completed,
 	}
 }
 

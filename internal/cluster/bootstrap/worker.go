@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -65,7 +66,8 @@ func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSp
 		}
 		publicKey := identity.Key.Public()
 		spec = spec.CloneVT()
-		spec.Key = publicKey[:]
+		// The first tasks are placed in the block of the join, before the agent can state its architecture.
+		spec.Key, spec.Architecture = publicKey[:], runtime.GOARCH
 		if _, outcome := client.JoinWorkerWithKey(ctx, token, spec, identity.Key, options...); outcome.Err != nil {
 			return outcome.Err
 		}

@@ -32,6 +32,8 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 			probe.HttpPath = text
 		case "health_tcp_port":
 			probe.TcpPort = c.parseCount(key, text)
+		case "job_drain_timeout":
+			service.JobDrainTimeoutMs = c.parseDuration(key, text)
 		case "max_disruptions":
 			service.MaxDisruptions = c.parseCount(key, text)
 		case "progress_deadline":
@@ -40,7 +42,7 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 		case "stop_delay":
 			service.Task.StopDelayMs = new(c.parseDuration(key, text))
 		default:
-			c.failKey(key, "unknown key, expected health_http_port, health_http_path, health_tcp_port, max_disruptions, progress_deadline or stop_delay")
+			c.failKey(key, "unknown key, expected health_http_port, health_http_path, health_tcp_port, job_drain_timeout, max_disruptions, progress_deadline or stop_delay")
 		}
 	}
 	if probe.SizeVT() > 0 && isHealthCheckDisabled(config.HealthCheck) {

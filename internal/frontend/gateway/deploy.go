@@ -81,6 +81,9 @@ func (g *gateway) resolveImage(ctx context.Context, service *api.ServiceSpec, cl
 	if err == nil && cluster.GetFeatureLevel() >= 3 {
 		notices, err = pinner.ProtectVolumes(ctx, service, current)
 	}
+	if err == nil && cluster.GetFeatureLevel() >= 5 {
+		notices = append(notices, pinner.RecordPlatforms(ctx, service, current.GetSpec())...)
+	}
 	if errors.Is(err, images.ErrAmbiguousVolume) {
 		return nil, newBadRequest("%v", err)
 	}

@@ -22,6 +22,8 @@ var ErrDuplicateAgent = errors.New("another agent uses the worker's key")
 
 // agentObservation is what the manager knows of the agent that is bound to a worker's key.
 type agentObservation struct {
+	// architecture is that of the agent's description.
+	architecture string
 	// instanceID is 0 for an agent that does not send one. Such an agent counts as the same as any other.
 	instanceID uint64
 	// boundAt is when the agent was last selected. It is refused until previousLeaseEndsAt.
@@ -76,6 +78,7 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDesc
 		return ErrDuplicateAgent
 	}
 	o.instanceID, o.boundAt, o.tunnel = instanceID, now, nil
+	o.architecture = agent.GetArchitecture()
 	if tunnel := agent.GetTunnel(); tunnel != nil {
 		// The copy drops unknown fields, with which the report would be invalid.
 		o.tunnel = &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port}
@@ -111,6 +114,7 @@ func (o *agentObservation) findNewCondition(workers *query.Reader, index uint32,
 	if workers.GetNetwork() != nil {
 		o.condition.Tunnel, o.condition.Problem = o.tunnel, workers.ReduceProblem(o.problem)
 	}
+	o.condition.Architecture = workers.ReduceArchitecture(o.architecture)
 	isNeeded := workers.NeedsCondition(index, &o.condition)
 	if o.isConditionReported && !isNeeded {
 		o.conditionAppliedAt = now

@@ -161,9 +161,15 @@ func (c *statusUpdateCollector) exceedsExitLimit(statusUpdate *statepb.TaskStatu
 // examineStatusUpdate adds, defers or drops the queued status update of a task, and reports whether it leaves the queue.
 func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint64) (isDequeued bool) {
 	pending := o.statusUpdates[taskID]
-	if progress, _ := c.Committed.Fleet().GetTaskProgress(taskID); progress.Stopping && pending.statusUpdate.Exited {
+	switch progress, _ := c.Committed.Fleet().GetTaskProgress(taskID); {
+	case progress.IsJob:
+	case progress.Stopping && pending.statusUpdate.Exited:
 		// The outcome of a task that was told to stop decides nothing, and is most of the status update's bytes.
 		pending.statusUpdate = &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}
+	case pending.statusUpdate.Completed:
+		// Below feature level 5, no task counts as a job, and no block could include a report with that field.
+		pending.statusUpdate = pending.statusUpdate.CloneVT()
+		pending.statusUpdate.Completed = false
 	}
 	if pending.statusUpdate.Failing && c.Committed.IsBelowLevel3() {
 		// No block could include a report with that field.

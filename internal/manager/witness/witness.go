@@ -120,6 +120,7 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 			TaskId:   statusUpdate.TaskId, Started: statusUpdate.Started, Healthy: statusUpdate.Healthy,
 			Failing: statusUpdate.Failing && !statusUpdate.Exited,
 			Exited:  statusUpdate.Exited, ExitCode: statusUpdate.ExitCode, Message: statusUpdate.Message,
+			Completed: statusUpdate.Completed && statusUpdate.Exited,
 		})
 		observed.liveTasks.applyStatusUpdate(statusUpdate)
 	}

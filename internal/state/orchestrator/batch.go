@@ -166,11 +166,11 @@ func (c *rolloutController) needsNewTask(s *store.Service, sl *store.Slot) bool 
 		return true
 	}
 	// A finished task runs again if the operator has changed it. A new secret version or placement retries only a task
-	// that failed, and under the condition "none" only one that failed during the superseded update.
+	// that failed, and under the condition "none" only one that failed during the superseded update and is no job.
 	finished := s.GetSlotRevision(sl)
 	mayRetry := s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_NONE ||
 		s.IsRevised(sl) && sl.Restart.ExitRollout != 0 && sl.Restart.ExitRollout == s.Rollout.Number-1
-	return sl.Restart.Failed && mayRetry || !spec.EqualsExceptSecretVersions(finished.Spec.GetTask(), s.Config.Spec.GetTask())
+	return sl.Restart.Failed && mayRetry && !c.store.RunsJobAtMostOnce(s) || !spec.EqualsExceptSecretVersions(finished.Spec.GetTask(), s.Config.Spec.GetTask())
 }
 
 // updateSlot gives the current revision to a slot that is unready or outdated. The slot joins the batch, unless it is
@@ -310,7 +310,10 @@ func (c *rolloutController) retireTask(s *store.Service, current store.Slot) sto
 		return *current.Vacate(cause)
 	}
 	usesData := c.store.UsesData(c.store.FindTask(current.TaskID))
-	if c.store.IsBypassed(c.store.GetWorkerOf(current.TaskID)) && !usesData && (s.IsGlobal() || !c.startsFirst(s)) {
+	w := c.store.GetWorkerOf(current.TaskID)
+	// An eviction leaves a job assigned that runs at most once.
+	isAbandoned := c.store.IsBypassed(w) || w.Evicted && c.tasks.mayFinishJob(c.store.FindTask(current.TaskID))
+	if isAbandoned && !usesData && (s.IsGlobal() || !c.startsFirst(s)) {
 		c.tasks.stopTask(current.TaskID, cause, reasonUpdated)
 		current.Exempt = true
 		return *current.Vacate(cause)

@@ -142,8 +142,10 @@ func TestFreedCapacityWakesOnlyTheServicesThatItCanHold(t *testing.T) {
 			s.submitDeploy(o, service)
 		}
 	})
-	parent := s.fleet
 	s.scaleService("job-0", 0)
+	// The exit frees the capacity.
+	parent := s.fleet
+	s.runStep(0)
 	written := fmt.Sprint(listWrittenServices(parent, s.fleet))
 	s.require(written == "[job-0 job-1 job-2]" && len(s.listAssignedTasks("job-1")) == 1, "the block visited %s", written)
 }

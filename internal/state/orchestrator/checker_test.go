@@ -38,8 +38,8 @@ type process struct {
 	isDisplaced bool
 	isReplaced  bool
 	// isFailing is set from a failed health check until the exit.
-	isFailing                 bool
-	assignedAtMs, changedAtMs int64
+	isFailing   bool
+	changedAtMs int64
 }
 
 func (p *process) precedes(other *process) bool {
@@ -202,7 +202,7 @@ func (c *invariantChecker) checkBlock(effects Effects) {
 func (c *invariantChecker) checkStart(info *api.TaskInfo) {
 	started := &process{
 		id: info.GetId(), service: info.GetService(), worker: info.GetWorker(), image: info.GetImage(), slot: info.GetSlot(),
-		assigned: true, isDisplaced: c.draining[info.GetWorker()], assignedAtMs: c.simulation.timeMs, changedAtMs: c.simulation.timeMs,
+		assigned: true, isDisplaced: c.draining[info.GetWorker()], changedAtMs: c.simulation.timeMs,
 	}
 	c.processes = append(c.processes, started)
 	c.check(started.service != "job" || !c.completedJobSlots[started.slot], singleCompletion, "job task %v runs after its completion", started)
@@ -220,9 +220,12 @@ func (c *invariantChecker) checkStop(stopped *process, cause *api.Cause) {
 	isCommanded := len(cause.GetCommandId()) > 0 && c.webCommands[certificate.Hash(cause.GetCommandId())]
 	switch stopped.service {
 	case "web":
-		// A timeout is an event of the task's own worker, and needs a task that has not become ready within the deadline.
-		isOverdue := cause.GetKind() == api.CauseKind_CAUSE_KIND_TIMEOUT && cause.GetWorker() == stopped.worker && !stopped.ready &&
-			c.simulation.timeMs-stopped.assignedAtMs > int64(c.spec.GetUpdate().GetProgressDeadlineMs())
+		// A timeout is an event of the task's own worker, and needs a task that has not started, or an unready replacement, without
+		// a status update for the deadline plus the default stop time.
+		const stopMs = 12_000
+		isWaitedFor := !stopped.ready && (!stopped.isFailing || slices.ContainsFunc(c.processes, func(p *process) bool { return p.precedes(stopped) }))
+		isOverdue := cause.GetKind() == api.CauseKind_CAUSE_KIND_TIMEOUT && cause.GetWorker() == stopped.worker && isWaitedFor &&
+			c.simulation.timeMs-stopped.changedAtMs > int64(c.spec.GetUpdate().GetProgressDeadlineMs())+stopMs
 		c.check(stopped.isDisplaced || isCommanded || stopped.isReplaced || isOverdue, causedStops, "task %v was stopped because of %v", stopped, cause)
 	case "agent":
 		c.check(stopped.isDisplaced, causedStops, "global task %v was stopped because of %v", stopped, cause)

@@ -20,6 +20,10 @@ func (c *replicaController) fillSlots(s *store.Service) {
 	if !c.work.hasBudget() {
 		return
 	}
+	if c.awaitsGlobalScan(s) {
+		c.work.endTurn()
+		return
+	}
 	blocked := false
 	for r := range s.Config.ListSlotRevisions() {
 		blocked = c.fillSlotsOfRevision(s, r) || blocked
@@ -156,5 +160,23 @@ func (c *replicaController) releaseDueRestarts(s *store.Service) {
 			return
 		}
 		c.store.WriteSlot(s, number, first.Vacate(first.Cause))
+		if vacant := s.GetSlot(number); first.Reservation != nil && vacant.Reservation == nil {
+			// The turn may end before fillSlots, and another service would then get the released resources.
+			c.restartSlot(s, number, vacant)
+		}
+	}
+}
+
+// restartSlot gives a task to the vacant slot of a replicated service, if a worker has room.
+func (c *replicaController) restartSlot(s *store.Service, number uint32, vacant *store.Slot) {
+	if c.placeRestrictedSlot(s, number, *vacant) {
+		c.work.chargeVolumeReads()
+		return
+	}
+	for _, excluded := range [...][]uint32{vacant.Restart.FailedWorkers, nil} {
+		if workerIndex, found := c.scheduler.NewTargetSelector(s, s.GetSlotRevision(vacant)).Exclude(excluded).Peek(); found {
+			c.rollouts.startSuccessor(s, number, *vacant, workerIndex)
+			return
+		}
 	}
 }

@@ -40,9 +40,11 @@ func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) b
 	isFinished := sl.Phase == store.PhaseFinished && sl.PredecessorID == 0 && !c.store.IsLevel1()
 	switch {
 	case isFinished:
-		return !admitted && (sl.Restart.Failed || c.store.IsBelowLevel4())
+		return !admitted && (sl.Restart.Failed && !c.store.RunsJobAtMostOnce(s) || c.store.IsBelowLevel4())
 	case c.keepsEvictedSlot(s, sl, w):
 		return !sl.IsEvicted()
+	case c.tasks.keepsJobSlot(s, sl):
+		return sl.IsEvicted() && !w.Evicted
 	}
 	return !admitted || c.scheduler.ReleasesGlobalSlots(w) || sl.IsEvicted()
 }
@@ -70,7 +72,7 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 	switch sl := s.GetSlot(w.Index + 1); {
 	case sl == nil:
 		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision(c.store).Number})
-	case c.keepsEvictedSlot(s, sl, w) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
+	case c.keepsEvictedSlot(s, sl, w) || c.tasks.keepsJobSlot(s, sl) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
 		next := *sl
 		next.Exempt, next.Rollout = w.Evicted, 0
 		if sl.IsEvicted() && !w.Evicted {
@@ -183,7 +185,9 @@ func (c *replicaController) wakeGlobalSlot(index uint32, w *store.Worker) {
 	s, number := c.store.Services.Get(index), w.Index+1
 	if sl := s.GetSlot(number); c.canPlaceGlobalSlot(s, sl, w) || c.planReservation(s, number, sl) != nil {
 		s = c.store.EditService(index)
-		c.store.WriteSlot(s, number, sl.Vacate(sl.Cause))
+		next := sl.Vacate(sl.Cause)
+		next.Reservation = c.reserveForGlobalSlot(s, sl, w)
+		c.store.WriteSlot(s, number, next)
 		c.store.Queues.Enqueue(s)
 	}
 }

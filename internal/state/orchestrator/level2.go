@@ -13,6 +13,7 @@ import (
 func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	// The new level may select other volume rules.
 	defer o.connectControllers()
+	defer o.store.MigrateLevel4Reservations()
 	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3
 	if level >= 4 && o.store.IsBelowLevel4() {
 		// The migration to level 4 starts from the records of level 3.

@@ -21,6 +21,14 @@ func (c *replicaController) moveDisplacedTasks(s *store.Service) {
 		if displaced == nil {
 			return
 		}
+		if t := c.store.FindTask(displaced.TaskID); c.tasks.mayFinishJob(t) {
+			// The move was planned before the rules for jobs applied to t.
+			c.tasks.reconcileJob(c.store.GetWorkerOf(t.ID), t, displaced.Cause)
+			if s.GetSlot(number) == displaced {
+				c.store.WriteSlot(s, number, displaced.Settle())
+			}
+			continue
+		}
 		next := displaced.Demote(displaced.Cause)
 		next.Moving = true
 		c.store.WriteSlot(s, number, next)
@@ -57,7 +65,8 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 	c.store.Block.Cost += store.SlotWriteCost
 	// The replacement of a task that cannot become ready would hold the disruption budget for good.
 	r, t := s.GetSlotRevision(current), c.store.FindTask(current.TaskID)
-	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || (!t.IsReady() && !c.store.IsLevel1()) || isPinned(c.store, t) {
+	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || (!t.IsReady() && !c.store.IsLevel1()) || isPinned(c.store, t) ||
+		c.tasks.isRunningJob(t) {
 		return
 	}
 	source := c.store.GetWorkerOf(current.TaskID)

@@ -73,8 +73,8 @@ func TestPendingTaskSaysWhyAndIsPlacedOnceCapacityOrLabelsAllow(t *testing.T) {
 	s.requireContains(s.listTasks("second")[2].GetMessage(), reason)
 	s.require(newReader(s.fleet).Summarize().GetPendingTasks() == 3 && newReader(s.fleet).Summarize().GetUnfinishedWork() == 0, "summary: %v", newReader(s.fleet).Summarize())
 
-	changes := s.scaleService("first", 0).TaskChanges
-	s.requireChanges(changes[1:], 1, 0, continuation)
+	s.requireChanges(s.scaleService("first", 0).TaskChanges, 0, 1, byCommand)
+	s.requireChanges(s.runStep(0).TaskChanges, 1, 0, continuation)
 	s.requireChanges(s.updateWorker(&api.UpdateWorker{Name: "worker-1", AddLabels: []*api.Label{{Key: "disk", Value: "ssd"}}}).TaskChanges, 1, 0, continuation)
 	s.requireChanges(s.addWorkers(3, 1, func(_ int, worker *api.WorkerSpec) {
 		worker.Labels = []*api.Label{{Key: "disk", Value: "ssd"}}

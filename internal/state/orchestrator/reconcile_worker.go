@@ -68,6 +68,8 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 			if c.store.IsEvictedOrBypassed(w) {
 				c.tasks.releaseAwaitingSlot(t)
 			}
+		case c.tasks.mayFinishJob(t):
+			c.tasks.reconcileJob(w, t, cause)
 		case c.store.IsBypassed(w) && !t.Started:
 			// cause may be a command, such as an activation, that only shares this reconciliation.
 			c.tasks.stopTaskImmediately(t, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
@@ -103,8 +105,13 @@ func (c *workerController) updateLostFlag(w *store.Worker, t *store.Task) *store
 	}
 	t = c.store.FindTask(t.ID)
 	if lost := w.Down || c.store.IsBypassed(w) && t.IsStopping(); t.Lost != lost {
+		s, deadlines := c.store.EditServiceOf(t), selectDeadlineRules(c.store)
+		allowanceMs := deadlines.getRolloutAllowanceMs(s)
 		t = c.tasks.setLostFlag(t, lost)
-		c.revisions.wakeRollout(c.store.EditServiceOf(t))
+		if c.revisions.wakeRollout(s); s.Rollout.IsActive() && deadlines.getRolloutAllowanceMs(s) < allowanceMs {
+			// The progress deadline has become earlier.
+			c.store.Queues.Enqueue(s)
+		}
 	}
 	if sl := c.store.FindService(t.Template.ServiceID).GetSlot(t.Slot); t.IsServing() && sl.Phase != store.PhaseSteady {
 		c.tasks.completeSlot(c.store.EditServiceOf(t), t)

@@ -69,11 +69,11 @@ func computeBackoffMs(delayMs int64, earlierExits uint32) int64 {
 }
 
 // emitFailureEvent reports the first of a slot's consecutive failures, the start of its crash loop, and its last failure.
-func (o *Orchestrator) emitFailureEvent(s *store.Service, exited *store.Slot, description string) {
+func (c *taskController) emitFailureEvent(s *store.Service, exited *store.Slot, description string) {
 	emit := func(severity store.FailureSeverity, action, message string) {
-		if severity > s.FailureEvent.Severity || o.store.ClockMs >= s.FailureEvent.ExpiryClockMs {
-			s.FailureEvent = store.FailureEvent{ExpiryClockMs: o.store.ClockMs + failureEventIntervalMs, Severity: severity}
-			o.effects.emitEvent(action, s.GetName(), message)
+		if severity > s.FailureEvent.Severity || c.store.ClockMs >= s.FailureEvent.ExpiryClockMs {
+			s.FailureEvent = store.FailureEvent{ExpiryClockMs: c.store.ClockMs + failureEventIntervalMs, Severity: severity}
+			c.effects.emitEvent(action, s.GetName(), message)
 		}
 	}
 	switch restart := exited.Restart; {

@@ -37,6 +37,7 @@ func listRetainedRevisions(st *store.Store, s *store.Service) []*store.ParsedRev
 // addRevision makes nextSpec the current spec. If that replaces tasks, the caller starts a rollout.
 func (c *revisionController) addRevision(s *store.Service, nextSpec *api.ServiceSpec, isRollback bool, cause *api.Cause) {
 	previous := s.Config
+	s.CountChange = nil
 	changesRuntime := nextSpec.GetTask().IsContainer() != previous.Template.IsContainer && !c.store.IsBelowLevel4()
 	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || changesRuntime || s.PhaseCounts[store.PhaseUnplaced] > 0) {
 		s.Scan = store.Scan{Cause: cause}

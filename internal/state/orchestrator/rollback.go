@@ -19,6 +19,9 @@ func (o *Orchestrator) RollbackService(
 	if err != nil {
 		return 0, err
 	}
+	if undoesCountChange(s, operation) {
+		return o.undoCountChange(commandID, s)
+	}
 	number, preferred := operation.GetRevision(), cmp.Or(s.Config.Fallback.GetSpec(), s.Config.Spec)
 	if o.store.IsLevel1() {
 		number = cmp.Or(number, s.Config.Number-1)

@@ -84,7 +84,7 @@ func (c *rolloutController) getRolloutWakeTime(s *store.Service) int64 {
 	case c.store.IsLevel1():
 		return r.ProgressClockMs + getLevel1WaitMs(s)
 	case awaitsReadiness(s):
-		return r.ProgressClockMs + spec.GetProgressDeadlineMs(policy)
+		return r.ProgressClockMs + spec.GetProgressDeadlineMs(policy) + selectDeadlineRules(c.store).getRolloutAllowanceMs(s)
 	case r.Stage != store.StageMonitoring:
 		return r.ProgressClockMs + max(int64(policy.GetDelayMs()), r.FirstBatchMonitorMs)
 	case r.ReplacedTasks:

@@ -202,10 +202,10 @@ func TestDeployWithoutReplicasKeepsTheCount(t *testing.T) {
 
 func TestRollbackReturnsToAKeptRevision(t *testing.T) {
 	s, service := newRolloutSimulation(t, 2, nil)
+	service.Replicas = new(uint32(3))
 	for revision := range 2 * maxRevisions {
 		s.deployImage(service, string(rune('a'+revision)))
 	}
-	s.scaleService("web", 3)
 	s.runUntilSettled()
 	s.require(len(s.getService("web").GetRevisions()) == maxRevisions, "revisions: %v", s.getService("web").GetRevisions())
 	s.runBlock(func(o *Orchestrator) {

@@ -16,11 +16,7 @@ type SecretResolver func(name string) (version uint64, digest []byte, found bool
 
 // DeployService creates a service or replaces its spec, and returns its spec version.
 func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.DeployService, secrets SecretResolver) (version uint64, err error) {
-	normalize := spec.NormalizeService
-	if o.store.IsLevel1() {
-		normalize = spec.NormalizeServiceAtLevel1
-	}
-	next, err := normalize(operation.GetSpec())
+	next, err := normalizeService(o.store, operation.GetSpec())
 	if err != nil {
 		if !o.store.IsBelowLevel4() {
 			err = spec.HideVariableValues(operation.GetSpec(), err)
@@ -65,6 +61,9 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
 	} else if resized {
 		s.FallbackReplicas = nil
+	}
+	if resized && !revised {
+		o.recordCountChange(s, previousReplicas, false)
 	}
 	if revised || resized {
 		o.revisions.incrementVersion(s)
@@ -171,6 +170,7 @@ func (o *Orchestrator) ScaleService(commandID certificate.Hash, operation *api.S
 		cause := o.acceptCommand(commandID)
 		s = o.store.EditService(s.GetIndex())
 		s.FallbackReplicas = nil
+		o.recordCountChange(s, s.Replicas, true)
 		o.revisions.setReplicas(s, operation.GetReplicas(), cause)
 		o.revisions.incrementVersion(s)
 		o.volumes.recordDesiredState(s, cause)

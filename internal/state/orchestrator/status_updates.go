@@ -21,7 +21,8 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 	case t == nil:
 	case statusUpdate.GetExited() && t.IsStopping():
 		o.recordStoppedTask(t)
-		o.tasks.deleteStoppedTask(t.ID)
+		o.rollouts.recordStopProgress(t)
+		o.tasks.deleteStoppedTask(t.ID, getJobOutcome(t, statusUpdate))
 	case statusUpdate.GetExited():
 		o.applyExit(t, statusUpdate)
 	case t.Held:
@@ -63,7 +64,7 @@ func mayHaveRun(statusUpdate *statepb.TaskStatusUpdate) bool {
 func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatusUpdate) {
 	s := o.store.EditServiceOf(t)
 	cause := &api.Cause{Kind: api.CauseKind_CAUSE_KIND_TASK_EXIT, Worker: o.store.GetWorkerOf(t.ID).Spec.GetName()}
-	description := o.recordExit(s, t, statusUpdate)
+	description := o.tasks.recordExit(s, t, statusUpdate)
 	if statusUpdate.GetExitCode() == 0 {
 		o.volumes.recordRun(t)
 	}
@@ -97,10 +98,10 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 			next.PredecessorID = 0
 		}
 		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
-		o.emitFailureEvent(s, next, description)
+		o.tasks.emitFailureEvent(s, next, description)
 	}
-	if o.store.ClassifyData(t.Template).IsPinned && !t.Held && !o.store.IsBelowLevel4() {
-		next.Reservation = store.NewReservation(t)
+	if o.store.ReservesForRestartOf(t) {
+		next.Reservation = store.NewReservation(store.GetWorkerIndex(t.ID), t.Template)
 	}
 	o.store.WriteSlot(s, t.Slot, next)
 
@@ -126,11 +127,11 @@ func (o *Orchestrator) revertSlot(s *store.Service, number uint32, cause *api.Ca
 }
 
 // recordExit adds a task to the service's bounded history, and returns a description of its exit.
-func (o *Orchestrator) recordExit(s *store.Service, t *store.Task, statusUpdate *statepb.TaskStatusUpdate) string {
-	info := o.store.DescribeTask(t)
+func (c *taskController) recordExit(s *store.Service, t *store.Task, statusUpdate *statepb.TaskStatusUpdate) string {
+	info := c.store.DescribeTask(t)
 	message := statusUpdate.GetMessage()
 	info.Message = strings.ToValidUTF8(message[:min(len(message), statepb.MaxStatusUpdateMessageBytes)], "?")
-	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, statusUpdate.GetExitCode(), o.store.TimeMs
+	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, statusUpdate.GetExitCode(), c.store.TimeMs
 	description := fmt.Sprintf("task %d on worker %s exited with code %d", t.ID, info.GetWorker(), info.GetExitCode())
 	if !strings.HasSuffix(description, info.GetMessage()) {
 		description += ": " + info.GetMessage()
@@ -142,7 +143,7 @@ func (o *Orchestrator) recordExit(s *store.Service, t *store.Task, statusUpdate 
 		}
 	}
 	s.Exits = append(slices.Clip(s.Exits[max(0, len(s.Exits)+1-maxExits):]), info)
-	o.store.Log.LogExit(info)
+	c.store.Log.LogExit(info)
 	return description
 }
 

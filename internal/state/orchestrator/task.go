@@ -54,8 +54,14 @@ func (c *taskController) deferSlots(s *store.Service, p store.Phase) {
 	}
 }
 
-// releaseAwaitingSlot continues the slot that waits for the exit of a stopping task, if there is one.
+// releaseAwaitingSlot ends the wait for the exit of the stopping task t, which its worker has not confirmed.
 func (c *taskController) releaseAwaitingSlot(t *store.Task) {
+	c.applyJobOutcome(t, jobInterrupted)
+	c.continueAwaitingSlot(t)
+}
+
+// continueAwaitingSlot continues the slot that waits for the exit of a stopping task, if there is one.
+func (c *taskController) continueAwaitingSlot(t *store.Task) {
 	s, w := c.store.FindService(t.Template.ServiceID), c.store.GetWorkerOf(t.ID)
 	if s.PhaseCounts[store.PhaseAwaitingExit]+s.PhaseCounts[store.PhaseStarting] == 0 {
 		return
@@ -148,11 +154,12 @@ func (c *taskController) stopTask(id uint64, cause *api.Cause, reason api.EndRea
 	c.effects.recordEnd(t, cause, reason)
 }
 
-// deleteStoppedTask deletes a stopping task, and releases the slot that waited for its exit.
-func (c *taskController) deleteStoppedTask(id uint64) {
+// deleteStoppedTask deletes a stopping task, and releases the slot that waited for its exit. outcome applies to a job.
+func (c *taskController) deleteStoppedTask(id uint64, outcome jobOutcome) {
 	t := c.store.FindTask(id)
+	c.applyJobOutcome(t, outcome)
 	c.store.WriteTask(t, nil)
-	c.releaseAwaitingSlot(t)
+	c.continueAwaitingSlot(t)
 }
 
 // deleteTaskOfRemovedWorker stops and deletes t without waiting for its exit.
@@ -160,7 +167,7 @@ func (c *taskController) deleteTaskOfRemovedWorker(t *store.Task, cause *api.Cau
 	if !t.IsStopping() {
 		c.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
 	}
-	c.deleteStoppedTask(t.ID)
+	c.deleteStoppedTask(t.ID, jobInterrupted)
 }
 
 // mayKeepTasks reports whether the tasks on w need no replacement so far.
@@ -175,8 +182,12 @@ func (c *taskController) isExcluded(w *store.Worker, t *store.Task) bool {
 	return !c.store.IsLevel1() && !t.Template.Global && !config.Placement.Admits(w.Terms) && !config.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
 }
 
-// isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes.
+// isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes. A job
+// that would only be repeated is not: it finishes with its earlier secret versions, and reconcileJob enforces the constraints.
 func (c *taskController) isOutdated(s *store.Service, id uint64) bool {
+	if t := c.store.FindTask(id); c.mayFinishJob(t) && isSameRun(t, s.Config.ParsedRevision) {
+		return false
+	}
 	w, limit := c.store.GetWorkerOf(id), s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker()
 	return !c.store.FindTask(id).Template.RunsLike(s.Config.Template) || !s.Config.Placement.Admits(w.Terms) ||
 		limit != 0 && w.CountAssignedTasks(s.ID) > limit
@@ -234,6 +245,10 @@ func (c *taskController) awaitLastTask(s *store.Service, number uint32, next sto
 
 // stopTaskImmediately stops an assigned task at once, without waiting for a replacement.
 func (c *taskController) stopTaskImmediately(t *store.Task, cause *api.Cause, reason api.EndReason) {
+	if c.mayFinishJob(t) && !t.Template.Global {
+		c.interruptJob(t, cause, reason)
+		return
+	}
 	s := c.store.EditServiceOf(t)
 	c.stopTask(t.ID, cause, reason)
 	if current := s.GetSlot(t.Slot); current.TaskID == t.ID {

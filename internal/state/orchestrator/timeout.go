@@ -36,14 +36,18 @@ func (c *workerController) checkTimeoutsFrom(offset uint32) {
 			index, w = last, nil
 		}
 		clockMs += int64(index-first) + 1
-		// An eviction replaces the tasks of a down worker.
-		if w != nil && clockMs <= c.store.ClockMs && !w.Down {
+		if w != nil && clockMs <= c.store.ClockMs {
 			c.checkTimeoutsOf(w)
+			c.checkJobDeadlines(c.store.Workers.Get(index))
 		}
 	}
 }
 
 func (c *workerController) checkTimeoutsOf(w *store.Worker) {
+	if w.Down {
+		// An eviction replaces its tasks.
+		return
+	}
 	var waitingIDs []uint64
 	for _, t := range w.Tasks {
 		if t.IsStopping() || !t.IsReady() {
@@ -72,7 +76,7 @@ func (c *taskController) isOverdue(t *store.Task) bool {
 		// An image whose pull outlasts the timeout on every worker must start in the end.
 		timeoutMs <<= min(len(sl.Restart.FailedWorkers), maxTimeoutDoublings)
 	}
-	timeoutMs += spec.GetMaxStopMs(t.Template.Spec) + int64(t.Template.Spec.GetHealthCheck().GetStartPeriodMs())
+	timeoutMs += spec.GetMaxStopMs(t.Template.Spec) + selectDeadlineRules(c.store).getStartAllowanceMs(t.Template.Spec)
 	if c.store.IsBelowLevel4() {
 		return c.store.TimeMs-t.UpdatedAtMs > timeoutMs
 	}
@@ -88,6 +92,9 @@ func (c *workerController) replaceOverdueTask(t *store.Task) {
 	isWaitedFor := !t.Started || sl.Moving || sl.PredecessorID != 0
 	isPrepared := sl.AwaitedTaskID != 0 || slices.Contains(c.work.preparedTasks, t.ID)
 	hasOtherTimeout := isPrepared || (s.Rollout.IsActive() && s.Rollout.WaitsFor(sl))
+	if c.tasks.isRunningJob(t) {
+		isWaitedFor = !t.Started
+	}
 	if sl.TaskID != t.ID || !isWaitedFor || hasOtherTimeout || s.IsGlobal() || s.Removed || c.store.UsesData(t) {
 		return
 	}
@@ -102,13 +109,19 @@ func (c *workerController) replaceOverdueTask(t *store.Task) {
 		cause.Kind = api.CauseKind_CAUSE_KIND_WORKER_UP
 	}
 	s = c.store.EditServiceOf(t)
-	c.tasks.stopTask(t.ID, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
-	next := sl.Vacate(cause)
+	next := *sl
 	next.Restart = &store.RestartState{}
 	if sl.Restart != nil {
 		*next.Restart = *sl.Restart
 	}
 	addFailedWorker(next.Restart, workerIndex)
-	c.store.WriteSlot(s, t.Slot, next)
+	if c.tasks.isRunningJob(t) {
+		// The task may have started without a status update.
+		c.store.WriteSlot(s, t.Slot, &next)
+		c.tasks.interruptJob(t, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
+		return
+	}
+	c.tasks.stopTask(t.ID, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)
+	c.store.WriteSlot(s, t.Slot, next.Vacate(cause))
 	c.store.Queues.Enqueue(s)
 }

@@ -20,8 +20,8 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	}
 	w := o.store.EditWorker(index)
 	next, name := o.store.ApplyCondition(w, condition), w.Spec.GetName()
-	if next.Spec != w.Spec {
-		next.Relabeled = true
+	next.Relabeled = next.Relabeled || next.Spec != w.Spec
+	if isReconfigured(w.Spec, next.Spec) {
 		o.effects.emitEvent("worker.reconfigured", name, stable.Sprintf("cpu_millis %d, memory_mib %d, address %q",
 			next.Spec.GetCpuMillis(), next.Spec.GetMemoryMib(), next.Spec.GetAddress()))
 	}
@@ -43,4 +43,14 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	o.finishTunnelUpgrade()
 	w.ReserveResources(store.Resources{}, 0)
 	o.store.WorkerSets.PublishLoad(w)
+}
+
+// isReconfigured reports whether next differs from previous by more than the first statement of the architecture.
+func isReconfigured(previous, next *api.WorkerSpec) bool {
+	if previous == next || previous.GetArchitecture() != "" || next.GetArchitecture() == "" {
+		return previous != next
+	}
+	stated := previous.CloneVT()
+	stated.Architecture = next.GetArchitecture()
+	return !stated.EqualVT(next)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -102,7 +103,12 @@ func (sc *Scheduler) explainUnplaced(s *store.Service, number uint32) string {
 
 // ExplainSlot says what a slot waits for.
 func (sc *Scheduler) ExplainSlot(s *store.Service, number uint32) string {
-	switch sl := s.GetSlot(number); sl.Phase {
+	sl := s.GetSlot(number)
+	if t := sc.store.FindTask(sl.TaskID); t != nil && t.DrainDeadlineClockMs != 0 {
+		return fmt.Sprintf("task %d is a job, which may finish within its drain timeout of %s", t.ID,
+			stable.FormatDuration(spec.GetJobDrainTimeoutMs(s.Config.Spec)))
+	}
+	switch sl.Phase {
 	case store.PhaseFinished:
 		return "its task has exited, and the restart policy starts no other"
 	case store.PhaseDelayed:

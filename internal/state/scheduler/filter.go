@@ -22,17 +22,17 @@ const (
 	shortageKindCount
 )
 
-// FindShortage checks whether a task of r fits on w. A stopping task holds its ports and counts as a replica, unless
+// FindShortage checks whether a task of r fits on w. A stopping task holds its resources and counts as a replica, unless
 // it is of the same service and in slotNumber: the worker waits for its exit. slotNumber is 0 to make no such exception.
 func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) Shortage {
 	requested, limit := r.Template, r.Spec.GetPlacement().GetMaxReplicasPerWorker()
 	w = w.CopyWithoutReservation(requested.ServiceID, slotNumber)
-	switch {
+	switch free := w.GetFreeForSlot(requested.ServiceID, slotNumber); {
 	case w.HasReservedPort(requested.Ports):
 		return ShortagePort
-	case w.Free.CPUMillis < requested.Demand.CPUMillis:
+	case free.CPUMillis < requested.Demand.CPUMillis:
 		return ShortageCPU
-	case w.Free.MemoryMiB < requested.Demand.MemoryMiB:
+	case free.MemoryMiB < requested.Demand.MemoryMiB:
 		return ShortageMemory
 	case sc.store.HasPortConflict(w, requested, slotNumber):
 		return ShortagePort

@@ -25,6 +25,8 @@ type Selector struct {
 	Removing  bool
 	// eligible holds the workers that pass the filters that no placement of this service changes.
 	eligible bitmap.Set
+	// impaired holds the further such workers that become eligible once no other has room.
+	impaired bitmap.Set
 	root     group
 	arena    bitmap.Arena
 	groups   []group
@@ -96,6 +98,9 @@ func (sc *Scheduler) NewTargetSelector(s *store.Service, r *store.ParsedRevision
 	p.root.members, p.eligible = sc.store.WorkerSets.All, sc.store.WorkerSets.FilterByConstraints(&p.arena, sc.store.WorkerSets.Schedulable, r)
 	p.eligible = sc.store.WorkerSets.FilterByHostPorts(&p.arena, p.eligible, r.Template)
 	sc.store.Block.SearchCost += sc.store.MeasureHostPortCost(r.Template)
+	if impaired := sc.store.WorkerSets.Impaired; len(impaired) > 0 && sc.store.AvoidsImpairedWorkers(r.Template) {
+		p.eligible, p.impaired = p.arena.Subtract(p.eligible, impaired), p.arena.Intersect(p.eligible, impaired)
+	}
 	p.root.exhausted = len(p.eligible) == 0
 	return p
 }
@@ -103,7 +108,7 @@ func (sc *Scheduler) NewTargetSelector(s *store.Service, r *store.ParsedRevision
 // Exclude makes workers ineligible, and returns p. It must precede the first peek.
 func (p *Selector) Exclude(workerIndexes []uint32) *Selector {
 	for _, index := range workerIndexes {
-		p.eligible = p.eligible.With(index, false)
+		p.eligible, p.impaired = p.eligible.With(index, false), p.impaired.With(index, false)
 	}
 	return p
 }
@@ -119,7 +124,10 @@ func (sc *Scheduler) NewRemovalSelector(s *store.Service) *Selector {
 
 // Peek returns the best worker.
 func (p *Selector) Peek() (workerIndex uint32, found bool) {
-	found = p.rankGroup(&p.root)
+	if found = p.rankGroup(&p.root); !found && len(p.impaired) > 0 {
+		p.eligible, p.impaired, p.root = p.impaired, nil, group{members: p.root.members}
+		found = p.rankGroup(&p.root)
+	}
 	return p.root.best.getWorkerIndex(), found
 }
 

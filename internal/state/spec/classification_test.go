@@ -16,7 +16,7 @@ import (
 // safeFields lists, by message, the fields of which no value lets a task affect its host or another tenant, beyond the
 // resources that quotas count. A field of a message type stands only for itself: its own fields are listed too.
 var safeFields = map[string]string{
-	"ServiceSpec": "labels global replicas task placement update rollback restart max_disruptions job",
+	"ServiceSpec": "labels global replicas task placement update rollback restart max_disruptions job job_drain_timeout_ms",
 	"TaskSpec": `image command env working_directory secrets health_check stop_signal cpu_millis memory_mib ports
 		force_update runtime unresolved_image entrypoint_length container networks`,
 	"ContainerSpec": `user groups hostname labels cpu_limit_millis memory_limit_bytes pids_limit ulimits cap_drop read_only
@@ -29,10 +29,11 @@ var safeFields = map[string]string{
 	"Port":              "target",
 	"HealthCheck": `command http_port http_path tcp_port interval_ms timeout_ms retries start_period_ms image_command
 		disabled start_interval_ms`,
-	"Placement":     "constraints spread max_replicas_per_worker",
-	"UpdatePolicy":  "parallelism delay_ms start_first stop_first monitor_ms max_failure_ppm failure_action progress_deadline_ms",
-	"RestartPolicy": "condition delay_ms max_attempts window_ms",
-	"Label":         "key value",
+	"Placement":      "constraints spread max_replicas_per_worker image_platforms",
+	"ImagePlatforms": "digest architectures",
+	"UpdatePolicy":   "parallelism delay_ms start_first stop_first monitor_ms max_failure_ppm failure_action progress_deadline_ms",
+	"RestartPolicy":  "condition delay_ms max_attempts window_ms",
+	"Label":          "key value",
 }
 
 // scopedFields hold names that the signer's prefix must cover. Package state checks them.

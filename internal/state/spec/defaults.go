@@ -15,6 +15,7 @@ const (
 	defaultParallelism        = 1
 	defaultMonitorMs          = 5_000
 	defaultProgressDeadlineMs = 600_000
+	defaultJobDrainTimeoutMs  = 3_600_000
 	defaultRestartDelayMs     = 5_000
 	// defaultDisruptionDivisor lets a quarter of the replicas, rounded up, move at once.
 	defaultDisruptionDivisor = 4
@@ -67,4 +68,18 @@ func GetMaxStopMs(task *api.TaskSpec) int64 {
 	delayMs := cmp.Or(task.StopDelayMs, new(uint32(defaultStopDelayMs)))
 	gracePeriodMs := cmp.Or(task.StopGracePeriodMs, new(uint32(defaultGracePeriodMs)))
 	return int64(*delayMs) + int64(*gracePeriodMs)
+}
+
+// GetMaxStartMs returns how long the health check that task states lets it be unhealthy after its start: the start period, and
+// a stated interval for each retry.
+func GetMaxStartMs(task *api.TaskSpec) int64 {
+	const defaultRetries = 3
+	check := task.GetHealthCheck()
+	retriesMs := uint64(cmp.Or(check.GetRetries(), defaultRetries)) * uint64(check.GetIntervalMs())
+	return int64(check.GetStartPeriodMs()) + int64(min(retriesMs, math.MaxUint32))
+}
+
+// GetJobDrainTimeoutMs returns how long the task of a job may finish on a worker that it has to leave.
+func GetJobDrainTimeoutMs(service *api.ServiceSpec) int64 {
+	return int64(cmp.Or(service.GetJobDrainTimeoutMs(), defaultJobDrainTimeoutMs))
 }

@@ -31,3 +31,6 @@ const (
 	// minCPULimitMillis is the kernel's lowest quota, 1 ms, in the engine's period of 100 ms.
 	minCPULimitMillis = 10
 )
+
+// maxJobDrainTimeoutMs bounds how long the deployer of a job can delay an administrator's drain.
+const maxJobDrainTimeoutMs = 24 * 3_600_000

@@ -46,6 +46,9 @@ func ListWorkerTerms(worker *api.WorkerSpec) []Term {
 	if worker.GetRuntime() == api.Runtime_RUNTIME_CONTAINER {
 		terms = append(terms, ContainerTerm)
 	}
+	if worker.GetArchitecture() != "" {
+		terms = append(terms, architectureAttribute, makeTerm(architectureAttribute, worker.GetArchitecture()))
+	}
 	slices.Sort(terms)
 	return terms
 }
@@ -92,15 +95,23 @@ func (p *Placement) Admits(terms []Term) bool {
 
 // ParsePlacement validates and parses placement, which may be nil.
 func ParsePlacement(placement *api.Placement) (Placement, error) {
+	return parsePlacement(placement, parseAttribute)
+}
+
+// attributeParser returns the canonical name of the attribute in text. The known ones depend on the feature level.
+type attributeParser func(text string) (string, error)
+
+func parsePlacement(placement *api.Placement, parseAttribute attributeParser) (Placement, error) {
 	var parsed Placement
 	if err := cmp.Or(
 		checkCount("placement constraints", len(placement.GetConstraints()), maxConstraintCount),
 		checkCount("spread preferences", len(placement.GetSpread()), maxSpreadCount),
+		checkImagePlatforms(placement.GetImagePlatforms()),
 	); err != nil {
 		return parsed, err
 	}
 	for _, expression := range placement.GetConstraints() {
-		if err := parsed.addConstraint(expression); err != nil {
+		if err := parsed.addConstraint(expression, parseAttribute); err != nil {
 			return parsed, fmt.Errorf("constraint %s: %w", Quote(expression), err)
 		}
 	}
@@ -142,7 +153,7 @@ func AddConstraints(service *api.ServiceSpec, expressions []string) {
 	}
 }
 
-func (p *Placement) addConstraint(expression string) error {
+func (p *Placement) addConstraint(expression string, parseAttribute attributeParser) error {
 	if err := checkLine("the expression", expression, maxLabelKeyLength+maxLabelValueLength); err != nil {
 		return err
 	}
@@ -161,6 +172,11 @@ func (p *Placement) addConstraint(expression string) error {
 	switch attribute {
 	case roleAttribute:
 		return checkRole(stable.ToLower(value), negated)
+	case architectureAttribute:
+		value = normalizeArchitecture(value)
+		if err := checkArchitecture(value); err != nil {
+			return err
+		}
 	case systemAttribute:
 		if stable.EqualFoldASCII(value, "linux") == negated {
 			return errors.New("every worker runs Linux")
@@ -184,6 +200,13 @@ func checkRole(role string, negated bool) error {
 }
 
 func parseAttribute(text string) (string, error) {
+	if stable.EqualFoldASCII(stable.TrimSpace(text), architectureAttribute) {
+		return architectureAttribute, nil
+	}
+	return parseLevel4Attribute(text)
+}
+
+func parseLevel4Attribute(text string) (string, error) {
 	text = stable.TrimSpace(text)
 	if len(text) > len(labelPrefix) && stable.EqualFoldASCII(text[:len(labelPrefix)], labelPrefix) {
 		return labelPrefix + text[len(labelPrefix):], checkLabelKey(text[len(labelPrefix):])

@@ -15,7 +15,7 @@ import (
 
 // NormalizeService validates service and returns a deep copy with sorted labels.
 func NormalizeService(service *api.ServiceSpec) (*api.ServiceSpec, error) {
-	return normalizeService(service, checkStopSignal(service.GetTask().GetStopSignal()))
+	return normalizeService(service, checkStopSignal(service.GetTask().GetStopSignal()), parseAttribute)
 }
 
 func checkStopSignal(name string) error {
@@ -25,8 +25,8 @@ func checkStopSignal(name string) error {
 	return nil
 }
 
-// normalizeService takes the outcome of the stop signal's check, which depends on the feature level.
-func normalizeService(service *api.ServiceSpec, stopSignalErr error) (*api.ServiceSpec, error) {
+// normalizeService takes the outcome of the stop signal's check and the parser of attributes, which depend on the feature level.
+func normalizeService(service *api.ServiceSpec, stopSignalErr error, parseAttribute attributeParser) (*api.ServiceSpec, error) {
 	if err := ValidateName("service", service.GetName()); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func normalizeService(service *api.ServiceSpec, stopSignalErr error) (*api.Servi
 	service = service.CloneVT()
 	labels, labelsErr := NormalizeLabels(service.GetLabels())
 	service.Labels = labels
-	_, placementErr := ParsePlacement(service.GetPlacement())
+	_, placementErr := parsePlacement(service.GetPlacement(), parseAttribute)
 	if err := cmp.Or(
 		validateOptionalName("stack", service.GetStack()), labelsErr, checkMode(service), checkTask(service.GetTask(), stopSignalErr),
 		placementErr, checkUpdatePolicy("update", service.GetUpdate()), checkUpdatePolicy("rollback", service.GetRollback()),
@@ -61,6 +61,9 @@ func NormalizeWorker(worker *api.WorkerSpec) (*api.WorkerSpec, error) {
 	_, keyErr := certificate.ParsePublicKey(worker.GetKey())
 	err := cmp.Or(keyErr, labelsErr, validateOptionalName("region", worker.GetRegion()),
 		checkEnum("runtime", worker.GetRuntime(), api.Runtime_name))
+	if worker.GetArchitecture() != "" {
+		err = cmp.Or(err, checkArchitecture(worker.GetArchitecture()))
+	}
 	if worker.GetAddress() != "" {
 		err = cmp.Or(err, checkWord("address", worker.GetAddress(), maxAddressLength))
 	}
@@ -85,6 +88,11 @@ func checkEnum[T ~int32](subject string, value T, names map[int32]string) error 
 func checkMode(service *api.ServiceSpec) error {
 	if service.GetJob() && service.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_ANY {
 		return errors.New("a job needs the restart condition on-failure or none")
+	}
+	if timeoutMs := service.GetJobDrainTimeoutMs(); timeoutMs != 0 && !service.GetJob() {
+		return errors.New("only a job has a drain timeout; select the mode replicated-job or global-job")
+	} else if timeoutMs > maxJobDrainTimeoutMs {
+		return fmt.Errorf("the job's drain timeout is %s, the limit is %s", stable.FormatDuration(int64(timeoutMs)), stable.FormatDuration(maxJobDrainTimeoutMs))
 	}
 	if service.GetGlobal() && service.GetReplicas() != 0 {
 		return fmt.Errorf("a global service runs one task per worker and cannot have %d replicas", service.GetReplicas())

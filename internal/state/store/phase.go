@@ -17,7 +17,7 @@ const (
 	PhaseUnplaced
 	// PhaseVacant means that the slot needs a task now.
 	PhaseVacant
-	// PhaseAwaitingExit means that a stop-first update has stopped the predecessor, and cannot use its worker again.
+	// PhaseAwaitingExit means that the next task waits for the exit of the predecessor, as in a stop-first move or an interrupted job.
 	PhaseAwaitingExit
 	// PhaseDisplaced means that the task is on a draining worker, and waits for the disruption budget.
 	PhaseDisplaced
@@ -70,6 +70,7 @@ var transitions = []struct {
 	{placeablePhases, []Phase{PhaseAwaitingExit}, "the slot's last task must stop first, and is on another worker"},
 	{[]Phase{PhaseUnplaced}, []Phase{PhaseVacant}, "the worker, the revision or the location of the data has changed"},
 	{[]Phase{PhaseAwaitingExit}, []Phase{PhaseVacant}, "the exit is confirmed, or no longer awaited"},
+	{[]Phase{PhaseAwaitingExit}, []Phase{PhaseFinished}, "a stopped job has completed, or may not run again"},
 
 	{[]Phase{PhaseStarting}, []Phase{PhaseSteady}, "the task is ready, or nothing waits for it any more"},
 	{[]Phase{PhaseSteady}, []Phase{PhaseStarting}, "a rollout takes the slot, and keeps or replaces its task at once"},

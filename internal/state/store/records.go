@@ -64,7 +64,7 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 		Failing: t.Failing, RunsToCompletion: t.RunsToCompletion,
 		Rollout: t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
-		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs,
+		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs, DrainDeadlineClockMs: t.DrainDeadlineClockMs,
 		RequiredVolumeMask: t.RequiredVolumeMask, AdoptedVolumeMask: t.AdoptedVolumeMask,
 		Mounts: t.Volumes.ListMounts(), ChecksImageVolumes: t.ChecksImageVolumes,
 	}
@@ -78,7 +78,7 @@ func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 		Started: record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
 		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),
 		Held:          record.GetHeld(),
-		DataDiscarded: record.GetDataDiscarded(), UpdatedClockMs: record.GetUpdatedClockMs(),
+		DataDiscarded: record.GetDataDiscarded(), UpdatedClockMs: record.GetUpdatedClockMs(), DrainDeadlineClockMs: record.GetDrainDeadlineClockMs(),
 		RequiredVolumeMask: record.GetRequiredVolumeMask(), AdoptedVolumeMask: record.GetAdoptedVolumeMask(),
 		Volumes: NewTaskVolumes(record.GetMounts()), ChecksImageVolumes: record.GetChecksImageVolumes(),
 	}
@@ -171,6 +171,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.LastFailure, Proven: s.Proven, FallbackReplicas: s.FallbackReplicas,
 		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
 		CreationCommandId: s.CreationCommandID, PredecessorServiceId: s.PredecessorServiceID, InterruptedReplicas: s.InterruptedReplicas,
+		CountChange: s.CountChange,
 	}
 	for _, step := range s.Resizes {
 		records.service.Resizes = append(records.service.Resizes, &statepb.ResizeRecord{Target: step.Target, Cause: step.Cause})
@@ -184,6 +185,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 	s.CreatedAtMs, s.UpdatedAtMs, s.LastFailure = record.GetCreatedAtMs(), record.GetUpdatedAtMs(), record.GetLastFailure()
 	s.Proven, s.FallbackReplicas, s.CreationCommandID = record.GetProven(), record.FallbackReplicas, record.GetCreationCommandId()
 	s.PredecessorServiceID, s.InterruptedReplicas = record.GetPredecessorServiceId(), record.GetInterruptedReplicas()
+	s.CountChange = record.GetCountChange()
 	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}
 	for _, step := range record.GetResizes() {
 		s.Resizes = append(s.Resizes, Resize{Target: step.GetTarget(), Cause: step.GetCause()})

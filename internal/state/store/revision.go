@@ -18,6 +18,8 @@ type ParsedRevision struct {
 	Placement spec.Placement
 	// Bindings holds the mounts that have a volume from feature level 5.
 	Bindings []Binding
+	// statedConstraintCount is the number of leading constraints of Placement that the operator has stated.
+	statedConstraintCount int
 }
 
 // ParseRevision parses a revision whose spec has been validated.
@@ -25,6 +27,8 @@ func ParseRevision(serviceID uint64, stored *api.Revision) *ParsedRevision {
 	r := &ParsedRevision{Spec: stored.GetSpec(), Number: stored.GetRevision(), Bindings: ListBindings(stored.GetSpec())}
 	r.Template = NewTemplate(serviceID, r.Spec.GetName(), r.Spec.GetGlobal(), r.Spec.GetTask())
 	r.Placement, _ = spec.ParsePlacement(r.Spec.GetPlacement())
+	r.statedConstraintCount = len(r.Placement.Constraints)
+	r.Placement.Constraints = append(r.Placement.Constraints, spec.ListImageConstraints(r.Spec)...)
 	r.Placement.Constraints = append(r.Placement.Constraints, spec.GetRuntimeConstraint(r.Spec.GetTask()))
 	return r
 }
@@ -48,9 +52,9 @@ type ServiceConfig struct {
 	FallbackConstraints []spec.Constraint
 }
 
-// ListStatedConstraints returns the constraints of r without that of its runtime.
+// ListStatedConstraints returns the constraints of r without those of its image and its runtime.
 func (r *ParsedRevision) ListStatedConstraints() []spec.Constraint {
-	return r.Placement.Constraints[:len(r.Placement.Constraints)-1]
+	return r.Placement.Constraints[:r.statedConstraintCount]
 }
 
 // parseConstraints returns the stated constraints of stored, without parsing those that c holds. Both may be nil.
@@ -188,6 +192,7 @@ func ReplacesTasks(previous, next *api.ServiceSpec) bool {
 // RestrictsEqually reports whether two specs have the same rules on where a task may run, and on which instances it mounts.
 func RestrictsEqually(a, b *api.ServiceSpec) bool {
 	return slices.Equal(a.GetPlacement().GetConstraints(), b.GetPlacement().GetConstraints()) &&
+		slices.Equal(spec.ListImageArchitectures(a), spec.ListImageArchitectures(b)) &&
 		a.GetPlacement().GetMaxReplicasPerWorker() == b.GetPlacement().GetMaxReplicasPerWorker() && BindsEqually(a, b)
 }
 

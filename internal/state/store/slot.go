@@ -19,7 +19,7 @@ type Slot struct {
 	// Cause is why the slot needs another task.
 	Cause   *api.Cause
 	Restart *RestartState
-	// Reservation is set only while the slot waits for its next task on the worker that has its local volumes.
+	// Reservation is set only while the slot waits for a restart, or for its next task on the only worker that it can use.
 	Reservation *statepb.ReservationRecord
 	// Revision selects the spec of the slot's tasks. Only a rollout changes that spec.
 	Revision uint64
@@ -110,7 +110,7 @@ func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 		if next.Phase != PhaseUnplaced {
 			next.AwaitedWorker = 0
 		}
-		if next.TaskID != 0 || next.PredecessorID != 0 || next.Phase == PhaseFinished {
+		if next.TaskID != 0 || next.PredecessorID != 0 || next.Phase == PhaseFinished || st.releasesRestartReservation(s, previous, next) {
 			next.Reservation = nil
 		}
 		after = *next

@@ -7,8 +7,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// A slot with local volumes can restart on only one worker. From feature level 4 it keeps its CPU, memory and host ports there
-// from the exit of a task until the next one, so that no pending task of another service takes them.
+// A slot keeps its CPU, memory and host ports from the exit of a task until the next one, so that no pending task of another
+// service takes them.
 
 // SlotReservation is a Slot.Reservation, as its worker lists it.
 type SlotReservation struct {
@@ -17,14 +17,14 @@ type SlotReservation struct {
 	Slot      uint32
 }
 
-// NewReservation returns the reservation that keeps the resources of t.
-func NewReservation(t *Task) *statepb.ReservationRecord {
-	demand := t.Template.Demand
-	if demand.CPUMillis == 0 && demand.MemoryMiB == 0 && len(t.Template.Ports) == 0 {
+// NewReservation returns the reservation that keeps the resources for a task of template on a worker, or nil if it needs none.
+func NewReservation(workerIndex uint32, template *Template) *statepb.ReservationRecord {
+	demand := template.Demand
+	if demand.CPUMillis == 0 && demand.MemoryMiB == 0 && len(template.Ports) == 0 {
 		return nil
 	}
 	return &statepb.ReservationRecord{
-		WorkerIndex: GetWorkerIndex(t.ID), CpuMillis: demand.CPUMillis, MemoryMib: demand.MemoryMiB, Ports: t.Template.Ports,
+		WorkerIndex: workerIndex, CpuMillis: demand.CPUMillis, MemoryMib: demand.MemoryMiB, Ports: template.Ports,
 	}
 }
 

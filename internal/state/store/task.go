@@ -21,6 +21,8 @@ type Task struct {
 	// UpdatedClockMs is UpdatedAtMs on the orchestration clock, if the task was unready or stopping then. WriteTask sets it from
 	// feature level 4.
 	UpdatedClockMs int64
+	// DrainDeadlineClockMs is set while the task of a job has to leave its worker. It may finish there until that time.
+	DrainDeadlineClockMs int64
 	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
 	RequiredVolumeMask, AdoptedVolumeMask uint64
 	Slot                                  uint32
@@ -94,6 +96,8 @@ func (st *Store) WriteTask(previous, next *Task) {
 		holder = nil
 	}
 	unreadyKey, sharedDemand := st.getUnreadyKey(subject.Slot, holder), w.getSharedDemand(subject)
+	hasStoppingTask := subject.IsStopping() || s.Tasks.Stopping > 0 && len(w.Tasks) > int(w.AssignedCount)
+	stoppingDemand := st.measureStoppingDemand(w, subject, hasStoppingTask)
 	switch {
 	case previous == nil:
 		w.appendTask(next)
@@ -119,6 +123,7 @@ func (st *Store) WriteTask(previous, next *Task) {
 		st.WorkerSets.PublishLoad(w)
 		st.MarkAssignmentChanged(w)
 	}
+	st.replaceStoppingDemand(w, stoppingDemand, st.measureStoppingDemand(w, subject, hasStoppingTask))
 	// A host port stays reserved until the exit is confirmed.
 	if previous == nil || next == nil {
 		st.indexHostPorts(w, subject, next != nil)

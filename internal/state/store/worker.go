@@ -28,6 +28,8 @@ type Worker struct {
 	AssignedCount  uint32
 	// StoreID is the ID of the VolumeStore that the worker has, or 0.
 	StoreID uint32
+	// stoppingDemand is the part of Reserved that only stopping tasks need.
+	stoppingDemand Resources
 	// Reservations is immutable and in no particular order. Reserved includes it.
 	Reservations []SlotReservation
 	// reservedPorts counts the Reservations of each host port. In the result of CopyWithoutReservation, it still includes the

@@ -32,11 +32,17 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	if condition.Runtime != nil && runtimeProblem == nil {
 		runtime = condition.GetRuntime()
 	}
-	if cpuMillis == current.GetCpuMillis() && memoryMiB == current.GetMemoryMib() && address == current.GetAddress() && runtime == current.GetRuntime() {
+	architecture := current.GetArchitecture()
+	if spec.IsKnownArchitecture(condition.GetArchitecture()) {
+		architecture = condition.GetArchitecture()
+	}
+	if cpuMillis == current.GetCpuMillis() && memoryMiB == current.GetMemoryMib() && address == current.GetAddress() && runtime == current.GetRuntime() &&
+		architecture == current.GetArchitecture() {
 		return w
 	}
 	stated := current.CloneVT()
 	stated.CpuMillis, stated.MemoryMib, stated.Address, stated.Runtime = cpuMillis, memoryMiB, address, runtime
+	stated.Architecture = architecture
 	if normalized, err := spec.NormalizeWorker(stated); err == nil {
 		w.Spec = normalized
 	}

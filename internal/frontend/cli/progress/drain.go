@@ -142,8 +142,31 @@ func explainStalledDrain(
 			return task.Assigned && (task.Message != "" || task.Slot == 0)
 		})
 	}
+	if current.hasDeadline, err = hasFinishingJob(ctx, conn, tasks); current.hasDeadline || err != nil {
+		return current, err
+	}
 	current.isBlocked, err = areReplacementsPending(ctx, conn, tasks)
 	return current, err
+}
+
+// hasFinishingJob reports whether one of tasks, on a draining worker, is a job that may run until its drain timeout.
+func hasFinishingJob(ctx context.Context, conn *app.Connection, tasks []*api.TaskInfo) (bool, error) {
+	isChecked := map[string]bool{}
+	for _, task := range tasks {
+		if !task.Assigned || isChecked[task.Service] {
+			continue
+		}
+		isChecked[task.Service] = true
+		service, err := conn.GetService(ctx, task.Service)
+		if err != nil && client.GetResultCode(err) != api.ResultCode_RESULT_CODE_NOT_FOUND {
+			return false, err
+		}
+		if service.GetSpec().GetJob() {
+			cluster, err := conn.GetCluster(ctx)
+			return cluster.GetFeatureLevel() >= 5, err
+		}
+	}
+	return false, nil
 }
 
 // areReplacementsPending reports whether each of tasks belongs to a service with replicas that fit on no worker.

@@ -14,6 +14,8 @@ func (e *Editor) defineServiceFlags() {
 	defineList(e, flagvalue.Label, "label,l", "service label, KEY=VALUE", (*api.Label).GetKey, func(s *api.ServiceSpec) *[]*api.Label { return &s.Labels })
 	defineEdit(e, flagvalue.Count, "max-disruptions", "replicas that drains and rebalances may move at once",
 		func(s *api.ServiceSpec, v uint32) { s.MaxDisruptions = v })
+	defineEdit(e, flagvalue.Duration, "job-drain-timeout", "time for a job's task to finish on a worker that it has to leave (default 1h)",
+		func(s *api.ServiceSpec, v uint32) { s.JobDrainTimeoutMs = v })
 	if e.forUpdate {
 		defineSwitch(e, "force", "replace the tasks even if nothing changes", func(s *api.ServiceSpec) { s.Task.ForceUpdate++ })
 	} else {

@@ -93,7 +93,7 @@ func applyImageOptions(
 	return written, nil
 }
 
-// protectImageVolumes follows applyImageOptions, and returns the notices of images.Pinner.ProtectVolumes. current is the
+// protectImageVolumes follows applyImageOptions, and returns the notices of images.Pinner.ProtectVolumes and RecordPlatforms. current is the
 // service until now, or nil.
 func protectImageVolumes(
 	ctx context.Context, conn *app.Connection, options *imageOptions, spec *api.ServiceSpec, current *api.ServiceInfo, cluster *api.ClusterInfo,
@@ -109,6 +109,9 @@ func protectImageVolumes(
 	}
 	if err != nil {
 		return nil, newRegistryError(spec, err)
+	}
+	if cluster.GetFeatureLevel() >= 5 {
+		notices = append(notices, options.pinner.RecordPlatforms(ctx, spec, current.GetSpec())...)
 	}
 	for index, notice := range notices {
 		notices[index] = "service " + spec.Name + ": " + notice

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+)
+
+// Below feature level 5, a job's task is moved like any other, a stopping task reserves no CPU or memory, only a slot with
+// local volumes keeps its resources through a restart, and a problem that blocks no task does not affect placement. Each function
+// here is the one place that selects such a rule.
+
+// IsJobTask reports whether the rules for jobs apply to t. A held task has done no work.
+func (st *Store) IsJobTask(t *Task) bool {
+	return !t.Held && st.isJob(st.FindService(t.Template.ServiceID))
+}
+
+// RunsJobAtMostOnce reports whether s is a job that starts no second task in a slot, whatever has happened to the first.
+func (st *Store) RunsJobAtMostOnce(s *Service) bool {
+	return st.isJob(s) && s.Config.Spec.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_NONE
+}
+
+func (st *Store) isJob(s *Service) bool { return !st.IsBelowLevel5() && s.Config.Spec.GetJob() }
+
+// reservesForStoppingTasks reports whether a task keeps its CPU and memory until its exit is confirmed.
+func (st *Store) reservesForStoppingTasks() bool { return !st.IsBelowLevel5() }
+
+// ReservesForRestartOf reports whether the slot of t, which has exited, keeps the resources of t for its next task.
+func (st *Store) ReservesForRestartOf(t *Task) bool {
+	return !t.Held && (!st.IsBelowLevel5() || st.ClassifyData(t.Template).IsPinned && !st.IsBelowLevel4())
+}
+
+// releasesRestartReservation reports whether a slot of s that changes from previous to next gives up its reservation, because
+// the scheduler may now choose any worker.
+func (st *Store) releasesRestartReservation(s *Service, previous, next *Slot) bool {
+	endsDelay := previous != nil && previous.Phase == PhaseDelayed && next.Phase != PhaseDelayed
+	return endsDelay && !st.IsBelowLevel5() && !s.IsGlobal() && !st.ClassifyData(s.GetSlotRevision(next).Template).IsPinned
+}
+
+// MigrateLevel4Reservations reserves the resources of the stopping tasks. It follows every raise, and has no effect
+// below feature level 5 or when it is repeated.
+func (st *Store) MigrateLevel4Reservations() {
+	for index := range st.WorkerSets.All.All() {
+		w := st.Workers.Get(index)
+		if len(w.Tasks) == int(w.AssignedCount) || !st.reservesForStoppingTasks() {
+			continue
+		}
+		var total Resources
+		for position, t := range w.Tasks {
+			isOfSlot := func(other *Task) bool {
+				return other.Slot == t.Slot && other.Template.ServiceID == t.Template.ServiceID
+			}
+			if !slices.ContainsFunc(w.Tasks[:position], isOfSlot) {
+				total.subtract(w.getStoppingDemand(t.Template.ServiceID, t.Slot), -1)
+			}
+		}
+		st.replaceStoppingDemand(st.EditWorker(index), w.stoppingDemand, total)
+	}
+}
+
+// AvoidsImpairedWorkers reports whether a task of template goes to a worker with a problem only if no other has room. A worker
+// that reaches no peer may be the faulty one, but cannot know.
+func (st *Store) AvoidsImpairedWorkers(template *Template) bool {
+	return !st.IsBelowLevel5() && spec.GetBlockingScope(template.Spec) == api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS
+}
