@@ -74,6 +74,10 @@ func (d *Driver) mountNameFiles(ctx context.Context, t *task, hostname string, h
 	}
 	host.DNS, host.DNSSearch, host.DNSOptions, host.ExtraHosts = nil, nil, nil, nil
 
+	root, err := d.getContainerRoot(ctx)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(d.getNameFilesDirectory(t), 0o700); err != nil {
 		return err
 	}
@@ -85,7 +89,12 @@ func (d *Driver) mountNameFiles(ctx context.Context, t *task, hostname string, h
 			continue
 		}
 		source := filepath.Join(d.getNameFilesDirectory(t), path.Base(target))
-		if err := errors.Join(os.WriteFile(source, []byte(content), 0o600), os.Chmod(source, 0o644)); err != nil {
+		err := errors.Join(os.WriteFile(source, []byte(content), 0o600), os.Chmod(source, 0o644))
+		// An agent without CAP_CHOWN needs no change of the owner unless the engine remaps users.
+		if err == nil && root != (fileOwner{}) {
+			err = os.Chown(source, root.uid, root.gid)
+		}
+		if err != nil {
 			return err
 		}
 		host.Mounts = append(
