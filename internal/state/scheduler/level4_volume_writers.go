@@ -62,16 +62,31 @@ func (u *volumeUse) explainDelay() string {
 	case u.mount.IsShared && u.store.IsInRestoreGrace():
 		return fmt.Sprintf("a task of the cluster before the restore may still write volume %s; %s", name, u.explainRestoreGraceEnd())
 	}
-	for _, claim := range u.store.ListFencedClaims(u.volume) {
-		isOwn := claim.Owner == u.revision.Template.GetOwner() && claim.Slot == u.number
-		if !u.mount.IsShared && !claim.IsShared() {
-			continue
-		}
-		if isOwn || (u.store.HasLeftVolume(claim.ServiceId, claim.Slot, u.volume, true) && !u.sharesVolume()) {
-			return fmt.Sprintf("a task on the removed worker %s may still write volume %s; %s", claim.WorkerName, name, u.explainFenceEnd(claim))
-		}
+	if claim := u.findFence(); claim != nil {
+		return fmt.Sprintf("a task on the removed worker %s may still write volume %s; %s", claim.WorkerName, name, u.explainFenceEnd(claim))
 	}
 	return cmp.Or(u.explainAmbiguousNumber(), u.explainTransfer(), u.explainUnassignedCopy())
+}
+
+// findFence returns a claim whose fence makes the slot wait, or nil. An explanation gets the first of them.
+func (u *volumeUse) findFence() *store.Claim {
+	var own *store.Claim
+	if u.own != nil && u.own.FenceClockMs != 0 && (u.mount.IsShared || u.own.IsShared()) {
+		own = u.own
+	}
+	if own != nil && !u.scheduler.isExplaining {
+		return own
+	}
+	isChecked := false
+	for claim := range u.store.ListFencedClaims(u.volume, !u.mount.IsShared) {
+		if !isChecked && u.sharesVolume() {
+			return own
+		}
+		if isChecked = true; claim == own || u.store.HasLeftVolume(claim.ServiceId, claim.Slot, u.volume, true) {
+			return claim
+		}
+	}
+	return nil
 }
 
 // explainAmbiguousNumber returns why a new service may have the wrong slot numbers for its data, or "".
@@ -149,17 +164,30 @@ func (u *volumeUse) findLeavingWriter() *store.Task {
 	if isShared && !isAnyWorker && !isPassedOn {
 		return nil
 	}
-	for t := range u.store.ListWriters(u.volume, u.worker, !isPassedOn) {
-		switch {
-		case u.isSibling(t):
-		case u.mount.IsShared && !isPassedOn && u.isOfRunningWriter(t):
-		case isAnyWorker && !u.mayStartOn(u.store.GetWorkerOf(t.ID)):
-		case isAnyWorker && isShared && !u.store.FindService(t.Template.ServiceID).Removed:
-		default:
+	name := u.mount.GetName(u.number)
+	filter := store.WriterFilter{
+		Volume: u.volume, Name: name, Worker: u.worker, OnlyLeaving: !isPassedOn,
+		OmitsService: func(s *store.Service) bool {
+			keepsWriting := u.mount.IsShared && !isPassedOn && !s.Config.Template.Data.MayMountInOneSlot(name) && u.isRunningWriter(s, 1)
+			return u.hasOnlySiblings(s) || keepsWriting || (isAnyWorker && isShared && !s.Removed)
+		},
+		OmitsWorker: func(w *store.Worker) bool { return isAnyWorker && !u.mayStartOn(w) },
+	}
+	for t := range u.store.ListWriters(filter) {
+		keepsWriting := u.mount.IsShared && !isPassedOn && u.isRunningWriter(u.store.FindService(t.Template.ServiceID), t.Slot)
+		if !u.isSibling(t) && !keepsWriting {
 			return t
 		}
 	}
 	return nil
+}
+
+// hasOnlySiblings is true only if isSibling holds for every task of s.
+func (u *volumeUse) hasOnlySiblings(s *store.Service) bool {
+	if u.service.IsGlobal() {
+		return s.ID == u.service.ID
+	}
+	return u.service.Replicas > 1 && s.Config.Template.GetOwner() == u.revision.Template.GetOwner()
 }
 
 // findExcludedGlobalWriter returns the only task with which the slot's global service writes a shared volume, if the constraints
@@ -176,11 +204,10 @@ func (u *volumeUse) findExcludedGlobalWriter() *store.Task {
 	return t
 }
 
-// isOfRunningWriter reports whether t belongs to a service that still writes the volume in other slots. Such a service passes
+// isRunningWriter reports whether s still writes the volume in other slots than that with number. Such a service passes
 // nothing on when it loses one slot.
-func (u *volumeUse) isOfRunningWriter(t *store.Task) bool {
-	s := u.store.FindService(t.Template.ServiceID)
-	mount := s.Config.Template.Data.FindMount(u.volume, t.Slot)
+func (u *volumeUse) isRunningWriter(s *store.Service, number uint32) bool {
+	mount := s.Config.Template.Data.FindMount(u.volume, number)
 	if s.Removed || s.Slots.Len() == 0 || mount == nil || !mount.IsWritable {
 		return false
 	}

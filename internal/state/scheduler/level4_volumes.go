@@ -179,7 +179,9 @@ func (sc *Scheduler) findSlotAffinity(r *store.ParsedRevision, number uint32) Af
 // explainAffinity says why its data keeps the slot with number unplaced.
 func (sc level4Placement) explainAffinity(s *store.Service, number uint32) string {
 	r := s.GetSlotRevision(s.GetSlot(number))
-	a := sc.FindAffinity(r, number)
+	explainer := *sc.Scheduler
+	explainer.isExplaining = true
+	a := explainer.FindAffinity(r, number)
 	hint := formatMoveHint(r.Template, number)
 	isInherited := a.Blocker != nil && (a.Blocker.Template.ServiceName != s.GetName() || a.isOtherSlot)
 	switch {

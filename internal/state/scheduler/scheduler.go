@@ -18,6 +18,8 @@ type Scheduler struct {
 	selector *Selector
 	// isReadOnly is set if checks must not record their cost, because they run concurrently and outside a block.
 	isReadOnly bool
+	// isExplaining is set if the text of Affinity.delayReason is read, which can cost more than the check.
+	isExplaining bool
 }
 
 // New returns a scheduler that reads st.

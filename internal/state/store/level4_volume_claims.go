@@ -151,14 +151,17 @@ type claimTable struct {
 	// keys, and fenced holds the claims with a FenceClockMs. confirmed holds the confirmed local ones, with the worker's key
 	// after the volume.
 	byPattern, bySlot, fenced, confirmed claimMap
-	released                             releasedClaims
+	// These are subsets of fenced. indefiniteFences has the worker's name first in its keys.
+	sharedFences, timedFences, indefiniteFences claimMap
+	released                                    releasedClaims
 	// ownerCounts holds the number of owners of each volume.
 	ownerCounts table.Map[string, int]
 }
 
 func (t *claimTable) fork() claimTable {
 	return claimTable{byVolume: t.byVolume.Fork(), byPattern: t.byPattern.Fork(), bySlot: t.bySlot.Fork(),
-		fenced: t.fenced.Fork(), confirmed: t.confirmed.Fork(), released: t.released.fork(), ownerCounts: t.ownerCounts.Fork()}
+		fenced: t.fenced.Fork(), confirmed: t.confirmed.Fork(), released: t.released.fork(), ownerCounts: t.ownerCounts.Fork(),
+		sharedFences: t.sharedFences.Fork(), timedFences: t.timedFences.Fork(), indefiniteFences: t.indefiniteFences.Fork()}
 }
 
 func (t *claimTable) indexClaim(c *Claim, isPresent bool) {
@@ -180,7 +183,7 @@ func (t *claimTable) indexClaim(c *Claim, isPresent bool) {
 		setClaim(&t.confirmed, string(c.Volume)+string(c.WorkerKey)+slotKey, c, isPresent)
 	}
 	if c.FenceClockMs != 0 {
-		setClaim(&t.fenced, key, c, isPresent)
+		t.indexFence(c, isPresent)
 	} else if c.IsReleased {
 		t.released.indexClaim(c, isPresent)
 	}
@@ -302,11 +305,6 @@ func (st *Store) HasOtherWriterClaim(volume VolumeID, owner Owner, number uint32
 // ListSlotClaims returns the claims of a slot on all volumes.
 func (st *Store) ListSlotClaims(owner Owner, number uint32) []*Claim {
 	return listClaims(&st.Volumes.claims.bySlot, owner.makeSlotKey(number))
-}
-
-// ListFencedClaims returns the claims on volume whose task on a removed worker may still write it.
-func (st *Store) ListFencedClaims(volume VolumeID) []*Claim {
-	return listClaims(&st.Volumes.claims.fenced, string(volume))
 }
 
 // ListConfirmedClaims iterates over the claims whose tasks have run with the local volume on w.
@@ -591,17 +589,10 @@ func (st *Store) FenceVolume(template *Template, number uint32, mount *VolumeMou
 // IndefiniteFenceClockMs plus the stop time of its task is the FenceClockMs of a fence that time does not end.
 const IndefiniteFenceClockMs int64 = 1 << 62
 
-// ListIndefiniteFences returns the claims that have such a fence because of the removed worker with workerName.
-func (st *Store) ListIndefiniteFences(workerName string) []*Claim {
-	return slices.DeleteFunc(listClaims(&st.Volumes.claims.fenced, ""), func(c *Claim) bool {
-		return c.FenceClockMs < IndefiniteFenceClockMs || c.WorkerName != workerName
-	})
-}
-
 // ExpireFences ends the fences whose time has come.
 func (st *Store) ExpireFences() {
 	isRunning := func(c *Claim) bool { return c.FenceClockMs > st.ClockMs }
-	for _, c := range slices.DeleteFunc(listClaims(&st.Volumes.claims.fenced, ""), isRunning) {
+	for _, c := range slices.DeleteFunc(listClaims(&st.Volumes.claims.timedFences, ""), isRunning) {
 		next := c.Clone()
 		next.FenceClockMs = 0
 		st.WriteClaim(next)

@@ -1,6 +1,12 @@
 package store
 
-import "github.com/quorate/quorate/api"
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+)
 
 const (
 	// UpWorkerFenceFlag is added to the FenceClockMs of an indefinite fence if its worker was up at the removal. Its task may then
@@ -51,4 +57,38 @@ func (st level4Model) getRejoinedWorkers() map[string]*api.WorkerSpec {
 		}
 	}
 	return workers
+}
+
+func (t *claimTable) indexFence(c *Claim, isPresent bool) {
+	key := string(c.Key)
+	setClaim(&t.fenced, key, c, isPresent)
+	if c.IsShared() {
+		setClaim(&t.sharedFences, key, c, isPresent)
+	}
+	if c.FenceClockMs >= IndefiniteFenceClockMs {
+		setClaim(&t.indefiniteFences, c.WorkerName+"\x00"+key, c, isPresent)
+	} else {
+		setClaim(&t.timedFences, key, c, isPresent)
+	}
+}
+
+// ListFencedClaims iterates over the claims on volume whose task on a removed worker may still write it. With onlyShared it
+// omits those on local copies.
+func (st *Store) ListFencedClaims(volume VolumeID, onlyShared bool) iter.Seq[*Claim] {
+	claims := &st.Volumes.claims.fenced
+	if onlyShared {
+		claims = &st.Volumes.claims.sharedFences
+	}
+	return func(yield func(*Claim) bool) {
+		for key, c := range claims.Ascend(string(volume)) {
+			if !strings.HasPrefix(key, string(volume)) || !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// ListIndefiniteFences returns the claims that have such a fence because of the removed worker with workerName.
+func (st *Store) ListIndefiniteFences(workerName string) []*Claim {
+	return slices.DeleteFunc(listClaims(&st.Volumes.claims.indefiniteFences, workerName+"\x00"), func(c *Claim) bool { return c.WorkerName != workerName })
 }

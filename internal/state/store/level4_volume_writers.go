@@ -22,6 +22,11 @@ func (v *volumes) indexWriter(t *Task, w *Worker, isPresent bool) {
 	if t == nil || t.Held {
 		return
 	}
+	if t.IsStopping() && isPresent {
+		v.stoppingSlots.Set(makeStoppingSlotKey(t.Template.ServiceID, t.Slot, t.ID), t)
+	} else if t.IsStopping() {
+		v.stoppingSlots.Delete(makeStoppingSlotKey(t.Template.ServiceID, t.Slot, t.ID))
+	}
 	for _, mount := range t.Template.Data.Mounts {
 		if !mount.IsWritable {
 			continue
@@ -65,30 +70,69 @@ func (st *Store) FindOnlyWriter(volume VolumeID, serviceID uint64) (writer *Task
 	return writer
 }
 
-// ListWriters iterates over the tasks that may write volume on w or, if w is nil, anywhere. With onlyLeaving it omits those
-// for which HasLeftVolume is false.
-func (st *Store) ListWriters(volume VolumeID, w *Worker, onlyLeaving bool) iter.Seq[*Task] {
+func makeStoppingSlotKey(serviceID uint64, number uint32, taskID uint64) string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, serviceID), number), taskID))
+}
+
+// keepsVolumeInStoppingSlots is true only if HasLeftVolume is false for every stopping writer of s on volume, which has name.
+func (st *Store) keepsVolumeInStoppingSlots(s *Service, volume VolumeID, name string) bool {
+	data, slotCount := &s.Config.Template.Data, uint32(s.Slots.Len())
+	if s.Removed || s.hasExcessSlots() || data.MayMountInOneSlot(name) {
+		return false
+	}
+	mount := data.FindMount(volume, 1)
+	_, slotAfterGap := s.Slots.Seek(slotCount)
+	_, higher, _ := st.Volumes.stoppingSlots.Seek(makeStoppingSlotKey(s.ID, slotCount+1, 0))
+	return mount != nil && mount.IsWritable && slotAfterGap == nil && (higher == nil || higher.Template.ServiceID != s.ID)
+}
+
+// WriterFilter selects among the tasks that may write a volume. Its functions let a search pass over many tasks at once.
+type WriterFilter struct {
+	Volume VolumeID
+	// Name is that of Volume.
+	Name string
+	// Worker is nil for all workers.
+	Worker *Worker
+	// OnlyLeaving omits the tasks for which HasLeftVolume is false.
+	OnlyLeaving  bool
+	OmitsService func(*Service) bool
+	OmitsWorker  func(*Worker) bool
+}
+
+// ListWriters iterates over the tasks that filter selects: by service, the stopping ones first, and then by worker.
+func (st *Store) ListWriters(filter WriterFilter) iter.Seq[*Task] {
 	return func(yield func(*Task) bool) {
-		writers := &st.Volumes.writers
+		writers, volume := &st.Volumes.writers, filter.Volume
 		for key, first, _ := writers.Seek(string(volume)); strings.HasPrefix(key, string(volume)); {
 			s := st.FindService(first.Template.ServiceID)
-			for _, isStopping := range [...]bool{true, false} {
-				prefix := makeWriterPrefix(volume, s.ID, isStopping, w)
-				for key, t := range writers.Ascend(prefix) {
-					if !strings.HasPrefix(key, prefix) {
-						break
-					}
-					isListed := !onlyLeaving || st.HasLeftVolume(s.ID, t.Slot, volume, true)
-					if isListed && !yield(t) {
-						return
-					}
-					if !isListed && !isStopping && !s.hasExcessSlots() {
-						// The same holds for all assigned tasks of s.
-						break
-					}
+			if !filter.OmitsService(s) {
+				omitsStopping := filter.OnlyLeaving && s.StoppingTasks.Len() > 0 && st.keepsVolumeInStoppingSlots(s, volume, filter.Name)
+				if (!omitsStopping && !st.yieldWriters(&filter, s, true, yield)) || !st.yieldWriters(&filter, s, false, yield) {
+					return
 				}
 			}
 			key, first, _ = writers.Seek(makeWriterPrefix(volume, s.ID+1, false, nil))
 		}
 	}
+}
+
+// yieldWriters is ListWriters for the stopping or the assigned tasks of s. It returns false if yield has.
+func (st *Store) yieldWriters(filter *WriterFilter, s *Service, isStopping bool, yield func(*Task) bool) bool {
+	prefix := makeWriterPrefix(filter.Volume, s.ID, isStopping, filter.Worker)
+	// The first assigned task that stays ends the search, also on an omitted worker.
+	endsAtStayingTask := filter.OnlyLeaving && !isStopping && !s.hasExcessSlots()
+	for key, t, _ := st.Volumes.writers.Seek(prefix); strings.HasPrefix(key, prefix); key, t, _ = st.Volumes.writers.Seek(key) {
+		w, isListed := st.GetWorkerOf(t.ID), !filter.OnlyLeaving || st.HasLeftVolume(s.ID, t.Slot, filter.Volume, true)
+		switch key += "\x00"; {
+		case !isListed && endsAtStayingTask:
+			return true
+		case !filter.OmitsWorker(w):
+			if isListed && !yield(t) {
+				return false
+			}
+		case !endsAtStayingTask || s.Removed:
+			key = makeWriterPrefix(filter.Volume, s.ID, isStopping, &Worker{Index: w.Index + 1})
+		}
+	}
+	return true
 }

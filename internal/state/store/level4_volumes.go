@@ -134,6 +134,8 @@ type volumes struct {
 
 	// writers holds the tasks that may write a volume, by makeWriterPrefix and task ID.
 	writers table.Map[string, *Task]
+	// stoppingSlots holds the stopping tasks that are stateful and not held, by makeStoppingSlotKey.
+	stoppingSlots table.Map[string, *Task]
 	// users holds the stateful tasks of replicated services that may have a process, by makeSlotPrefix and task ID.
 	users table.Map[string, struct{}]
 	// waiters holds the unplaced slots of replicated services, by awaited worker, service index and slot number.
@@ -144,7 +146,7 @@ type volumes struct {
 
 func (v *volumes) fork() volumes {
 	return volumes{locations: v.locations.Fork(), users: v.users.Fork(), waiters: v.waiters.Fork(),
-		lostCount: v.lostCount, claims: v.claims.fork(), Scan: v.Scan, writers: v.writers.Fork()}
+		lostCount: v.lostCount, claims: v.claims.fork(), Scan: v.Scan, writers: v.writers.Fork(), stoppingSlots: v.stoppingSlots.Fork()}
 }
 
 const slotPrefixSuffixBytes = 1 + 4

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"path"
-	"strconv"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -39,6 +38,9 @@ type VolumeMount struct {
 	// level3ID is the hash under which feature level 3 stored the mount's locations.
 	level3ID   VolumeID
 	driverHash string
+	// slotIDs is shared by the mounts of a template for which IsPerSlot is set, and slotIDIndex is the position among them.
+	slotIDs     *slotIDCache
+	slotIDIndex int
 }
 
 // GetName returns the volume's name, or the host path, in the slot with number.
@@ -46,7 +48,7 @@ func (m *VolumeMount) GetName(number uint32) string {
 	if !m.IsPerSlot {
 		return m.pattern
 	}
-	return strings.ReplaceAll(m.pattern, slotPlaceholder, strconv.FormatUint(uint64(number), 10))
+	return expandSlot(m.pattern, number)
 }
 
 // GetID identifies the volume that the slot with number mounts.
@@ -54,7 +56,7 @@ func (m *VolumeMount) GetID(number uint32) VolumeID {
 	if !m.IsPerSlot {
 		return m.patternID
 	}
-	return hashVolumeName(m.GetName(number))
+	return m.slotIDs.getIDs(number)[m.slotIDIndex]
 }
 
 func hashVolumeName(name string) VolumeID {
@@ -72,8 +74,18 @@ func hashProgram(taskSpec *api.TaskSpec) string {
 
 // FindMount returns a mount of volume in the slot with number, a writable one if there is any, or nil.
 func (d *DataUse) FindMount(volume VolumeID, number uint32) (found *VolumeMount) {
+	var slotIDs []VolumeID
 	for index := range d.Mounts {
-		if mount := &d.Mounts[index]; (found == nil || mount.IsWritable) && mount.GetID(number) == volume {
+		mount := &d.Mounts[index]
+		id := mount.patternID
+		if mount.IsPerSlot {
+			if slotIDs == nil {
+				slotIDs = mount.slotIDs.getIDs(number)
+			}
+			id = slotIDs[mount.slotIDIndex]
+		}
+		// The first byte rules out nearly all others without a call.
+		if id[0] == volume[0] && id == volume && (found == nil || mount.IsWritable) {
 			found = mount
 		}
 	}
@@ -85,6 +97,7 @@ func listVolumeMounts(serviceName string, isGlobal bool, taskSpec *api.TaskSpec)
 	if !taskSpec.IsContainer() {
 		return nil
 	}
+	var slotIDs *slotIDCache
 	slot := slotPlaceholder
 	if isGlobal {
 		slot = workerPlaceholder
@@ -111,6 +124,13 @@ func listVolumeMounts(serviceName string, isGlobal bool, taskSpec *api.TaskSpec)
 			driver := &api.Mount{Type: mount.GetType(), External: mount.GetExternal(), VolumeDriver: mount.GetVolumeDriver(),
 				VolumeOptions: mount.GetVolumeOptions()}
 			tracked.driverHash = string(hashVolumeName(string(api.Encode(driver))))
+		}
+		if tracked.IsPerSlot {
+			if slotIDs == nil {
+				slotIDs = new(slotIDCache)
+			}
+			tracked.slotIDs, tracked.slotIDIndex = slotIDs, len(slotIDs.patterns)
+			slotIDs.patterns = append(slotIDs.patterns, tracked.pattern)
 		}
 		mounts = append(mounts, tracked)
 	}
