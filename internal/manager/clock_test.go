@@ -17,7 +17,7 @@ import (
 
 func TestManagersWithSkewedClocksExecuteAndReplayTheSameHashes(t *testing.T) {
 	t.Parallel()
-	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+	testcluster.RunOnVirtualTime(t, func(_ *testing.T, start testcluster.StartFunc) {
 		var mutex sync.Mutex
 		var checkpoints [certificate.ManagerCount]map[uint64]certificate.Checkpoint
 		skews := [...]time.Duration{-24 * time.Hour, -3 * time.Second, 2 * time.Second, 365 * 24 * time.Hour}

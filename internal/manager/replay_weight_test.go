@@ -12,7 +12,7 @@ import (
 // The workers are stopped, so that the blocks hold almost no bytes.
 func TestSmallCommandThatPlacesManyTasksLeadsToASnapshot(t *testing.T) {
 	t.Parallel()
-	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+	testcluster.RunOnVirtualTime(t, func(_ *testing.T, start testcluster.StartFunc) {
 		cluster := start(testcluster.Options{Workers: 6})
 		for _, worker := range cluster.Workers {
 			worker.Stop()
