@@ -370,8 +370,11 @@ type WorkerProblem struct {
 	// Beside those of scope, the worker gets no new stand-in, or no new task with a secret or config file. From feature level 4.
 	BlocksStandIns    bool `protobuf:"varint,3,opt,name=blocks_stand_ins,json=blocksStandIns,proto3" json:"blocks_stand_ins,omitempty"`
 	BlocksSecretFiles bool `protobuf:"varint,4,opt,name=blocks_secret_files,json=blocksSecretFiles,proto3" json:"blocks_secret_files,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The worker cannot tell whether the fault is its own. It gets a container that has a network or an ingress port only if no
+	// other worker has room. From feature level 5.
+	IsSuspected   bool `protobuf:"varint,5,opt,name=is_suspected,json=isSuspected,proto3" json:"is_suspected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerProblem) Reset() {
@@ -432,6 +435,13 @@ func (x *WorkerProblem) GetBlocksSecretFiles() bool {
 	return false
 }
 
+func (x *WorkerProblem) GetIsSuspected() bool {
+	if x != nil {
+		return x.IsSuspected
+	}
+	return false
+}
+
 var File_api_network_proto protoreflect.FileDescriptor
 
 const file_api_network_proto_rawDesc = "" +
@@ -452,12 +462,13 @@ const file_api_network_proto_rawDesc = "" +
 	"\fWorkerTunnel\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x12\n" +
-	"\x04port\x18\x02 \x01(\rR\x04port\"\xb3\x01\n" +
+	"\x04port\x18\x02 \x01(\rR\x04port\"\xd6\x01\n" +
 	"\rWorkerProblem\x12.\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x18.quorate.v1.ProblemScopeR\x05scope\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +
 	"\x10blocks_stand_ins\x18\x03 \x01(\bR\x0eblocksStandIns\x12.\n" +
-	"\x13blocks_secret_files\x18\x04 \x01(\bR\x11blocksSecretFiles*[\n" +
+	"\x13blocks_secret_files\x18\x04 \x01(\bR\x11blocksSecretFiles\x12!\n" +
+	"\fis_suspected\x18\x05 \x01(\bR\visSuspected*[\n" +
 	"\n" +
 	"TunnelKind\x12\x1b\n" +
 	"\x17TUNNEL_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +

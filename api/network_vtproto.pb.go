@@ -107,6 +107,7 @@ func (m *WorkerProblem) CloneVT() *WorkerProblem {
 	r.Message = m.Message
 	r.BlocksStandIns = m.BlocksStandIns
 	r.BlocksSecretFiles = m.BlocksSecretFiles
+	r.IsSuspected = m.IsSuspected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -228,6 +229,9 @@ func (this *WorkerProblem) EqualVT(that *WorkerProblem) bool {
 		return false
 	}
 	if this.BlocksSecretFiles != that.BlocksSecretFiles {
+		return false
+	}
+	if this.IsSuspected != that.IsSuspected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -475,6 +479,16 @@ func (m *WorkerProblem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSuspected {
+		i--
+		if m.IsSuspected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BlocksSecretFiles {
 		i--
 		if m.BlocksSecretFiles {
@@ -601,6 +615,9 @@ func (m *WorkerProblem) SizeVT() (n int) {
 		n += 2
 	}
 	if m.BlocksSecretFiles {
+		n += 2
+	}
+	if m.IsSuspected {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1179,6 +1196,26 @@ func (m *WorkerProblem) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BlocksSecretFiles = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,9 +69,9 @@ func TestArchitectureConstraintIsValidatedByFeatureLevel(t *testing.T) {
 	}
 }
 
-func TestImpairedWorkerGetsTasksWithNetworksLast(t *testing.T) {
+func TestSuspectedWorkerGetsTasksWithNetworksLast(t *testing.T) {
 	s, web := newTwoArchitectureSimulation(t), makeLargeSpec("web", 3)
-	s.setCondition(&statepb.WorkerCondition{Problem: &api.WorkerProblem{Message: "no peer responds"}})
+	s.setCondition(&statepb.WorkerCondition{Problem: &api.WorkerProblem{Message: "the peer does not respond", IsSuspected: true}})
 	web.Task.UnresolvedImage, web.Task.Networks = true, []*api.NetworkAttachment{{Name: "backend"}}
 	s.deployService(web)
 	s.requireWorkerCounts(map[string]int{"worker-1": 3})

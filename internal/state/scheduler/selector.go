@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
@@ -25,11 +26,11 @@ type Selector struct {
 	Removing  bool
 	// eligible holds the workers that pass the filters that no placement of this service changes.
 	eligible bitmap.Set
-	// impaired holds the further such workers that become eligible once no other has room.
-	impaired bitmap.Set
-	root     group
-	arena    bitmap.Arena
-	groups   []group
+	// suspected holds the further such workers that become eligible once no other has room.
+	suspected bitmap.Set
+	root      group
+	arena     bitmap.Arena
+	groups    []group
 	// followers is the argument of RequireRoomFor.
 	followers []*store.ParsedRevision
 }
@@ -98,8 +99,8 @@ func (sc *Scheduler) NewTargetSelector(s *store.Service, r *store.ParsedRevision
 	p.root.members, p.eligible = sc.store.WorkerSets.All, sc.store.WorkerSets.FilterByConstraints(&p.arena, sc.store.WorkerSets.Schedulable, r)
 	p.eligible = sc.store.WorkerSets.FilterByHostPorts(&p.arena, p.eligible, r.Template)
 	sc.store.Block.SearchCost += sc.store.MeasureHostPortCost(r.Template)
-	if impaired := sc.store.WorkerSets.Impaired; len(impaired) > 0 && sc.store.AvoidsImpairedWorkers(r.Template) {
-		p.eligible, p.impaired = p.arena.Subtract(p.eligible, impaired), p.arena.Intersect(p.eligible, impaired)
+	if suspected := sc.store.WorkerSets.Suspected; len(suspected) > 0 && spec.GetBlockingScope(r.Template.Spec) == api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS {
+		p.eligible, p.suspected = p.arena.Subtract(p.eligible, suspected), p.arena.Intersect(p.eligible, suspected)
 	}
 	p.root.exhausted = len(p.eligible) == 0
 	return p
@@ -108,7 +109,7 @@ func (sc *Scheduler) NewTargetSelector(s *store.Service, r *store.ParsedRevision
 // Exclude makes workers ineligible, and returns p. It must precede the first peek.
 func (p *Selector) Exclude(workerIndexes []uint32) *Selector {
 	for _, index := range workerIndexes {
-		p.eligible, p.impaired = p.eligible.With(index, false), p.impaired.With(index, false)
+		p.eligible, p.suspected = p.eligible.With(index, false), p.suspected.With(index, false)
 	}
 	return p
 }
@@ -124,8 +125,8 @@ func (sc *Scheduler) NewRemovalSelector(s *store.Service) *Selector {
 
 // Peek returns the best worker.
 func (p *Selector) Peek() (workerIndex uint32, found bool) {
-	if found = p.rankGroup(&p.root); !found && len(p.impaired) > 0 {
-		p.eligible, p.impaired, p.root = p.impaired, nil, group{members: p.root.members}
+	if found = p.rankGroup(&p.root); !found && len(p.suspected) > 0 {
+		p.eligible, p.suspected, p.root = p.suspected, nil, group{members: p.root.members}
 		found = p.rankGroup(&p.root)
 	}
 	return p.root.best.getWorkerIndex(), found

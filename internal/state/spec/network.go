@@ -76,7 +76,9 @@ func NormalizeProblem(problem *api.WorkerProblem) *api.WorkerProblem {
 	if message == "" || checkLine("the message", message, api.MaxProblemMessageBytes) != nil {
 		message = "the agent reports a problem without a valid description"
 	}
-	return &api.WorkerProblem{Scope: scope, Message: message, BlocksStandIns: problem.BlocksStandIns, BlocksSecretFiles: problem.BlocksSecretFiles}
+	return &api.WorkerProblem{
+		Scope: scope, Message: message, BlocksStandIns: problem.BlocksStandIns, BlocksSecretFiles: problem.BlocksSecretFiles, IsSuspected: problem.IsSuspected,
+	}
 }
 
 // GetBlockingScope returns the narrowest scope of a problem that keeps task off a worker. It is

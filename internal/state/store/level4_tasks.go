@@ -4,12 +4,10 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// Below feature level 5, a job's task is moved like any other, a stopping task reserves no CPU or memory, only a slot with
-// local volumes keeps its resources through a restart, and a problem that blocks no task does not affect placement. Each function
-// here is the one place that selects such a rule.
+// Below feature level 5, a job's task is moved like any other, a stopping task reserves no CPU or memory, and only a slot with
+// local volumes keeps its resources through a restart. Each function here is the one place that selects such a rule.
 
 // IsJobTask reports whether the rules for jobs apply to t. A held task has done no work.
 func (st *Store) IsJobTask(t *Task) bool {
@@ -57,10 +55,4 @@ func (st *Store) MigrateLevel4Reservations() {
 		}
 		st.replaceStoppingDemand(st.EditWorker(index), w.stoppingDemand, total)
 	}
-}
-
-// AvoidsImpairedWorkers reports whether a task of template goes to a worker with a problem only if no other has room. A worker
-// that reaches no peer may be the faulty one, but cannot know.
-func (st *Store) AvoidsImpairedWorkers(template *Template) bool {
-	return !st.IsBelowLevel5() && spec.GetBlockingScope(template.Spec) == api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS
 }

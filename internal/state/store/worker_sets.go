@@ -38,8 +38,8 @@ func (ws *workerSets) GetCapacity() (cpuMillis, memoryMiB int64) {
 // WorkerSets indexes the workers as bitmaps, so that the scheduler filters and ranks 64 of them at a time. It is derived.
 type workerSets struct {
 	All, Schedulable bitmap.Set
-	// Impaired holds the workers that have a problem.
-	Impaired bitmap.Set
+	// Suspected holds the workers whose problem has IsSuspected.
+	Suspected bitmap.Set
 	// Unreconciled holds the workers that have a ReconcileCause.
 	Unreconciled bitmap.Set
 	// ByTerm holds the workers that have each spec.Term: an attribute, an attribute's value, or a reserved host port.
@@ -76,7 +76,7 @@ func (ws *workerSets) indexStatus(w *Worker, previous *WorkerStatus) {
 		ws.toggleSchedulable(w.Index)
 	}
 	ws.Schedulable = ws.updateSet(ws.Schedulable, w.Index, w.IsSchedulable())
-	ws.Impaired = ws.updateSet(ws.Impaired, w.Index, w.Problem != nil)
+	ws.Suspected = ws.updateSet(ws.Suspected, w.Index, w.Problem.GetIsSuspected())
 	ws.Unreconciled = ws.updateSet(ws.Unreconciled, w.Index, w.ReconcileCause != nil)
 }
 

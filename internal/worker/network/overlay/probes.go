@@ -186,6 +186,10 @@ func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 				ownPort,
 			)
 	}
-	return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED,
-		fmt.Errorf("the worker at %s is unreachable through the tunnel on UDP port %d", first.route.Address, peerPort)
+	err := fmt.Errorf("the worker at %s is unreachable through the tunnel on UDP port %d", first.route.Address, peerPort)
+	if !hasReachablePeer && ps.own.GetSubnet() > first.route.Subnet {
+		// Two workers cannot tell whose fault it is. New tasks reach each other if only one of the two gets them.
+		err = suspectedError{err}
+	}
+	return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, err
 }

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"sync"
@@ -37,11 +38,15 @@ type problems struct {
 
 func newProblems(logger *slog.Logger) *problems { return &problems{logger: logger} }
 
+// suspectedError is the cause of a problem that may be another worker's.
+type suspectedError struct{ error }
+
 // NewProblem returns the problem that cause describes.
 func NewProblem(scope api.ProblemScope, cause error) *api.WorkerProblem {
 	message, _, _ := strings.Cut(cause.Error(), "\n")
 	message = strings.ToValidUTF8(message[:min(len(message), api.MaxProblemMessageBytes)], "")
-	return &api.WorkerProblem{Scope: scope, Message: message}
+	_, isSuspected := errors.AsType[suspectedError](cause)
+	return &api.WorkerProblem{Scope: scope, Message: message, IsSuspected: isSuspected}
 }
 
 // set records the result of a check. A nil err is a success.

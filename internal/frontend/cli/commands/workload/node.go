@@ -49,7 +49,7 @@ func getNodeStatus(node *api.WorkerInfo) string {
 	switch {
 	case node.Down:
 		return "down"
-	case node.Problem.BlocksTasks():
+	case node.Problem.BlocksTasks() || node.Problem.GetIsSuspected():
 		return "impaired"
 	}
 	return "ready"
