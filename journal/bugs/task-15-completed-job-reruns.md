@@ -1,4 +1,4 @@
-# TASK-15: a job that completed while the agent was down ran again (partly fixed)
+# TASK-15: a job that completed while the agent was down ran again
 
 **Found by:** independent testers of the host and of earlier leads (models).
 
@@ -19,5 +19,5 @@ outlives the agent and records completions by the driver's own rule. Giving the 
 `TestCompletionWithoutAnAgentOutlastsARestartOfTheEngine` and `TestWatcherTakesNoExitDuringAShutdownForACompletion` show it. On a real cluster, the job ran twice before and once after.
 The watcher costs one process with 6 MB of private memory.
 
-**What remains:** If the watcher is killed with the agent, as when the agent runs in a container, nothing sees the exit.
-`TestCompletionWithoutAnAgentOrWatcherOutlastsARestartOfTheEngine` is expected to fail.
+**Third fix:** If the watcher was killed with the agent, as when the agent runs in a container, nothing saw the exit. From feature level 5, [the gate's record](../gate-as-init.md) holds the exit,
+and the watcher and its tests are gone. `TestRecordOfTheInitDecidesWhateverTheEngineReports` and `TestDockerOutcomeOfAJobOutlastsTheAgentTheContainerAndTheEngine` show it.

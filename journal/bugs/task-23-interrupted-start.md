@@ -1,4 +1,4 @@
-# TASK-23: a task that never ran failed (partly fixed)
+# TASK-23: a task that never ran failed
 
 **Found by:** independent testers of containers and of networks (models).
 
@@ -24,13 +24,11 @@ A start behind an unreleased gate is now repeated after that error, for up to 30
 `TestDockerStartIsRepeatedAfterARestartOfContainerd` fails without the fix. The tester's script passes with SIGKILL and SIGTERM.
 These repetitions prolonged the outage in [TASK-66](task-66-stopped-containerd-holds-tasks.md).
 
-**What remains:** A worker without nftables or the capabilities for a router has no directory that is known to allow the gate's execution. If its engine
-exits during a start and then does not show the container as started, the command may have run, and the task fails.
-`TestInterruptedStartOnTheHostNetworkIsNoFailure` is expected to fail.
+**Fourth fix:** Three cases remained, two of them found by an independent tester of the agent (a model).
 
-An independent tester of the agent (a model) found two more cases, each in 2 of 2 runs. No fix was tried, because each further repetition can keep tasks on a broken worker, as the third fix did.
+- A worker without a router had no gate. It now keeps the gates in its data directory, and [the gate's record](../gate-as-init.md) replaces the file that showed an unreleased gate.
+  The test is `TestInterruptedStartWithoutARouterIsNoFailure`.
+- A restart of containerd failed a pull. `Prepare` now repeats after the same errors as `Start`, for the same 30 s. The test is `TestPullIsRepeatedAfterARestartOfContainerd`.
+- Only a successful start ended an outage. So do 30 s without an error now, which `TestStartsAreRepeatedOnlyUntilAnOutageOfContainerdTimesOut` checks.
 
-- A restart of containerd fails a task whose image must be pulled, because `Prepare` repeats only after a restart of the engine. 0.3.0 has that too.
-  `TestPullIsRepeatedAfterARestartOfContainerd` is expected to fail.
-- Only a successful start resets `runtimeFailedAt`. Without one between two outages over 30 s apart, a start in the second fails at once.
-  `TestStartIsRepeatedInASecondOutageOfContainerd` is expected to fail.
+A worker that can run no gate at all, which the manual lists, still cannot know whether an interrupted start has run the command.

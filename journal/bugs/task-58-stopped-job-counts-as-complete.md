@@ -1,4 +1,4 @@
-# TASK-58: a job that `docker stop` interrupts counts as complete (partly fixed)
+# TASK-58: a job that `docker stop` interrupts counts as complete
 
 Found by an independent tester of workers (a model), in 2 of 2 runs.
 
@@ -35,12 +35,9 @@ One ignores `docker stop`, and its agent restarts, which loses `ignoredSignalMas
 
 **Cost.** One request to the engine each second and at each exit with 0, and a few reads in `/proc` each second for each container.
 
-**What remains.** A job that catches the signal and still finishes its work within the grace period runs again, since nothing distinguishes it from an interrupted one. That includes
-a job below an init program of its image, and one that had a handler within 2 s before the signal or installs one after it.
-An interrupted job still counts as complete if it exits later than that, has installed its handler within the last second, or if the engine dropped the event before
-the agent or watcher that sees the exit had started. `TestJobStoppedWithoutAnAgentOrWatcherHasNotCompleted` is expected to fail.
+**Fourth fix.** An interrupted job still counted as complete if it outlasted its grace period, had only just installed its handler, removed it around a restart of the agent, or if the
+engine had dropped the event. From feature level 5, the init writes each signal to [the gate's record](../gate-as-init.md), so no event or handler matters. The code and the tests for handlers are gone.
+`TestInitForwardsAndRecordsSignals`, `TestRecordOfTheInitDecidesWhateverTheEngineReports` and `TestDockerJobRunsBelowTheGateWithAnySettings` show it.
 
-An interrupted job also counts as complete if it removes its handler during its shutdown, and the agent restarts before the exit. An independent tester of the agent (a model) found that, for 4 of 4 jobs.
-`handlerHistory` is local to one call of `trackIgnoredSignals`, so the next call reads the masks after the signal, and takes it as ignored. The watcher, and a repeated wait after a
-restart of an engine with live-restore, use the same code. A marker written at the signal could keep the earlier masks. It was not tried, because a wrong marker repeats a completed job, as the first fix did.
-`TestJobThatRemovesItsHandlerBeforeAnAgentRestartHasNotCompleted` is expected to fail.
+**Limit.** A job that gets a stop signal and still finishes its work counts as interrupted. Its signals and its wait status equal those of a job that exits with 0 at that signal,
+so no observer can tell the two apart.

@@ -1,4 +1,4 @@
-# TASK-64: a pending request of an earlier agent fails a task (partly fixed)
+# TASK-64: a pending request of an earlier agent fails a task
 
 Found by a developer (a model), while repeating the script of TASK-50 on a loaded machine. 14 and 23 of 100 tasks failed in two runs.
 
@@ -12,6 +12,6 @@ Found by a developer (a model), while repeating the script of TASK-50 on a loade
 
 **Test.** `TestDockerContainerOfAnEarlierAgentsPendingRequestIsReplaced` fails without the fix. Four runs of the script had no conflict, and in the two with less load, all 100 tasks were right.
 
-**What remains.** In the other two, with an overloaded disk and a crash every 5 s, tasks stayed `assigned` for a minute or more, and 6 and 8 failed with `the container was removed from the engine`.
-The probable cause is that one agent requests the removal of such a container, whose gate is gone, and the next one still lists it. Without a gate, nothing shows that its command has not run.
-`TestUnstartedContainerWhoseRemovalEndsDuringAdoptionIsNoFailure` is expected to fail.
+**Second fix.** In the other two, with an overloaded disk and a crash every 5 s, 6 and 8 tasks failed with `the container was removed from the engine`. One agent had requested the
+removal of such a container, and the next one still listed it. Now [the gate's record](../gate-as-init.md) shows that the command has not run, in any state of the container. Without a gate, the
+listed state `created` does. The tests are `TestUnreleasedGateIsNoFailureForTheNextAgent` and `TestUnstartedContainerWhoseRemovalEndsDuringAdoptionIsNoFailure`.

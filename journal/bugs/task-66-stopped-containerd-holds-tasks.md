@@ -1,4 +1,4 @@
-# TASK-66: a worker whose containerd is stopped gets tasks (partly fixed)
+# TASK-66: a worker whose containerd is stopped gets tasks
 
 Found by an independent tester of the agent (a model).
 
@@ -15,6 +15,5 @@ repeated starts of [TASK-23](task-23-interrupted-start.md).
 
 **Cost.** No further request. The report takes 10 to 20 s, during which starts are repeated.
 
-**What remains.** An agent that starts while containerd is stopped has never seen the component, so its tasks still fail, the first ones after 30 s. Requiring the component of every engine
-would disable a worker whose engine never lists it, and only Docker 20.10 was tested. For the same reason, the agent needs a restart if its engine is replaced with such a one.
-`TestRuntimeCheckFailsIfContainerdStoppedBeforeTheAgentStarted` is expected to fail.
+**Second fix.** An agent that started while containerd was stopped had never seen the component. The driver now requires it of every engine whose own component is named `Engine`, as Docker's is.
+The source of 29.9.3 omits it only after an error. The test is `TestRuntimeCheckFailsIfContainerdStoppedBeforeTheAgentStarted`.

@@ -1,4 +1,4 @@
-# TASK-67: a job that completes during an outage of containerd runs again (partly fixed)
+# TASK-67: a job that completes during an outage of containerd runs again
 
 Found by an independent tester of the agent (a model), in 4 of 4 runs with Docker 20.10.
 
@@ -34,7 +34,5 @@ against 38 s without the fix after one of 18 s. An engine whose exit events are 
 A completed job also runs again if the agent restarts between the request and the late exit event: in 4 of 4 runs of an independent tester of exits (a model), against 0 of 3 without the fix.
 The marker lacks the time of the request. Without the fix, an interrupted job counted as complete in that case.
 
-**Still open.** The job runs again if the outage lasts 30 s beyond its exit, its agent restarts, or its grace period is 30 s or more. Without the timeout, a dead replica would hold its slot indefinitely.
-
-**Tests.** `TestExitCodeOutlastsAnOutageOfContainerd` fails without the request, and also without the first two checks. `TestExitCodeIsRequestedOnlyIfItCanBeVerified` covers the third.
-`TestMissedExitCodeOutlastsARestartOfTheAgent` is expected to fail.
+**Second fix.** The job still ran again if the outage lasted 30 s beyond its exit, its agent restarted, or its grace period was 30 s or more. From feature level 5, the lock of
+[the gate's record](../gate-as-init.md) shows the exit, and the record has its code. The request for SIGURG and its tests are gone. The test is `TestCompletionIsReportedIfTheEngineMissesTheExit`.

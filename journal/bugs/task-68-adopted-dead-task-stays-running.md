@@ -1,4 +1,4 @@
-# TASK-68: a dead task stays running after a restart of its agent (partly fixed)
+# TASK-68: a dead task stays running after a restart of its agent
 
 Found by an independent tester of the agent (a model), in 2 of 2 runs. 0.3.0 has it too.
 
@@ -20,8 +20,8 @@ during or after the outage (one run each). A fifth, live task was untouched.
 **Cost.** The record has the optional field `main_process`. It is written once more if the start did not yield that PID, as without a gate.
 A completed job among such tasks now runs again, which is TASK-67.
 
-**Still open.** The task stays running if no agent has recorded its process: after the upgrade from 0.3.0, after a loss of the data directory, or in another PID namespace.
-It also does if the PID belongs to a zombie or another process when the agent starts.
+**Second fix.** The task still stayed running if no agent had recorded its process, or if its PID had been reused. For a task with an init, the lock of [the gate's record](../gate-as-init.md) now shows the exit.
+For any other, an agent that sees the process `dockerd` itself, and so no proxy, trusts an empty control group if the PID is either recorded or unused. Without one of the two, the runtime may
+merely name its control groups differently. So a task without a record whose PID is also reused still stays running.
 
-**Tests.** `TestNextAgentDetectsAnExitThatTheEngineHasMissed` fails without the fix, and `TestInvisibleProcessDoesNotCountAsExited` covers its conditions.
-`TestMissedExitIsDetectedWithoutARecordOfTheProcess` is expected to fail.
+**Tests.** `TestNextAgentDetectsAnExitThatTheEngineHasMissed`, `TestInvisibleProcessDoesNotCountAsExited` and `TestCompletionIsReportedIfTheEngineMissesTheExit`.

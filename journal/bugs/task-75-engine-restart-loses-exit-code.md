@@ -1,4 +1,4 @@
-# TASK-75: a job that fails during a restart of the engine counts as complete (partly fixed)
+# TASK-75: a job that fails during a restart of the engine counts as complete
 
 Found by an independent tester of containers (a model), in 3 of 3 runs: 4 of 160 tasks that exited with 7 were `complete`. 0.3.0 has it too.
 
@@ -21,7 +21,7 @@ A marker file keeps the result.
 An independent tester of the driver (a model) aimed the exits at an immediate restart: 235 of 280 completed tasks ran again, against 0 of 40 without the fix and in 0.3.0.
 The fix stays, because a false completion is worse.
 
-**Still open.** The false code counts if the engine restarts a second time before the driver inspects the container, needs over 2 minutes to load it, or runs where the agent cannot see
-its process. A step of the clock can have that effect too. More often the engine stores 255 for a lost code, so that a completed job runs again: 44 of 80 tasks whose exits were aimed at the engine's stop.
+**Second fix.** The false code still counted after a second restart, a slow one, or with an invisible engine, and a lost code repeated a completed job. From feature level 5, the exit code comes from
+[the gate's record](../gate-as-init.md). Without an init, code 0 from a restarted engine needs its `die` event, so the version and the times are no longer read.
 
-**Tests.** `TestExitCodeZeroFromEngineStartupIsNoCompletion` fails without the fix. `TestLostExitCodeIsDetectedAfterTwoRestartsOfTheEngine` is expected to fail.
+**Tests.** `TestRecordOfTheInitDecidesWhateverTheEngineReports` and `TestExitCodeZeroFromARestartedEngineNeedsAnEvent`.

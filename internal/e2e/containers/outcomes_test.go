@@ -63,3 +63,14 @@ func TestDeployOfAJobWaitsForItsContainer(t *testing.T) {
 	f.expectFailure("service create --name bad --mode replicated-job --restart-delay 100ms REGISTRY/job:1 exit=7",
 		`job bad keeps failing.* exited with code 7`)
 }
+
+func TestOnlyACommandWhoseExitCodeDecidesRunsBelowAnInit(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushImage("web:1", "")
+	for name, flags := range map[string]string{
+		"server": "", "retried": "--restart-condition on-failure", "single": "--restart-condition none", "job": "--mode replicated-job",
+	} {
+		f.expectSuccess("service create --detach --name "+name+" "+flags+" REGISTRY/web:1 read=/proc/1/comm wait", "")
+		f.waitForOutput("service logs --raw "+name, lo.Ternary(name == "server", `^program\n$`, `^gate\n$`))
+	}
+}
