@@ -44,7 +44,7 @@ func TestLaterDeployProtectsVolumesUnlessItKeepsRunningTasks(t *testing.T) {
 	} {
 		service := parseService(image, test.requested)
 		deployed := &api.ServiceInfo{Spec: parseService(image, ""), RunningTasks: test.runningTasks, RolloutState: test.state}
-		lo.Must((&Pinner{}).ProtectVolumes(t.Context(), service, deployed))
+		lo.Must((&Pinner{}).ProtectDeployedVolumes(t.Context(), service, deployed))
 		require.Equal(t, test.expected, listGeneratedTargets(service), name)
 	}
 }

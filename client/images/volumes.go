@@ -18,12 +18,17 @@ var ErrAmbiguousVolume = errors.New("ambiguous volume")
 
 // ProtectVolumes mounts a named volume for each slot at each VOLUME path of the image of service that has no other
 // mount. The engine would give each task an empty one, and managers cannot see those paths. It needs feature level 3,
-// and follows PinImage. deployed is the service until now, or nil.
+// and follows PinImage. current is the service's spec until now, or nil.
 //
-// It asks the registry only if the image has changed, a mount was removed or made anonymous, or the tasks will be replaced
-// or do not run, so it never restarts an unchanged task.
-// It returns a notice for each volume that deployed lacks. An error is ErrAmbiguousVolume, or that of the registry.
-func (p *Pinner) ProtectVolumes(ctx context.Context, service *api.ServiceSpec, deployed *api.ServiceInfo) (notices []string, _ error) {
+// It asks the registry only if the task spec changes, so it never restarts an unchanged task.
+// It returns a notice for each volume that current lacks. An error is ErrAmbiguousVolume, or that of the registry.
+func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.ServiceSpec) (notices []string, _ error) {
+	return p.ProtectDeployedVolumes(ctx, service, &api.ServiceInfo{Spec: current, RunningTasks: 1})
+}
+
+// ProtectDeployedVolumes is ProtectVolumes for a caller that has read the service, which may be nil. It also asks the registry
+// if no task runs or the rollout is paused, and so repairs an earlier deploy that could not read the image.
+func (p *Pinner) ProtectDeployedVolumes(ctx context.Context, service *api.ServiceSpec, deployed *api.ServiceInfo) (notices []string, _ error) {
 	current := deployed.GetSpec()
 	if service.Job {
 		return nil, nil

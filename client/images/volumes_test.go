@@ -32,18 +32,10 @@ func parseService(image, text string) *api.ServiceSpec {
 	return service
 }
 
-// describeRunning returns a service with one running task. service may be nil.
-func describeRunning(service *api.ServiceSpec) *api.ServiceInfo {
-	if service == nil {
-		return nil
-	}
-	return &api.ServiceInfo{Spec: service, RunningTasks: 1}
-}
-
 func protectVolumes(t *testing.T, service, current *api.ServiceSpec) ([]string, error) {
 	var pinner Pinner
 	require.NoError(t, pinner.PinImage(t.Context(), service.Task, current.GetTask()))
-	return pinner.ProtectVolumes(t.Context(), service, describeRunning(current))
+	return pinner.ProtectVolumes(t.Context(), service, current)
 }
 
 func TestVolumesOfAnImageAreProtected(t *testing.T) {
@@ -115,7 +107,7 @@ func TestGeneratedMountIsNeitherKeptNorDroppedAgainstItsImage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			service, pinner := parseService(test.image, test.requested), Pinner{EditsCurrentSpec: test.isEdit}
-			_, err := pinner.ProtectVolumes(t.Context(), service, describeRunning(parseService(image, generated)))
+			_, err := pinner.ProtectVolumes(t.Context(), service, parseService(image, generated))
 			if test.expectedError != "" {
 				require.ErrorIs(t, err, ErrAmbiguousVolume)
 				require.ErrorContains(t, err, test.expectedError)
@@ -154,7 +146,7 @@ func TestChangeOfAGeneratedVolumesDriverIsRefused(t *testing.T) {
 		for _, isEdit := range []bool{false, true} {
 			current := parseService("db:1", `task {container {mounts {source: "GENERATED" target: "/data" `+test.current+`}}}`)
 			service := parseService("db:1", `task {container {mounts {target: "/data" `+test.requested+`}}}`)
-			_, err := (&Pinner{EditsCurrentSpec: isEdit}).ProtectVolumes(t.Context(), service, describeRunning(current))
+			_, err := (&Pinner{EditsCurrentSpec: isEdit}).ProtectVolumes(t.Context(), service, current)
 			require.ErrorIs(t, err, test.expected, name)
 		}
 	}
@@ -175,7 +167,7 @@ func TestAnonymousMountDoesNotReplaceAGeneratedVolume(t *testing.T) {
 		for _, isEdit := range []bool{false, true} {
 			current := parseService("db:1", `task {container {mounts {source: "GENERATED" target: "/data"}}}`)
 			service := parseService("db:1", `task {container {mounts {target: "/data" `+requested+`}}}`)
-			_, err := (&Pinner{EditsCurrentSpec: isEdit}).ProtectVolumes(t.Context(), service, describeRunning(current))
+			_, err := (&Pinner{EditsCurrentSpec: isEdit}).ProtectVolumes(t.Context(), service, current)
 			require.ErrorIs(t, err, expected, requested)
 		}
 	}
@@ -204,7 +196,7 @@ func TestFailedUpdateMayReturnToTheVolumeDriverThatWorked(t *testing.T) {
 		}
 		service := parseMount(test.requested)
 		ReuseWorkingVolumes(service, current)
-		_, err := (&Pinner{EditsCurrentSpec: true}).ProtectVolumes(t.Context(), service, current)
+		_, err := (&Pinner{EditsCurrentSpec: true}).ProtectVolumes(t.Context(), service, current.Spec)
 		require.ErrorIs(t, err, test.expected, name)
 		require.Equal(t, []string{"/data"}, listGeneratedTargets(service), name)
 	}

@@ -89,3 +89,14 @@ func TestReaderOfAWrittenHostPathHasANotice(t *testing.T) {
 	require.Len(t, notices, 1)
 	require.Regexp(t, "only with the scope local: nginx$", notices[0])
 }
+
+func TestMisplacedExtensionIsRefused(t *testing.T) {
+	for _, keys := range []string{
+		"volumes: [{type: volume, target: /a, volume: {x-quorate: {instance: 1}}}]", "deploy: {x-quorate: {stop_delay: 1s}}", "x-Quorate: {stop_delay: 1s}",
+	} {
+		_, err := loadBesideFiles(t, "services: {db: {image: a, "+keys+"}}")
+		require.ErrorContains(t, err, "has an effect only as x-quorate", keys)
+	}
+	_, err := loadBesideFiles(t, "x-quorate: &a {stop_delay: 1s}\nservices: {db.main: {image: a, x-quorate: *a}}")
+	require.NoError(t, err)
+}

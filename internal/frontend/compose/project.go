@@ -2,12 +2,15 @@ package compose
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/compose-spec/compose-go/v2/consts"
 	"github.com/compose-spec/compose-go/v2/loader"
+	"github.com/compose-spec/compose-go/v2/tree"
 	"github.com/compose-spec/compose-go/v2/types"
 	"go.yaml.in/yaml/v3"
 )
@@ -25,8 +28,7 @@ type project struct {
 func (p *project) decodeModel(model mapping) error {
 	delete(model, "name")
 	decoded := &types.Project{}
-	moveExtensions(model, false)
-	if err := loader.Transform(model, decoded); err != nil {
+	if err := cmp.Or(moveExtensions(model, nil, false), loader.Transform(model, decoded)); err != nil {
 		return err
 	}
 	p.extraHosts = map[string][]string{}
@@ -58,27 +60,36 @@ func getHostname(extraHost string) string {
 var namedMappings = strings.Fields("services volumes networks secrets configs models jobs depends_on environment labels annotations " +
 	"extra_hosts sysctls ulimits driver_opts options storage_opt args additional_contexts aux_addresses")
 
+// extensionPaths are the mappings in which extensionKey has an effect.
+var extensionPaths = expandKeys("", "services.* services.*.volumes.[] volumes.*")
+
 // moveExtensions moves the keys that start with x- to where the library's types expect extensions. Unlike the library's
-// own function, it leaves all names alone, such as that of a network x-ray. hasNames is set if value is one of namedMappings.
-func moveExtensions(value any, hasNames bool) {
-	if list, isList := value.([]any); isList {
-		for _, entry := range list {
-			moveExtensions(entry, false)
-		}
+// own function, it leaves all names alone, such as that of a network x-ray. hasNames is set if value, which is at keys, is one of
+// namedMappings. It fails for an extensionKey that would have no effect. At the top level, one may hold anchors.
+func moveExtensions(value any, keys []string, hasNames bool) (err error) {
+	list, _ := value.([]any)
+	for _, entry := range list {
+		err = cmp.Or(err, moveExtensions(entry, append(keys, tree.PathMatchList), false))
 	}
 	parent, _ := value.(mapping)
 	extensions := mapping{}
-	for key, child := range parent {
-		if !hasNames && strings.HasPrefix(key, "x-") {
-			extensions[key] = child
-			delete(parent, key)
-		} else {
-			moveExtensions(child, !hasNames && slices.Contains(namedMappings, key))
+	for _, key := range slices.Sorted(maps.Keys(parent)) {
+		childKeys := append(slices.Clip(keys), strings.ReplaceAll(key, ".", "_"))
+		if hasNames || !strings.HasPrefix(key, "x-") {
+			err = cmp.Or(err, moveExtensions(parent[key], childKeys, !hasNames && slices.Contains(namedMappings, key)))
+			continue
 		}
+		if strings.EqualFold(key, extensionKey) && len(keys) > 0 && (key != extensionKey || !slices.ContainsFunc(extensionPaths, tree.NewPath(keys...).Matches)) {
+			return fmt.Errorf("%s: the key has an effect only as %s, directly in a service, an entry of its volumes or a top-level volume",
+				formatKey(childKeys), extensionKey)
+		}
+		extensions[key] = parent[key]
+		delete(parent, key)
 	}
 	if len(extensions) > 0 {
 		parent[consts.Extensions] = extensions
 	}
+	return err
 }
 
 // formatDocument returns a stack file that deploys what p does. isInterpolated is set if each $ in p is literal.

@@ -79,7 +79,7 @@ func (g *gateway) resolveImage(ctx context.Context, service *api.ServiceSpec, cl
 		err = pinner.PinImage(ctx, service.Task, nil)
 	}
 	if err == nil && cluster.GetFeatureLevel() >= 3 {
-		notices, err = pinner.ProtectVolumes(ctx, service, current)
+		notices, err = pinner.ProtectDeployedVolumes(ctx, service, current)
 	}
 	if err == nil && cluster.GetFeatureLevel() >= 5 {
 		notices = append(notices, pinner.RecordPlatforms(ctx, service, current.GetSpec())...)

@@ -103,7 +103,7 @@ func protectImageVolumes(
 	}
 	ctx, cancel := context.WithTimeout(ctx, conn.Timeout)
 	defer cancel()
-	notices, err := options.pinner.ProtectVolumes(ctx, spec, current)
+	notices, err := options.pinner.ProtectDeployedVolumes(ctx, spec, current)
 	if errors.Is(err, images.ErrAmbiguousVolume) {
 		return nil, fmt.Errorf("service %q: %w", spec.Name, err)
 	}
