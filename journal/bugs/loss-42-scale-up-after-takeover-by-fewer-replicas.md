@@ -12,4 +12,4 @@ Found by an independent tester of the volumes (a model), in 2 of 2 runs.
 
 **Test.** `TestTakeoverByFewerReplicasDelaysAllSlots`.
 
-**Cost.** An added replica without a worker waits too, although it might get another copy. Services with different environments still write a shared volume together, as [Volumes](../../docs/volumes.md#one-volume-several-services) says.
+**Cost.** An added replica without a worker waits too, although it might get another copy. Services with different environments still write a shared volume together, as [Volumes](../../docs/internals/level4-volumes.md#one-volume-several-services) says.
