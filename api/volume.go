@@ -48,7 +48,7 @@ func FormatCopyID(id uint64) string { return fmt.Sprintf("%016x", id) }
 func ParseCopyID(text string) (uint64, error) {
 	id, err := strconv.ParseUint(text, 16, 64)
 	if err != nil || len(text) != 16 || id == 0 {
-		return 0, fmt.Errorf("copy ID %q is not 16 hexadecimal digits; 'quorate volume inspect' lists the copies", text)
+		return 0, fmt.Errorf("copy ID %q is not 16 hexadecimal digits; 'quorate volume ps' lists the copies", text)
 	}
 	return id, nil
 }

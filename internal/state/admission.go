@@ -21,7 +21,7 @@ import (
 func (s *State) canApplyInPlace(request *request) bool {
 	operation := request.command.Body.Operations[0]
 	switch {
-	case request.isDryRun():
+	case request.isDryRun() || s.needsVolumeAdmission(operation):
 		return false
 	case s.isBounded(request.signer):
 		return s.isScaleWithinBounds(request.signer.operator, operation.GetScaleService())
@@ -37,6 +37,9 @@ func (s *State) canApplyInPlace(request *request) bool {
 
 // checkCommandOutcome checks the state after, to which all operations of request have led from before.
 func checkCommandOutcome(before, after *State, request *request) error {
+	if err := after.admitVolumes(before, request); err != nil {
+		return err
+	}
 	if before.isBounded(request.signer) {
 		if err := checkQuotas(before, after, request); err != nil {
 			return err

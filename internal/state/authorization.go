@@ -57,7 +57,7 @@ func (a authority) checkSpecNames(service *api.ServiceSpec) error {
 	if a.scope.Prefix == "" {
 		return nil
 	}
-	err := a.checkName(service.GetName())
+	err := cmp.Or(a.checkName(service.GetName()), a.checkStatedVolumes(service))
 	for _, shared := range listSharedObjects(service.GetTask()) {
 		err = cmp.Or(err, a.checkName(shared.name))
 	}

@@ -17,7 +17,7 @@ var operationTable []operationDefinition[*api.Operation]
 // A variable initializer cannot build the table, because the operations on proposals refer to it.
 func init() {
 	operationTable = slices.Concat(defineServiceOperations(), defineWorkerOperations(), defineSecretOperations(),
-		defineAccessOperations(), defineProposalOperations(), defineClusterOperations())
+		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations())
 }
 
 const (
@@ -93,10 +93,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			getTarget: (*api.MoveTask).GetService,
 			apply: func(s *State, r *request, move *api.MoveTask) error {
 				r.scanCost += s.orchestrator.MeasureMove(move)
-				if isAdministrator(r.signer.operator) {
-					return s.orchestrator.MoveTaskAndAdoptVolumes(r.command.ID, move)
-				}
-				return s.orchestrator.MoveTask(r.command.ID, move)
+				return s.chargeScanCost(r, s.orchestrator.MoveTaskAs(r.command.ID, move, s.getMoveAuthority(r)))
 			},
 			summarize: func(move *api.MoveTask) string { return "slot " + formatNumber(move.Slot) + ", without its data" },
 		}),

@@ -170,7 +170,8 @@ func (c *rolloutController) needsNewTask(s *store.Service, sl *store.Slot) bool 
 	finished := s.GetSlotRevision(sl)
 	mayRetry := s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_NONE ||
 		s.IsRevised(sl) && sl.Restart.ExitRollout != 0 && sl.Restart.ExitRollout == s.Rollout.Number-1
-	return sl.Restart.Failed && mayRetry && !c.store.RunsJobAtMostOnce(s) || !spec.EqualsExceptSecretVersions(finished.Spec.GetTask(), s.Config.Spec.GetTask())
+	return sl.Restart.Failed && mayRetry && !c.store.RunsJobAtMostOnce(s) || !spec.EqualsExceptSecretVersions(finished.Template.Spec, s.Config.Template.Spec) ||
+		!store.BindsEqually(finished.Spec, s.Config.Spec)
 }
 
 // updateSlot gives the current revision to a slot that is unready or outdated. The slot joins the batch, unless it is

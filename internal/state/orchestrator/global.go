@@ -148,7 +148,8 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 	}
 	w := c.store.Workers.Get(number - 1)
 	r := s.GetGlobalSlotRevision(&next, w)
-	switch c.volumes.prepareSlot(s, r, number); {
+	switch {
+	case c.volumes.prepareSlot(s, r, number, next):
 	case c.scheduler.AcceptsInSlot(w, r, number):
 		next.Revision = r.Number
 		c.tasks.startTask(s, number, next, w.Index)
@@ -183,7 +184,8 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 // wakeGlobalSlot makes the unplaced slot that the service with index has on w vacant, if it can get a task or a reservation.
 func (c *replicaController) wakeGlobalSlot(index uint32, w *store.Worker) {
 	s, number := c.store.Services.Get(index), w.Index+1
-	if sl := s.GetSlot(number); c.canPlaceGlobalSlot(s, sl, w) || c.planReservation(s, number, sl) != nil {
+	if sl := s.GetSlot(number); c.canPlaceGlobalSlot(s, sl, w) || c.planReservation(s, number, sl) != nil ||
+		c.volumes.canPrepareSlot(s, s.GetGlobalSlotRevision(sl, w), number) {
 		s = c.store.EditService(index)
 		next := sl.Vacate(sl.Cause)
 		next.Reservation = c.reserveForGlobalSlot(s, sl, w)

@@ -13,7 +13,7 @@ func (o level4Rules) measureMove(s *store.Service, number uint32) int {
 	return o.store.MeasureMove(s, number)
 }
 
-func (o level4Rules) moveTask(commandID certificate.Hash, operation *api.MoveTask, adoptsVolumes bool) error {
+func (o level4Rules) moveTask(commandID certificate.Hash, operation *api.MoveTask, authority MoveAuthority) error {
 	s, err := o.findReplicatedService(operation.GetService(), "moved")
 	if err != nil {
 		return err
@@ -48,7 +48,7 @@ func (o level4Rules) moveTask(commandID certificate.Hash, operation *api.MoveTas
 		o.tasks.discardData(t)
 	}
 	if !o.store.IsBelowLevel4() {
-		o.moveClaims(s, number, target, adoptsVolumes)
+		o.moveClaims(s, number, target, authority.MayAdopt)
 	}
 	for other := range s.Config.ListSlotRevisions() {
 		o.store.SetVolumeLocations(other.Template, number, target)

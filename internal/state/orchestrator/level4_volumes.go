@@ -50,7 +50,19 @@ func (level4Rules) recordDesiredState(*store.Service, *api.Cause) {}
 
 func (o level4Rules) recordRemoval(s *store.Service) { o.store.RecordServiceRemoval(s) }
 
-func (level4Rules) prepareSlot(*store.Service, *store.ParsedRevision, uint32) {}
+func (level4Rules) recordAutomaticRollback(*store.Service, *store.ParsedRevision, uint32) {}
+
+func (level4Rules) admitChanges(*store.Store, []ServiceChange, spec.Scope) error { return nil }
+
+func (level4Rules) reconcileWorker(*store.Worker) {}
+
+func (level4Rules) recordStoreStatus(*store.Worker) {}
+
+func (level4Rules) prepareSlot(*store.Service, *store.ParsedRevision, uint32, store.Slot) bool {
+	return false
+}
+
+func (level4Rules) canPrepareSlot(*store.Service, *store.ParsedRevision, uint32) bool { return false }
 
 func (o level4Rules) addSlotWithFollowers(s *store.Service, r *store.ParsedRevision) (hasSearched, isAdded bool) {
 	followers := o.replicas.listFollowers(s, r)
@@ -76,7 +88,7 @@ func (o level4Rules) getWakeTime(s *store.Service) int64 {
 
 func (level4Rules) hasWork() bool { return false }
 
-func (o level4Rules) prepareTask(t *store.Task) { o.tasks.setVolumeMasks(t) }
+func (o level4Rules) prepareTask(t *store.Task, _ *store.ParsedRevision) { o.tasks.setVolumeMasks(t) }
 
 func (o level4Rules) recordRelease(s *store.Service, t *store.Task) { o.tasks.claimVolumes(s, t) }
 

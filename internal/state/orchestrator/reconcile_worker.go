@@ -60,6 +60,7 @@ func (c *workerController) reconcileChangedWorkers() {
 // so one reconciliation covers any number of changes.
 func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 	c.store.Block.Cost += store.SlotWriteCost + len(w.Tasks)*slotReadCost
+	c.replicas.volumes.reconcileWorker(w)
 	c.replicas.reconcileGlobalSlots(w, cause)
 	for _, t := range slices.Clone(w.Tasks) {
 		t = c.updateLostFlag(w, t)

@@ -42,7 +42,7 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || changesRuntime || s.PhaseCounts[store.PhaseUnplaced] > 0) {
 		s.Scan = store.Scan{Cause: cause}
 	}
-	added := &api.Revision{Revision: previous.Number + 1, Spec: nextSpec, CreatedAtMs: c.store.TimeMs}
+	added := &api.Revision{Revision: previous.Number + 1, Spec: nextSpec, CreatedAtMs: c.store.TimeMs, ChecksImageVolumes: checksImageVolumes(c.store, previous, nextSpec)}
 	kept := previous.Revisions
 	if index := selectEvictedRevision(c.store, kept); index >= 0 {
 		kept = slices.Concat(kept[:index], kept[index+1:])
@@ -56,6 +56,7 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 	}
 	replaced := &api.Revision{
 		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: kept[len(kept)-1].GetCreatedAtMs(), Outcome: c.evaluateRevision(s),
+		ChecksImageVolumes: previous.ChecksImageVolumes,
 	}
 	next.Revisions[len(kept)-1] = replaced
 	if store.ReplacesTasks(previous.Spec, nextSpec) {

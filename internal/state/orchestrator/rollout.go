@@ -151,7 +151,9 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 		return
 	}
 	message := fmt.Sprintf("revision %d failed, so the service returns to revision %d: %s", s.Config.Number, fallback.GetRevision(), reason)
+	previous, previousReplicas := s.Config.ParsedRevision, s.Replicas
 	c.revisions.rollBack(s, fallback.GetSpec(), store.DeferCause(r.Cause))
+	c.volumes.recordAutomaticRollback(s, previous, previousReplicas)
 	if r.Message = message; !c.store.IsLevel1() {
 		c.revisions.incrementVersion(s)
 	}

@@ -125,7 +125,7 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 
 		RunsToCompletion: !c.store.IsBelowLevel5() && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY,
 	}
-	c.volumes.prepareTask(t)
+	c.volumes.prepareTask(t, r)
 	c.store.WriteTask(nil, t)
 	c.effects.recordStart(t, c.store.LocateNewestTask(s.GetSlot(number)))
 	next.TaskID, next.Revision, next.Exempt = t.ID, r.Number, false
@@ -189,7 +189,8 @@ func (c *taskController) isOutdated(s *store.Service, id uint64) bool {
 		return false
 	}
 	w, limit := c.store.GetWorkerOf(id), s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker()
-	return !c.store.FindTask(id).Template.RunsLike(s.Config.Template) || !s.Config.Placement.Admits(w.Terms) ||
+	t := c.store.FindTask(id)
+	return !t.Template.RunsLike(s.Config.Template) || c.store.HasOutdatedMounts(t, s.Config.ParsedRevision) || !s.Config.Placement.Admits(w.Terms) ||
 		limit != 0 && w.CountAssignedTasks(s.ID) > limit
 }
 

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -23,7 +24,12 @@ type volumeRules interface {
 }
 
 // selectVolumeRules is the only function of this package that selects the volume rules of a feature level.
-func (o *Orchestrator) selectVolumeRules() volumeRules { return level4Rules{o} }
+func (o *Orchestrator) selectVolumeRules() volumeRules {
+	if o.store.IsBelowLevel5() {
+		return level4Rules{o}
+	}
+	return objectRules{o}
+}
 
 // serviceVolumeRules checks and records the operations on services.
 type serviceVolumeRules interface {
@@ -41,8 +47,12 @@ type serviceVolumeRules interface {
 	recordDesiredState(s *store.Service, cause *api.Cause)
 	// recordRemoval follows the removal of s, which still has its slots.
 	recordRemoval(s *store.Service)
-	// moveTask applies operation. adoptsVolumes is set for an administrator.
-	moveTask(commandID certificate.Hash, operation *api.MoveTask, adoptsVolumes bool) error
+	// recordAutomaticRollback follows a rollback that no command has caused. s had the revision previous and previousReplicas before.
+	recordAutomaticRollback(s *store.Service, previous *store.ParsedRevision, previousReplicas uint32)
+	// admitChanges is AdmitVolumes.
+	admitChanges(before *store.Store, changes []ServiceChange, scope spec.Scope) error
+	// moveTask applies operation.
+	moveTask(commandID certificate.Hash, operation *api.MoveTask, authority MoveAuthority) error
 	// measureMove returns the scan cost of moveTask for the existing slot with number.
 	measureMove(s *store.Service, number uint32) int
 }
@@ -57,7 +67,10 @@ type slotVolumeRules interface {
 	selectNewSlot(s *store.Service) uint32
 	// prepareSlot runs before a vacant or new slot with revision r gets a task or becomes unplaced, and may write the records on
 	// which its affinity depends. A new slot is not stored yet, and arrives here only if its affinity is restricted.
-	prepareSlot(s *store.Service, r *store.ParsedRevision, number uint32)
+	// next is the slot that the caller would store. If the stored slot is rewritten instead, the caller visits it again.
+	prepareSlot(s *store.Service, r *store.ParsedRevision, number uint32, next store.Slot) (isRewritten bool)
+	// canPrepareSlot reports whether prepareSlot would make progress for an unplaced slot.
+	canPrepareSlot(s *store.Service, r *store.ParsedRevision, number uint32) bool
 	// addSlotWithFollowers may add an unrestricted missing replica with revision r, on a worker that also takes the other users
 	// of its volumes. hasSearched is set if it has invalidated the block's selector.
 	addSlotWithFollowers(s *store.Service, r *store.ParsedRevision) (hasSearched, isAdded bool)
@@ -74,8 +87,8 @@ type slotVolumeRules interface {
 
 // taskVolumeRules follows the life of a task.
 type taskVolumeRules interface {
-	// prepareTask completes the new task t before it is stored.
-	prepareTask(t *store.Task)
+	// prepareTask completes the new task t of revision r before it is stored.
+	prepareTask(t *store.Task, r *store.ParsedRevision)
 	// recordRelease runs when the worker of the stored task t may start it: at its creation, or at the end of its hold.
 	recordRelease(s *store.Service, t *store.Task)
 	// recordRun runs, possibly twice, when a status update shows that t has had a process.
@@ -84,8 +97,12 @@ type taskVolumeRules interface {
 	recordExit(t *store.Task)
 }
 
-// workerVolumeRules handles the removal of workers.
+// workerVolumeRules handles the changes and the removal of workers.
 type workerVolumeRules interface {
+	// reconcileWorker precedes the reconciliation of the tasks of w.
+	reconcileWorker(w *store.Worker)
+	// recordStoreStatus follows each confirmed condition of w.
+	recordStoreStatus(w *store.Worker)
 	// removeWorkerTasks passes each task of w, which is being removed, to deleteTaskOfRemovedWorker. It fences the volumes that
 	// those may still write.
 	removeWorkerTasks(w *store.Worker, isForced bool, cause *api.Cause)

@@ -42,7 +42,9 @@ func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32,
 			return true
 		}
 	}
-	c.volumes.prepareSlot(s, s.GetSlotRevision(&next), number)
+	if c.volumes.prepareSlot(s, s.GetSlotRevision(&next), number, next) {
+		return true
+	}
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(&next), number)
 	if !affinity.IsRestricted {
 		return false
@@ -110,7 +112,8 @@ func (c *replicaController) wakeRestrictedSlot(waiter store.SlotReference, index
 	sl := s.GetSlot(waiter.Number)
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
 	awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
-	if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.planReservation(s, waiter.Number, sl) != nil {
+	if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.planReservation(s, waiter.Number, sl) != nil ||
+		c.volumes.canPrepareSlot(s, s.GetSlotRevision(sl), waiter.Number) {
 		s = c.store.EditService(waiter.ServiceIndex)
 		c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
 		c.store.Queues.Enqueue(s)
@@ -144,10 +147,15 @@ func retryUnplacedSlots(st *store.Store, s *store.Service) {
 
 // MoveTask restarts a slot that has local volumes on another worker, with the volumes that it finds or creates there.
 func (o *Orchestrator) MoveTask(commandID certificate.Hash, operation *api.MoveTask) error {
-	return o.volumes.moveTask(commandID, operation, false)
+	return o.volumes.moveTask(commandID, operation, MoveAuthority{})
+}
+
+// MoveTaskAs is MoveTask for a signer with authority.
+func (o *Orchestrator) MoveTaskAs(commandID certificate.Hash, operation *api.MoveTask, authority MoveAuthority) error {
+	return o.volumes.moveTask(commandID, operation, authority)
 }
 
 // MoveTaskAndAdoptVolumes is MoveTask for an administrator, whose task may use volumes that no worker has created.
 func (o *Orchestrator) MoveTaskAndAdoptVolumes(commandID certificate.Hash, operation *api.MoveTask) error {
-	return o.volumes.moveTask(commandID, operation, true)
+	return o.volumes.moveTask(commandID, operation, MoveAuthority{MayAdopt: true})
 }

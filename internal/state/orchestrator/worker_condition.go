@@ -40,6 +40,7 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	previousProblem := w.Problem
 	o.store.SetWorkerStatus(w, next)
 	o.emitProblemEvent(w, previousProblem)
+	o.volumes.recordStoreStatus(w)
 	o.finishTunnelUpgrade()
 	w.ReserveResources(store.Resources{}, 0)
 	o.store.WorkerSets.PublishLoad(w)

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // volumePlacement restricts slots by their data, under the rules of one feature level. Its methods write no record, and
@@ -16,7 +17,12 @@ type volumePlacement interface {
 }
 
 // getVolumePlacement is the only function of this package that selects the volume rules of a feature level.
-func (sc *Scheduler) getVolumePlacement() volumePlacement { return level4Placement{sc} }
+func (sc *Scheduler) getVolumePlacement() volumePlacement {
+	if sc.store.IsBelowLevel5() {
+		return level4Placement{sc}
+	}
+	return objectPlacement{sc}
+}
 
 // FindVolumeAffinity returns the restriction by the location of the local volumes that r mounts in the slot with number.
 // The number 0 stands for any slot.
@@ -42,6 +48,18 @@ type Affinity struct {
 	Worker       *store.Worker
 	// Blocker is a task of the slot that may still be running. No other task may start before its exit is confirmed.
 	Blocker *store.Task
+
+	// From feature level 5, these name what the orchestrator can do to end the restriction.
+
+	// NeedsPlacement is set if an instance of the slot needs a store: see PlanPlacement.
+	NeedsPlacement bool
+	// NeedsCurrentRevision is set if the slot's earlier revision may no longer write its volumes.
+	NeedsCurrentRevision bool
+	// Preempted holds assigned tasks that must stop.
+	Preempted []*store.Task
+
+	// instance is a local instance of the slot on the store of Worker, from feature level 5.
+	instance *statepb.InstanceRecord
 
 	// volume is the local volume that restricts the slot, if one does. workerName is where it is, and otherName is a
 	// second worker that has a local volume of the slot.

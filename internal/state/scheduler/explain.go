@@ -21,6 +21,7 @@ var shortageDescriptions = [shortageKindCount]string{
 	ShortageTaskLimit:    "task limit reached",
 	ShortageAddress:      "no free address",
 	ShortageProblem:      "a problem that `node ls` describes",
+	ShortageStore:        "no usable volume store",
 }
 
 // ExplainPending says why the pending tasks of a service fit on no worker. It is empty if there are none.

@@ -19,6 +19,7 @@ const (
 	ShortageTaskLimit
 	ShortageAddress
 	ShortageProblem
+	ShortageStore
 	shortageKindCount
 )
 
@@ -44,6 +45,8 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 		return ShortageAddress
 	case w.IsBlockedByProblem(requested) || sc.store.AwaitsRuntimeApproval(w):
 		return ShortageProblem
+	case sc.store.LacksStoreFor(w, requested):
+		return ShortageStore
 	}
 	return ShortageNone
 }

@@ -35,7 +35,10 @@ func (sc *Scheduler) Fork(forked *store.Store) Scheduler {
 
 // FindWorker returns the worker on which the slot with number would start a task of r, or nil.
 func (sc *Scheduler) FindWorker(s *store.Service, r *store.ParsedRevision, number uint32) *store.Worker {
-	if affinity := sc.FindVolumeAffinity(r, number); affinity.IsRestricted {
+	if affinity := sc.FindVolumeAffinity(r, number); affinity.NeedsPlacement {
+		_, w := sc.PlanPlacement(s, r, number)
+		return w
+	} else if affinity.IsRestricted {
 		if w := affinity.Worker; w != nil && sc.AcceptsInSlot(w, r, number) {
 			return w
 		}

@@ -33,6 +33,8 @@ type Selector struct {
 	groups    []group
 	// followers is the argument of RequireRoomFor.
 	followers []*store.ParsedRevision
+	// accepts is nil, or replaces the check for room.
+	accepts func(*store.Worker) bool
 }
 
 // group is a node of the spread tree: the workers that share the values of the first level attributes.

@@ -12,6 +12,9 @@ func (p *Selector) RequireRoomFor(followers []*store.ParsedRevision) *Selector {
 }
 
 func (p *Selector) hasRoom(w *store.Worker) bool {
+	if p.accepts != nil {
+		return p.accepts(w)
+	}
 	if hasRoom := p.scheduler.HasRoom(w, p.revision, 0); !hasRoom || len(p.followers) == 0 {
 		return hasRoom
 	}

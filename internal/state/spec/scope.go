@@ -34,7 +34,8 @@ func isSeparator(character byte) bool { return strings.IndexByte(nameSeparators,
 // service and ":", and the raise to feature level 5 appends "@" and a service to some names.
 func (s Scope) CoversVolume(name string) bool {
 	if end := strings.IndexAny(name, ":@"); end >= 0 {
-		return s.Covers(name[:end]) || name[end] == ':' && s.CoversStack(name[:end])
+		separator := strings.LastIndexByte(name, '@')
+		return s.Covers(name[:end]) || name[end] == ':' && s.CoversStack(name[:end]) || separator >= 0 && s.Covers(name[separator+1:])
 	}
 	return s.Covers(name)
 }

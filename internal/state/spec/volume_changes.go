@@ -15,17 +15,10 @@ func CheckVolumeChanges(previous, next *api.ServiceSpec, isEdit bool) error {
 	if !next.GetTask().IsContainer() {
 		return nil
 	}
-	mounts := next.Task.GetContainer().GetMounts()
-	for _, mount := range mounts {
-		if mount.Type == api.MountType_MOUNT_TYPE_VOLUME && len(mount.Source) == 1 && !mount.External && !mount.UsesPlugin() {
-			return fmt.Errorf("volume name %s has 1 character, and the engine needs at least 2", Quote(mount.Source))
-		}
-		// An existing service stays editable.
-		if !next.Global && !next.Job && IsSharedPerWorker(mount) && !slices.ContainsFunc(previous.GetTask().GetContainer().GetMounts(), mount.EqualVT) {
-			return fmt.Errorf("the network volume %s is another one on each worker; state the scope local to keep each replica "+
-				"with its data, or shared to let it move without", Quote(mount.Source))
-		}
+	if err := CheckVolumeNames(previous, next); err != nil {
+		return err
 	}
+	mounts := next.Task.GetContainer().GetMounts()
 	previousTag, _, _ := strings.Cut(previous.GetTask().GetImage(), "@")
 	if nextTag, _, _ := strings.Cut(next.Task.Image, "@"); nextTag != previousTag || next.Job {
 		return nil
@@ -44,6 +37,24 @@ func CheckVolumeChanges(previous, next *api.ServiceSpec, isEdit bool) error {
 			!slices.ContainsFunc(mounts, isReplacement) {
 			return fmt.Errorf("the spec lacks the volume with the data at %s; upgrade this client, or mount the path with the scope disposable",
 				Quote(generated.Target))
+		}
+	}
+	return nil
+}
+
+// CheckVolumeNames rejects the names of volumes that the engine refuses, or that leave the scope open. previous may be nil.
+func CheckVolumeNames(previous, next *api.ServiceSpec) error {
+	if !next.GetTask().IsContainer() {
+		return nil
+	}
+	for _, mount := range next.Task.GetContainer().GetMounts() {
+		if mount.Type == api.MountType_MOUNT_TYPE_VOLUME && len(mount.Source) == 1 && !mount.External && !mount.UsesPlugin() {
+			return fmt.Errorf("volume name %s has 1 character, and the engine needs at least 2", Quote(mount.Source))
+		}
+		// An existing service stays editable.
+		if !next.Global && !next.Job && IsSharedPerWorker(mount) && !slices.ContainsFunc(previous.GetTask().GetContainer().GetMounts(), mount.EqualVT) {
+			return fmt.Errorf("the network volume %s is another one on each worker; state the scope local to keep each replica "+
+				"with its data, or shared to let it move without", Quote(mount.Source))
 		}
 	}
 	return nil

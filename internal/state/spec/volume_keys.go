@@ -51,3 +51,27 @@ func ClearVolumeKeys(task *api.TaskSpec) *api.TaskSpec {
 	}
 	return task
 }
+
+// maxVolumeMessageBytes bounds what an agent says about its store or a copy.
+const maxVolumeMessageBytes = 256
+
+// NormalizeVolumeMessage returns message if it is one line within the limit, and otherwise a replacement.
+func NormalizeVolumeMessage(message string) string {
+	if message == "" || checkLine("the message", message, maxVolumeMessageBytes) != nil {
+		return "the agent gives no valid description"
+	}
+	return message
+}
+
+// NormalizeStoreStatus returns status with a valid key, or with a problem.
+func NormalizeStoreStatus(status *api.VolumeStoreStatus) *api.VolumeStoreStatus {
+	const keyBytes = 32
+	normalized := &api.VolumeStoreStatus{}
+	if len(status.GetKey()) == keyBytes {
+		normalized.Key = status.GetKey()
+	}
+	if status.GetProblem() != "" || normalized.Key == nil {
+		normalized.Problem = NormalizeVolumeMessage(status.GetProblem())
+	}
+	return normalized
+}

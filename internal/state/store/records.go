@@ -130,7 +130,7 @@ func MakeHistoryRecord(s *Service) *statepb.ServiceHistoryRecord {
 		record.StoppedTaskSlots = append(record.StoppedTaskSlots, task.Slot)
 	}
 	for _, r := range s.Config.Retained {
-		record.Retained = append(record.Retained, &api.Revision{Revision: r.Number, Spec: r.Spec})
+		record.Retained = append(record.Retained, &api.Revision{Revision: r.Number, Spec: r.Spec, ChecksImageVolumes: r.ChecksImageVolumes})
 	}
 	return record
 }

@@ -20,11 +20,13 @@ type ParsedRevision struct {
 	Bindings []Binding
 	// statedConstraintCount is the number of leading constraints of Placement that the operator has stated.
 	statedConstraintCount int
+	// ChecksImageVolumes is that of api.Revision.
+	ChecksImageVolumes bool
 }
 
 // ParseRevision parses a revision whose spec has been validated.
 func ParseRevision(serviceID uint64, stored *api.Revision) *ParsedRevision {
-	r := &ParsedRevision{Spec: stored.GetSpec(), Number: stored.GetRevision(), Bindings: ListBindings(stored.GetSpec())}
+	r := &ParsedRevision{Spec: stored.GetSpec(), Number: stored.GetRevision(), Bindings: ListBindings(stored.GetSpec()), ChecksImageVolumes: stored.GetChecksImageVolumes()}
 	r.Template = NewTemplate(serviceID, r.Spec.GetName(), r.Spec.GetGlobal(), r.Spec.GetTask())
 	r.Placement, _ = spec.ParsePlacement(r.Spec.GetPlacement())
 	r.statedConstraintCount = len(r.Placement.Constraints)

@@ -33,6 +33,8 @@ type Binding struct {
 	Kind          api.VolumeKind
 	Stack, Origin string
 	source        string
+	// options holds the sorted options of the mount.
+	options []*api.Label
 }
 
 // ListBindings returns the bindings of the mounts of service that are not disposable.
@@ -46,6 +48,7 @@ func ListBindings(service *api.ServiceSpec) (bindings []Binding) {
 				Mount: mount, Index: uint32(index), IsShared: scope == api.MountScope_MOUNT_SCOPE_SHARED, IsWritable: !mount.GetReadOnly(),
 				IsWriter: !mount.GetReadOnly() && !service.GetJob() && !mount.GetSharingAll(), Stack: cmp.Or(service.GetStack(), service.GetName()),
 			}
+			b.options, _ = spec.NormalizeLabels(mount.GetVolumeOptions())
 			b.resolveVolume(service)
 			b.resolveInstance(service)
 			bindings = append(bindings, b)
@@ -68,9 +71,9 @@ func (b *Binding) resolveVolume(service *api.ServiceSpec) {
 	case b.Mount.GetType() == api.MountType_MOUNT_TYPE_BIND:
 		b.Kind, b.source = api.VolumeKind_VOLUME_KIND_HOST_PATH, path.Clean(source)
 		b.Pattern = b.Stack + ":" + b.source
-	case source == "" && api.GetLabel(b.Mount.GetVolumeOptions(), "device") != "":
+	case source == "" && api.GetLabel(b.options, "device") != "":
 		// The options identify the data, but may hold a password.
-		hash := sha256.Sum256(api.Encode(&api.Mount{VolumeDriver: b.Mount.GetVolumeDriver(), VolumeOptions: b.Mount.GetVolumeOptions()}))
+		hash := sha256.Sum256(api.Encode(&api.Mount{VolumeDriver: b.Mount.GetVolumeDriver(), VolumeOptions: b.options}))
 		b.source = "device." + hex.EncodeToString(hash[:8])
 		b.Pattern = b.source
 	case source == "" || source == generated:
@@ -141,7 +144,7 @@ func (b *Binding) SharesCopies() bool {
 func (b *Binding) MakeDefinition(slot uint32) *api.VolumeDefinition {
 	definition := &api.VolumeDefinition{
 		Name: b.GetVolumeName(slot), Kind: b.Kind, Stack: b.Stack, Origin: b.Origin, IsShared: b.IsShared,
-		External: b.Mount.GetExternal(), Driver: b.Mount.GetVolumeDriver(), Options: b.Mount.GetVolumeOptions(),
+		External: b.Mount.GetExternal(), Driver: b.Mount.GetVolumeDriver(), Options: b.options,
 	}
 	if definition.Source = definition.Name; b.source != b.Pattern {
 		definition.Source = b.GetSource(slot)
@@ -160,4 +163,37 @@ func BindsEqually(a, b *api.ServiceSpec) bool {
 	return slices.EqualFunc(ListBindings(a), ListBindings(b), func(left, right Binding) bool {
 		return left.Index == right.Index && left.Pattern == right.Pattern && left.Instance == right.Instance
 	})
+}
+
+// FormatInstance returns the value of the key "instance" that selects the same instances as b.
+func (b *Binding) FormatInstance() string {
+	switch {
+	case b.SharesCopies():
+		return "worker"
+	case b.Instance == 0:
+		return "slot"
+	}
+	return strconv.FormatUint(uint64(b.Instance), 10)
+}
+
+// DescribeDifference says why slot cannot mount the existing volume with definition, or returns "" if it can. A grant covers the
+// host path, external name or driver of a mount, so the volume must not lead to others.
+func (b *Binding) DescribeDifference(definition *api.VolumeDefinition, slot uint32) string {
+	const hostPath = api.VolumeKind_VOLUME_KIND_HOST_PATH
+	// The source selects the data of a shared volume without a device.
+	needsSource := b.Kind == hostPath || b.Mount.GetExternal() || b.IsShared && api.GetLabel(b.options, "device") == ""
+	switch {
+	case (definition.Kind == hostPath) != (b.Kind == hostPath) || needsSource && definition.Source != b.GetSource(slot):
+		return "has another source or mount type"
+	case definition.IsShared && !b.IsShared:
+		return "has the scope shared"
+	case b.IsShared && !definition.IsShared:
+		return "has the scope local"
+	case b.Mount.GetExternal():
+	case definition.External:
+		return "is external"
+	case cmp.Or(definition.Driver, "local") != cmp.Or(b.Mount.GetVolumeDriver(), "local") || !slices.EqualFunc(definition.Options, b.options, (*api.Label).EqualVT):
+		return "has another driver or other driver options"
+	}
+	return ""
 }

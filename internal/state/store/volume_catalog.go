@@ -85,12 +85,17 @@ type VolumeObject struct {
 	SourceHash uint64
 }
 
-// GetName returns the name of v.
-func (v *VolumeObject) GetName() string { return v.Definition.GetName() }
+// GetName returns the name of v, or "" for nil. A stopping task that has never had its copy can outlast the volume.
+func (v *VolumeObject) GetName() string {
+	if v == nil {
+		return ""
+	}
+	return v.Definition.GetName()
+}
 
 // CloneRecord returns a record that the caller may change, except for the elements of its lists.
 func (v *VolumeObject) CloneRecord() *statepb.VolumeRecord {
-	return &statepb.VolumeRecord{Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users, IsConfirmed: v.IsConfirmed}
+	return &statepb.VolumeRecord{Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users}
 }
 
 // CountVolumes returns the number of volumes.
@@ -163,6 +168,12 @@ func (c *volumeCatalog) indexRelatives(definition *api.VolumeDefinition, delta i
 	if definition.Origin != "" {
 		add(makeRelativeKey(definition.Stack, definition.Origin, cmp.Or(definition.Pattern, definition.Name)))
 	}
+}
+
+// HasAliases reports whether ListAliases yields a name for any source.
+func (c *volumeCatalog) HasAliases() bool {
+	key, _, found := c.relatives.Min()
+	return found && key[0] == 0
 }
 
 // ListAliases iterates over the names of the volumes that have source, and another name.

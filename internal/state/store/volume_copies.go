@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/table"
@@ -23,7 +24,7 @@ type VolumeCopy struct {
 func (c *VolumeCopy) CloneRecord() *statepb.CopyRecord {
 	return &statepb.CopyRecord{
 		Id: c.Id, StoreId: c.StoreId, Source: c.Source, Version: c.Version, IsActive: c.IsActive, IsMissing: c.IsMissing,
-		Order: c.Order, DeadlineClockMs: c.DeadlineClockMs,
+		Order: c.Order, DeadlineClockMs: c.DeadlineClockMs, IsForeign: c.IsForeign,
 	}
 }
 
@@ -197,7 +198,8 @@ func (st *Store) OrderMarker(id uint64, mayCreate, mayAdopt bool) {
 	st.Block.Cost += c.InstanceKeys.Len()
 	next.IsActive = marker.IsActive
 	next.Order = &statepb.CopyOrder{
-		Marker: marker, MayCreate: isNamed && (mayCreate || c.Order.GetMayCreate()), MayAdopt: mayAdopt || c.Order.GetMayAdopt(), Deletes: c.InstanceKeys.Len() == 0,
+		Marker: marker, Deletes: c.InstanceKeys.Len() == 0,
+		MayCreate: isNamed && (mayCreate || c.Order.GetMayCreate()), MayAdopt: c.InstanceKeys.Len() > 0 && (mayAdopt || c.Order.GetMayAdopt()),
 	}
 	st.WriteCopy(next)
 }
@@ -214,4 +216,50 @@ func (c *volumeCatalog) markInstance(marker *statepb.CopyMarker, key uint64) {
 	} else {
 		marked.Numbers = append(marked.Numbers, number)
 	}
+}
+
+// ListOrderedCopies returns the IDs of the copies on the store with storeID that have an order.
+func (st *Store) ListOrderedCopies(storeID uint32) (ids []uint64) {
+	for id := range st.Catalog.GetStore(storeID).orders.All() {
+		ids = append(ids, id)
+	}
+	st.Block.Cost += len(ids)
+	return ids
+}
+
+// OrderFailureInfix precedes the agent's words in the message of an instance whose order has failed.
+const OrderFailureInfix = " cannot prepare its copy: "
+
+// NeedsVolumeUpdate reports whether update, which the worker with its index has sent, would change the state.
+func (st *Store) NeedsVolumeUpdate(update *statepb.VolumeUpdate) bool {
+	w := st.Workers.Get(update.GetWorkerIndex())
+	if w == nil || w.StoreID == 0 {
+		return false
+	}
+	if key := st.Catalog.GetStore(w.StoreID).Key; len(key) < 8 || binary.BigEndian.Uint64(key) != update.GetStoreKeyPrefix() {
+		return false
+	}
+	if update.GetRestoreId() != 0 || st.Catalog.restoreID != 0 {
+		return false
+	}
+	c := st.Catalog.GetCopy(update.GetCopyId())
+	if c == nil || c.StoreId != w.StoreID || update.GetMarkerVersion() != c.Order.GetMarker().GetVersion() {
+		return false
+	}
+	switch update.GetOutcome() {
+	case statepb.CopyOutcome_COPY_OUTCOME_DONE:
+		return c.Order != nil
+	case statepb.CopyOutcome_COPY_OUTCOME_MISSING:
+		return c.Order == nil && c.IsActive || c.Order != nil && !c.Order.Deletes
+	case statepb.CopyOutcome_COPY_OUTCOME_FOREIGN:
+		return c.Order.GetMayCreate() && !c.IsActive
+	case statepb.CopyOutcome_COPY_OUTCOME_FAILED:
+		for instance := range st.Catalog.ListNamingInstances(c) {
+			if c.Order != nil && !IsLost(instance) {
+				return !strings.Contains(instance.Message, OrderFailureInfix)
+			}
+		}
+	default:
+	}
+	return false
 }

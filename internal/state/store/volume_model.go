@@ -25,7 +25,12 @@ type volumeModel interface {
 }
 
 // getVolumeModel is the only function of this package that selects the volume records of a feature level.
-func (st *Store) getVolumeModel() volumeModel { return level4Model{st} }
+func (st *Store) getVolumeModel() volumeModel {
+	if st.IsBelowLevel5() {
+		return level4Model{st}
+	}
+	return objectModel{st}
+}
 
 // DataClass says what the mounts of a template demand of the orchestrator.
 type DataClass struct {

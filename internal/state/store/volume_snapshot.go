@@ -96,12 +96,12 @@ func (c *volumeCatalog) isValidInstance(instance *statepb.InstanceRecord) bool {
 	return c.GetVolume(GetVolumeID(instance.Key)) != nil && c.GetInstance(instance.Key) == nil
 }
 
-// checkTaskMounts checks that the volume of each mount of a task exists. A stopping task may have outlasted its instance and copy.
+// checkTaskMounts checks that the volume of each mount of an assigned task exists.
 func (st *Store) checkTaskMounts() error {
 	for _, w := range st.Workers.Ascend(0) {
 		for _, t := range w.Tasks {
 			for _, mount := range t.Volumes.ListMounts() {
-				if st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)) == nil {
+				if st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)) == nil && !t.IsStopping() {
 					return fmt.Errorf("task %d mounts a missing volume", t.ID)
 				}
 			}

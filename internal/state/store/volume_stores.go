@@ -143,3 +143,9 @@ func (st *Store) WriteReportedMarker(record *statepb.ReportedMarkerRecord) {
 	}
 	st.noteCatalogWrite(recordReportedMarker, record)
 }
+
+// LacksStoreFor reports whether the store of w keeps it from running a task of template. A worker that cannot use its store could
+// not confirm the exit of a task with shared volumes either.
+func (st *Store) LacksStoreFor(w *Worker, template *Template) bool {
+	return template.class.HasVolumes && !st.IsBelowLevel5() && (w.StoreStatus.GetProblem() != "" || template.class.IsPinned && w.StoreID == 0)
+}

@@ -82,3 +82,12 @@ func (v *volumes) ListAwaitedWorkers() (indexes []uint32) {
 	}
 	return indexes
 }
+
+// hasWaiters reports whether an unplaced slot waits for the worker with workerIndex.
+func (v *volumes) hasWaiters(workerIndex uint32) bool {
+	if v.waiters.Len() == 0 {
+		return false
+	}
+	key, found := v.waiters.Seek(makeWaiterKey(workerIndex, 0, 0))
+	return found && key < makeWaiterKey(workerIndex+1, 0, 0)
+}

@@ -45,6 +45,9 @@ func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string
 	if r.Template.IsContainer && !st.IsBelowLevel3() {
 		key = append(key, '\n', byte(spec.GetBlockingScope(r.Template.Spec)))
 	}
+	if class := r.Template.class; class.HasVolumes && !st.IsBelowLevel5() {
+		key = append(append(key, "\nvolumes"...), byte(CountIf(class.IsPinned)))
+	}
 	if r.Template.Spec.HasSecretFiles() && !st.IsBelowLevel4() {
 		key = append(key, "\nsecret files"...)
 	}

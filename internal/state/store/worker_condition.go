@@ -26,6 +26,7 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 		w.Tunnel = tunnel
 	}
 	w.LacksLease, w.LacksEngine, w.HasDuplicateAgent = condition.GetLacksLease(), condition.GetLacksEngine(), condition.GetHasDuplicateAgent()
+	w.StoreStatus = st.resolveStoreStatus(worker, condition.GetVolumeStore())
 	current := w.Spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
 	address, runtime := cmp.Or(condition.GetAddress(), current.GetAddress()), current.GetRuntime()

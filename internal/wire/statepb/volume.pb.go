@@ -552,9 +552,7 @@ type VolumeRecord struct {
 	// The writer set, sorted.
 	WriterServiceIds []uint64 `protobuf:"varint,3,rep,packed,name=writer_service_ids,json=writerServiceIds,proto3" json:"writer_service_ids,omitempty"`
 	// Includes every service of which a revision in use mounts the volume. An entry may outlast that use.
-	Users []*VolumeUser `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
-	// A task is known to have run with the shared volume.
-	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	Users         []*VolumeUser `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,13 +613,6 @@ func (x *VolumeRecord) GetUsers() []*VolumeUser {
 		return x.Users
 	}
 	return nil
-}
-
-func (x *VolumeRecord) GetIsConfirmed() bool {
-	if x != nil {
-		return x.IsConfirmed
-	}
-	return false
 }
 
 // VolumeUser is a service that mounts a volume.
@@ -817,7 +808,7 @@ type InstanceRecord struct {
 	// The volume's ID in the upper 32 bits. The lower ones hold the number or, if unnumbered, the store's ID plus 2^31.
 	Key   uint64            `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	State api.InstanceState `protobuf:"varint,2,opt,name=state,proto3,enum=quorate.v1.InstanceState" json:"state,omitempty"`
-	// 0 for a shared volume, and between a failed creation and the next placement.
+	// 0 for a shared volume.
 	CopyId uint64 `protobuf:"fixed64,3,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	// The earlier copies, and those that a restore has found.
 	OtherCopyIds []uint64 `protobuf:"fixed64,4,rep,packed,name=other_copy_ids,json=otherCopyIds,proto3" json:"other_copy_ids,omitempty"`
@@ -916,8 +907,10 @@ type CopyRecord struct {
 	Order *CopyOrder `protobuf:"bytes,7,opt,name=order,proto3" json:"order,omitempty"`
 	// The time at which the creation counts as failed, or 0.
 	DeadlineClockMs int64 `protobuf:"varint,8,opt,name=deadline_clock_ms,json=deadlineClockMs,proto3" json:"deadline_clock_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The outcome of its creation was FOREIGN, so the store has no marker for it.
+	IsForeign     bool `protobuf:"varint,9,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyRecord) Reset() {
@@ -1004,6 +997,13 @@ func (x *CopyRecord) GetDeadlineClockMs() int64 {
 		return x.DeadlineClockMs
 	}
 	return 0
+}
+
+func (x *CopyRecord) GetIsForeign() bool {
+	if x != nil {
+		return x.IsForeign
+	}
+	return false
 }
 
 // VolumeStoreRecord is a store. A record with only an ID is a deletion.
@@ -1278,15 +1278,14 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	" \x01(\bR\x12isFinishingRestore\x12%\n" +
 	"\x0erestore_cursor\x18\v \x01(\fR\rrestoreCursor\x12!\n" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
-	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\"\xdb\x01\n" +
+	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\"\xb8\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12<\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1c.quorate.v1.VolumeDefinitionR\n" +
 	"definition\x12,\n" +
 	"\x12writer_service_ids\x18\x03 \x03(\x04R\x10writerServiceIds\x12,\n" +
-	"\x05users\x18\x04 \x03(\v2\x16.quorate.v1.VolumeUserR\x05users\x12!\n" +
-	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"?\n" +
+	"\x05users\x18\x04 \x03(\v2\x16.quorate.v1.VolumeUserR\x05users\"?\n" +
 	"\n" +
 	"VolumeUser\x12\x1d\n" +
 	"\n" +
@@ -1310,7 +1309,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\x12$\n" +
 	"\x0eother_copy_ids\x18\x04 \x03(\x06R\fotherCopyIds\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12(\n" +
-	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\"\xfe\x01\n" +
+	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\"\x9d\x02\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1321,7 +1320,9 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"is_missing\x18\x06 \x01(\bR\tisMissing\x12+\n" +
 	"\x05order\x18\a \x01(\v2\x15.quorate.v1.CopyOrderR\x05order\x12*\n" +
-	"\x11deadline_clock_ms\x18\b \x01(\x03R\x0fdeadlineClockMs\"\xc6\x01\n" +
+	"\x11deadline_clock_ms\x18\b \x01(\x03R\x0fdeadlineClockMs\x12\x1d\n" +
+	"\n" +
+	"is_foreign\x18\t \x01(\bR\tisForeign\"\xc6\x01\n" +
 	"\x11VolumeStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +

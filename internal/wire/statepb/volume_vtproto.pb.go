@@ -157,7 +157,6 @@ func (m *VolumeRecord) CloneVT() *VolumeRecord {
 	r := new(VolumeRecord)
 	r.Id = m.Id
 	r.Definition = m.Definition.CloneVT()
-	r.IsConfirmed = m.IsConfirmed
 	if rhs := m.WriterServiceIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -295,6 +294,7 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.IsMissing = m.IsMissing
 	r.Order = m.Order.CloneVT()
 	r.DeadlineClockMs = m.DeadlineClockMs
+	r.IsForeign = m.IsForeign
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -606,9 +606,6 @@ func (this *VolumeRecord) EqualVT(that *VolumeRecord) bool {
 			}
 		}
 	}
-	if this.IsConfirmed != that.IsConfirmed {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -782,6 +779,9 @@ func (this *CopyRecord) EqualVT(that *CopyRecord) bool {
 		return false
 	}
 	if this.DeadlineClockMs != that.DeadlineClockMs {
+		return false
+	}
+	if this.IsForeign != that.IsForeign {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1308,16 +1308,6 @@ func (m *VolumeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsConfirmed {
-		i--
-		if m.IsConfirmed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.Users) > 0 {
 		for iNdEx := len(m.Users) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Users[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1640,6 +1630,16 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForeign {
+		i--
+		if m.IsForeign {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.DeadlineClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineClockMs))
@@ -2072,9 +2072,6 @@ func (m *VolumeRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.IsConfirmed {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2206,6 +2203,9 @@ func (m *CopyRecord) SizeVT() (n int) {
 	}
 	if m.DeadlineClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadlineClockMs))
+	}
+	if m.IsForeign {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3458,26 +3458,6 @@ func (m *VolumeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsConfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4336,6 +4316,26 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForeign", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForeign = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

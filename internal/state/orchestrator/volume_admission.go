@@ -1,0 +1,543 @@
+package orchestrator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// Rules 2 to 5 of docs/internals/volume-objects.md judge a command as a whole, so they run after its last operation, and their
+// rejection discards the fork on which it has run. They also register the volumes that its services mount.
+
+// maxAdmissionCost bounds the work on the volumes of one command, in the units of store.SlotWriteCost.
+const maxAdmissionCost = 640 << 10
+
+// The cost of checking one mount of one slot, and of registering its volume.
+const (
+	mountCheckCost   = 2
+	registrationCost = 8
+)
+
+// ServiceChange is a service that a command has deployed, scaled or rolled back.
+type ServiceChange struct {
+	Name string
+	// IsDeploy is set for a deploy. The services that one command deploys may write a volume together.
+	IsDeploy bool
+}
+
+// changedService is a service with volumes, and its state before the command.
+type changedService struct {
+	*store.Service
+	isDeploy bool
+	// previous is nil for a new service.
+	previous         *store.ParsedRevision
+	previousReplicas uint32
+	// firstSlot is the lowest slot whose mounts or constraints have changed.
+	firstSlot uint32
+}
+
+// volumeAdmission is the check of one command.
+type volumeAdmission struct {
+	objectRules
+	// before is the store without the command, and scope is that of its signer.
+	before   *store.Store
+	scope    spec.Scope
+	services []changedService
+	// touchedIDs lists the volumes whose users and writers must be checked.
+	touchedIDs []uint32
+	isTouched  map[uint32]bool
+	isDeployed map[uint64]bool
+	// isChanged holds the IDs of services.
+	isChanged map[uint64]bool
+	cost      int
+}
+
+// AdmitVolumes applies the volume rules to the changes by which one command has led from before to the store of o. After an
+// error, o must be discarded. TakeScanCost includes its work.
+func (o *Orchestrator) AdmitVolumes(before *store.Store, changes []ServiceChange, scope spec.Scope) error {
+	return o.volumes.admitChanges(before, changes, scope)
+}
+
+func (o objectRules) admitChanges(before *store.Store, changes []ServiceChange, scope spec.Scope) error {
+	var services []changedService
+	for _, change := range changes {
+		if s := o.store.LookUpService(change.Name); s != nil && len(s.Config.Bindings) > 0 {
+			changed := changedService{Service: s, isDeploy: change.IsDeploy}
+			if previous := before.FindService(s.ID); previous != nil {
+				changed.previous, changed.previousReplicas = previous.Config.ParsedRevision, previous.Replicas
+			}
+			services = append(services, changed)
+		}
+	}
+	return o.admitServices(before, services, scope)
+}
+
+func (o objectRules) admitServices(before *store.Store, services []changedService, scope spec.Scope) error {
+	if len(services) == 0 {
+		return nil
+	}
+	a := &volumeAdmission{objectRules: o, before: before, scope: scope, isTouched: map[uint32]bool{}, isDeployed: map[uint64]bool{}, isChanged: map[uint64]bool{}}
+	for _, s := range services {
+		if a.isDeployed[s.ID] = a.isDeployed[s.ID] || s.isDeploy; !a.isChanged[s.ID] {
+			a.isChanged[s.ID], s.firstSlot = true, s.findFirstChangedSlot()
+			a.services = append(a.services, s)
+		}
+	}
+	// The command's own budget covers the writes.
+	blockCost := o.store.Block.Cost
+	defer func() { o.scanCost, o.store.Block.Cost = o.scanCost+a.cost/store.RowsPerScanCost, blockCost }()
+	if reason := o.store.Catalog.ExplainFreeze(); reason != "" {
+		return a.checkFreeze(reason)
+	}
+	for _, step := range [...]func(changedService) error{a.checkKeys, a.registerVolumes} {
+		for _, s := range a.services {
+			if err := step(s); err != nil {
+				return err
+			}
+		}
+	}
+	for _, id := range a.touchedIDs {
+		if err := a.checkUsers(id); err != nil {
+			return err
+		}
+	}
+	for _, s := range a.services {
+		if err := a.checkPlacement(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s changedService) keepsMounts() bool {
+	return s.previous != nil && slices.EqualFunc(s.previous.Bindings, s.Config.Bindings, func(a, b store.Binding) bool {
+		return a.Pattern == b.Pattern && a.Instance == b.Instance && a.IsWriter == b.IsWriter && a.Mount.EqualVT(b.Mount)
+	})
+}
+
+func (s changedService) findFirstChangedSlot() uint32 {
+	if s.keepsMounts() && slices.Equal(s.previous.Spec.GetPlacement().GetConstraints(), s.Config.Spec.GetPlacement().GetConstraints()) {
+		return s.previousReplicas + 1
+	}
+	return 1
+}
+
+func rejectService(s *store.Service, format string, arguments ...any) error {
+	return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "service %q: "+format, append([]any{s.GetName()}, arguments...)...)
+}
+
+// charge adds cost to the work of the command, and rejects it above maxAdmissionCost.
+func (a *volumeAdmission) charge(cost int) error {
+	if a.cost += cost; a.cost > maxAdmissionCost {
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+			"the command changes the volumes of too many replicas at once: deploy fewer services or replicas, and add the others with further commands")
+	}
+	return nil
+}
+
+// nameVolume returns name, unless the signer may not see that volume.
+func (a *volumeAdmission) nameVolume(name string) string {
+	if !a.scope.CoversVolume(name) {
+		return "outside the key's prefix"
+	}
+	return spec.Quote(name)
+}
+
+// checkFreeze rejects a command that would start a task with volumes while none may start.
+func (a *volumeAdmission) checkFreeze(reason string) error {
+	for _, s := range a.services {
+		if s.previous == nil || s.Replicas > s.previousReplicas || !s.keepsMounts() || store.ReplacesTasks(s.previous.Spec, s.Config.Spec) {
+			return rejectService(s.Service, "it has volumes, and %s", reason)
+		}
+	}
+	return nil
+}
+
+// checkKeys rejects the mounts of s that could mean another instance or volume than the one that they resolve to.
+func (a *volumeAdmission) checkKeys(s changedService) error {
+	if s.keepsMounts() {
+		return nil
+	}
+	var previous []store.Binding
+	if s.previous != nil {
+		previous = s.previous.Bindings
+	}
+	for index := range s.Config.Bindings {
+		b := &s.Config.Bindings[index]
+		err := a.charge(len(previous) + len(s.Config.Bindings))
+		if slices.ContainsFunc(previous, func(earlier store.Binding) bool { return earlier.Pattern == b.Pattern }) {
+			err = cmp.Or(err, checkOmittedInstance(s, b, previous))
+		} else if b.Mount.GetVolume() == "" {
+			err = cmp.Or(err, a.checkGainedVolume(s, b, previous))
+		}
+		for _, other := range s.Config.Bindings[:index] {
+			if !b.IsShared && !other.IsShared && other.Pattern != b.Pattern && other.GetSource(1) == b.GetSource(1) {
+				err = cmp.Or(err, rejectService(s.Service, "the mounts at %s and %s have one source and two volumes, which no worker can hold together",
+					spec.Quote(other.Mount.GetTarget()), spec.Quote(b.Mount.GetTarget())))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOmittedInstance rejects an update that gives a slot another instance of a volume without stating it.
+func checkOmittedInstance(s changedService, b *store.Binding, previous []store.Binding) error {
+	if b.Mount.StatesInstance() || b.IsShared || s.IsGlobal() {
+		return nil
+	}
+	var changed *store.Binding
+	for index, earlier := range previous {
+		if earlier.Pattern != b.Pattern {
+			continue
+		}
+		if earlier.Instance == b.Instance || max(s.Replicas, s.previousReplicas) <= 1 && earlier.GetInstanceNumber(1) == b.GetInstanceNumber(1) {
+			return nil
+		}
+		changed = &previous[index]
+	}
+	return rejectService(s.Service, "the mount at %s states no instance, which would give replicas another instance of volume %s; "+
+		"state 'instance: %s' to keep their data, or 'instance: %s' to change it",
+		spec.Quote(b.Mount.GetTarget()), spec.Quote(b.Pattern), changed.FormatInstance(), b.FormatInstance())
+}
+
+// checkGainedVolume is rule 3, for the mount b that states no volume, and whose volume the previous spec did not use.
+func (a *volumeAdmission) checkGainedVolume(s changedService, b *store.Binding, previous []store.Binding) error {
+	reject := func(other, relation string) error {
+		return rejectService(s.Service, "the mount at %s could mean volume %s, which %s; state 'volume: NAME' in the mount, with that name to keep the data, or with %s",
+			spec.Quote(b.Mount.GetTarget()), a.nameVolume(other), relation, spec.Quote(b.Pattern))
+	}
+	for _, earlier := range previous {
+		if earlier.Mount.GetVolume() != "" && earlier.Mount.GetTarget() == b.Mount.GetTarget() && earlier.Mount.GetSource() == b.Mount.GetSource() {
+			return reject(earlier.Pattern, "it has stated so far")
+		}
+	}
+	for slot := uint32(1); slot == 1 || b.IsPerSlot && slot <= s.Replicas && a.before.Catalog.HasAliases(); slot++ {
+		if err := a.charge(mountCheckCost); err != nil {
+			return err
+		}
+		for other := range a.before.Catalog.ListAliases(b.GetSource(slot)) {
+			if other != b.Pattern {
+				return reject(other, "has the same source")
+			}
+		}
+	}
+	if b.Origin == "" {
+		return nil
+	}
+	for other := range a.before.Catalog.ListPatterns(b.Stack, b.Origin) {
+		isMounted := slices.ContainsFunc(a.services, func(changed changedService) bool {
+			a.cost += len(changed.Config.Bindings)
+			return (changed.Replicas > 0 || changed.IsGlobal()) &&
+				slices.ContainsFunc(changed.Config.Bindings, func(binding store.Binding) bool { return binding.Pattern == other })
+		})
+		if other != b.Pattern && !isMounted {
+			return reject(other, "comes from "+spec.Quote(b.Origin)+" too")
+		}
+		if err := a.charge(1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// registerVolumes creates the volumes that s mounts and that do not exist, and makes s a user of the others.
+func (a *volumeAdmission) registerVolumes(s changedService) error {
+	firstSlot := s.firstSlot
+	if s.isDeploy && s.PhaseCounts[store.PhaseUnplaced] > 0 || s.QueuePosition != 0 && s.isDeploy {
+		// The slots may wait for this command to add the service to a writer set.
+		firstSlot = 1
+	}
+	for index := range s.Config.Bindings {
+		b := &s.Config.Bindings[index]
+		first, last := uint32(1), uint32(1)
+		if b.IsPerSlot {
+			first, last = firstSlot, s.Replicas
+		}
+		for slot := first; slot <= last; slot++ {
+			if err := cmp.Or(a.registerVolume(s.Service, b, slot), a.charge(mountCheckCost)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *volumeAdmission) registerVolume(s *store.Service, b *store.Binding, slot uint32) error {
+	v := a.store.Catalog.FindVolume(b.GetVolumeName(slot))
+	if v == nil {
+		return a.createVolume(s, b, slot)
+	}
+	if difference := b.DescribeDifference(v.Definition, slot); difference != "" {
+		return rejectService(s, "volume %s %s; correct the mount at %s, or state 'volume: NAME' in it with a new name",
+			spec.Quote(v.GetName()), difference, spec.Quote(b.Mount.GetTarget()))
+	}
+	isUser := v.HasUser(s.ID, b.GetUserSlot(slot))
+	if isUser && len(v.Users) == 1 && (!b.IsWriter || v.HasWriter(s.ID)) {
+		// No other service is concerned.
+		return nil
+	}
+	if !a.isTouched[v.Id] {
+		a.isTouched[v.Id], a.touchedIDs = true, append(a.touchedIDs, v.Id)
+	}
+	if isUser {
+		return nil
+	}
+	next := v.CloneRecord()
+	next.Users = nil
+	for use := range a.store.ListUses(v, &a.cost) {
+		if count := len(next.Users); count == 0 || next.Users[count-1].ServiceId != use.Service.ID || next.Users[count-1].Slot != use.Slot {
+			next.Users = append(next.Users, &statepb.VolumeUser{ServiceId: use.Service.ID, Slot: use.Slot})
+		}
+	}
+	if len(next.Users) >= store.MaxVolumeServices {
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "service %q: volume %s is mounted by %d services, which is the limit; "+
+			"state 'volume: NAME' with a new name, or the scope disposable if it holds no data", s.GetName(), spec.Quote(v.GetName()), len(next.Users))
+	}
+	next.Users = append(next.Users, &statepb.VolumeUser{ServiceId: s.ID, Slot: b.GetUserSlot(slot)})
+	a.store.WriteVolume(next)
+	a.cost += registrationCost
+	return nil
+}
+
+func (a *volumeAdmission) createVolume(s *store.Service, b *store.Binding, slot uint32) error {
+	if c := &a.store.Catalog; c.CountVolumes() >= store.MaxVolumes {
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d volumes, which is the limit; remove unused ones with 'quorate volume rm'", c.CountVolumes())
+	}
+	record := &statepb.VolumeRecord{
+		Id: a.store.Catalog.AllocateVolumeID(), Definition: b.MakeDefinition(slot), Users: []*statepb.VolumeUser{{ServiceId: s.ID, Slot: b.GetUserSlot(slot)}},
+	}
+	if b.IsWriter {
+		record.WriterServiceIds = []uint64{s.ID}
+	}
+	a.store.WriteVolume(record)
+	a.cost += registrationCost + record.Definition.SizeVT()>>8
+	if b.IsShared {
+		a.store.WriteInstance(&statepb.InstanceRecord{Key: store.MakeInstanceKey(record.Id, 1), State: api.InstanceState_INSTANCE_STATE_READY})
+		a.cost += mountCheckCost
+	}
+	return nil
+}
+
+// checkUsers applies the first case of rule 2, and rule 4, to the volume with id.
+func (a *volumeAdmission) checkUsers(id uint32) error {
+	v := a.store.Catalog.GetVolume(id)
+	var numbered, writers []store.VolumeUse
+	for use := range a.store.ListUses(v, &a.cost) {
+		if use.IsCurrent() && !use.Service.IsGlobal() && !use.Binding.IsShared && !use.Binding.IsPerSlot {
+			numbered = append(numbered, use)
+		}
+		if use.IsCurrent() && use.Binding.IsWriter {
+			writers = append(writers, use)
+		}
+	}
+	err := cmp.Or(a.charge(mountCheckCost), checkUnstatedInstances(v, numbered), a.admitWriters(id, writers, func(id uint64) bool { return a.isDeployed[id] }))
+	for _, writer := range writers {
+		if own := writer.Service.ID; err == nil && a.isChanged[own] && !a.isDeployed[own] {
+			err = a.admitWriters(id, writers, func(id uint64) bool { return id == own })
+		}
+	}
+	return err
+}
+
+// checkUnstatedInstances rejects uses, the mounts of v by replicated services, if it is unclear which instances they share.
+func checkUnstatedInstances(v *store.VolumeObject, uses []store.VolumeUse) error {
+	writer := slices.IndexFunc(uses, func(use store.VolumeUse) bool {
+		return use.Binding.IsWritable && !use.Revision.Spec.GetJob() && use.Service.Replicas > 1
+	})
+	unstated := slices.IndexFunc(uses, func(use store.VolumeUse) bool { return !use.Binding.Mount.StatesInstance() })
+	if writer < 0 || unstated < 0 {
+		return nil
+	}
+	other := slices.IndexFunc(uses, func(use store.VolumeUse) bool { return use.Service != uses[writer].Service })
+	if other < 0 {
+		return nil
+	}
+	return rejectService(uses[writer].Service, "it has several replicas, and shares volume %s with service %q, so each mount must state its instance, and service %q does not; "+
+		"state 'instance: 1' for one set of data on one worker, or 'instance: slot' for one set for each replica",
+		spec.Quote(v.GetName()), uses[other].Service.GetName(), uses[unstated].Service.GetName())
+}
+
+// admitWriters is rule 4 for the writers of the volume with id. isIncluded selects the services that are checked together.
+func (a *volumeAdmission) admitWriters(id uint32, writers []store.VolumeUse, isIncluded func(serviceID uint64) bool) error {
+	v := a.store.Catalog.GetVolume(id)
+	var includedIDs []uint64
+	var newcomer, omitted *store.Service
+	hasNewcomer := false
+	for _, writer := range writers {
+		switch s := writer.Service; {
+		case !isIncluded(s.ID):
+			if writer.HasReplicas() {
+				omitted = s
+			}
+			continue
+		case !v.HasWriter(s.ID):
+			if hasNewcomer = true; writer.HasReplicas() {
+				newcomer = s
+			}
+		}
+		includedIDs = append(includedIDs, writer.Service.ID)
+	}
+	a.cost += len(writers)
+	switch {
+	case hasNewcomer && omitted == nil:
+		next := v.CloneRecord()
+		slices.Sort(includedIDs)
+		next.WriterServiceIds = slices.Compact(includedIDs)
+		a.store.WriteVolume(next)
+		a.cost += registrationCost
+	case newcomer != nil:
+		return rejectService(newcomer, "service %q writes volume %s; if this service replaces it, remove it, scale it to 0 or deploy with --prune; "+
+			"to let both write, deploy them in one stack, or state 'sharing: all' in this mount; to only read, make the mount read-only",
+			omitted.GetName(), spec.Quote(v.GetName()))
+	}
+	return nil
+}
+
+// checkPlacement is rule 5, and the last case of rule 2, for the changed slots of s.
+func (a *volumeAdmission) checkPlacement(s changedService) error {
+	r := s.Config.ParsedRevision
+	if s.IsGlobal() || !slices.ContainsFunc(r.Bindings, func(b store.Binding) bool { return !b.IsShared }) {
+		return nil
+	}
+	lastSlot := s.Replicas
+	if !slices.ContainsFunc(r.Bindings, func(b store.Binding) bool { return !b.IsShared && b.DependsOnSlot() }) {
+		// All slots are in one group.
+		lastSlot = min(lastSlot, s.firstSlot)
+	}
+	// missingCounts counts, by volume, the instances that need a store of their own. first is the first group without a store.
+	missingCounts := map[uint32]int{}
+	var first *store.VolumeGroup
+	for slot := s.firstSlot; slot <= lastSlot; slot++ {
+		g := a.store.FindGroup(s.Service, r, slot)
+		if err := cmp.Or(a.charge(g.ReadCount), a.checkGroup(s.Service, g)); err != nil {
+			return err
+		}
+		if anchor, _ := g.FindAnchors(); anchor == nil {
+			first = cmp.Or(first, g)
+			for _, instance := range g.Instances {
+				if instance.Copy == nil && !instance.SharesCopies && store.GetInstanceNumber(instance.Key) == slot || g == first {
+					missingCounts[instance.Volume.Id]++
+				}
+			}
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return a.checkFreeStores(s.Service, first, missingCounts)
+}
+
+func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) error {
+	if conflict := a.scheduler.ExplainGroupConflict(g); conflict != "" {
+		return rejectService(s, "%s", conflict)
+	}
+	c := &a.store.Catalog
+	for _, instance := range g.Instances {
+		if instance.Record != nil {
+			continue
+		}
+		if unnumbered := c.FindUnnumberedInstance(instance.Volume.Id); unnumbered != nil {
+			name, copyID := c.FormatInstanceName(instance.Key), api.FormatCopyID(unnumbered.CopyId)
+			return rejectService(s, "it needs the new instance %s, but a global service has left an unnumbered one on worker %s; "+
+				"'quorate volume select %s --copy %s' uses that, and 'quorate volume rm %s --copy %s' deletes it",
+				name, c.GetStore(c.GetCopy(unnumbered.CopyId).StoreId).WorkerName, name, copyID, instance.Volume.GetName(), copyID)
+		}
+	}
+	if c.CountCopies() >= store.MaxCopies && slices.ContainsFunc(g.Instances, func(instance store.GroupInstance) bool { return instance.Record == nil }) {
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d copies of volumes, which is the limit; remove unused ones with 'quorate volume rm'", c.CountCopies())
+	}
+	anchor, _ := g.FindAnchors()
+	if anchor == nil || store.IsLost(anchor.Record) {
+		return nil
+	}
+	if w := a.store.GetCopyWorker(anchor.Copy); w != nil && !s.Config.Placement.Admits(w.Terms) {
+		name := c.FormatInstanceName(anchor.Key)
+		return rejectService(s, "its constraints exclude worker %s, which has volume %s; keep admitting that worker, or else give up the data: "+
+			"admit both workers, run 'quorate volume move %s --without-data --to WORKER', and then deploy this", w.Spec.GetName(), name, name)
+	}
+	return nil
+}
+
+// checkFreeStores rejects the new instances of s if the workers that the constraints of g admit cannot hold them. If the constraints
+// of s admit no worker, its replicas are pending like any others.
+func (a *volumeAdmission) checkFreeStores(s *store.Service, g *store.VolumeGroup, missingCounts map[uint32]int) error {
+	var arena bitmap.Arena
+	admitted := a.scheduler.ListAdmittedWorkers(g, &arena)
+	if err := a.charge(len(a.store.WorkerSets.All) * len(g.Members) / store.RowsPerScanCost); err != nil {
+		return err
+	}
+	name := a.store.Catalog.FormatInstanceName(g.Instances[0].Key)
+	if len(admitted) == 0 {
+		if len(a.store.WorkerSets.FilterByConstraints(&arena, a.store.WorkerSets.All, s.Config.ParsedRevision)) == 0 {
+			return nil
+		}
+		return rejectService(s, "no worker satisfies the constraints of all services that must be with volume %s; relax their constraints", name)
+	}
+	for index := range g.Instances {
+		instance, freeCount := &g.Instances[index], 0
+		neededCount := missingCounts[instance.Volume.Id]
+		for workerIndex := range admitted.All() {
+			if freeCount += store.CountIf(g.FindOccupant(instance, a.store.Workers.Get(workerIndex)) == 0); freeCount >= neededCount {
+				break
+			}
+			if err := a.charge(1); err != nil {
+				return err
+			}
+		}
+		if freeCount < neededCount {
+			return rejectService(s, "volume %s needs %d new instances, and a worker holds only one instance of a source, which leaves %d of %d admitted workers; add workers, "+
+				"use {{.Task.Slot}} in the name, state 'instance: 1' or 'instance: worker' to share the data, or remove unused instances with 'quorate volume rm'",
+				spec.Quote(instance.Volume.GetName()), neededCount, freeCount, admitted.Count())
+		}
+	}
+	return nil
+}
+
+func (objectRules) checkDeploy(existing *store.Service, next *api.ServiceSpec, _ uint32, _ *api.DeployService) error {
+	var previous *api.ServiceSpec
+	if existing != nil {
+		previous = existing.Config.Spec
+	}
+	return rejection.WrapInvalid(spec.CheckVolumeNames(previous, next))
+}
+
+func (objectRules) checkScale(*store.Service, uint32) error { return nil }
+
+func (objectRules) measureRollback(*store.Service, *api.ServiceSpec) int { return 0 }
+
+// checkRollback tries an automatic rollback on a fork. AdmitVolumes checks a manual one.
+func (o objectRules) checkRollback(s *store.Service, target *api.ServiceSpec, isAutomatic bool) error {
+	if !isAutomatic || len(store.ListBindings(target)) == 0 {
+		return nil
+	}
+	trial := o.Fork()
+	cause := store.DeferCause(s.Rollout.Cause)
+	trial.revisions.rollBack(trial.store.EditService(s.GetIndex()), target, cause)
+	err := trial.volumes.admitChanges(o.store, []ServiceChange{{Name: s.GetName()}}, spec.Scope{Prefix: s.GetName()})
+	o.store.Block.Cost += 2 * trial.scanCost * store.RowsPerScanCost
+	return err
+}
+
+// recordAutomaticRollback registers the volumes of a rollback that checkRollback has allowed.
+func (o objectRules) recordAutomaticRollback(s *store.Service, previous *store.ParsedRevision, previousReplicas uint32) {
+	if len(s.Config.Bindings) > 0 {
+		scanCost := o.scanCost
+		_ = o.admitServices(o.store, []changedService{{Service: s, previous: previous, previousReplicas: previousReplicas}}, spec.Scope{})
+		o.scanCost = scanCost
+	}
+}
+
+func (objectRules) recordCreation(*store.Service, *api.Cause) {}
+
+func (objectRules) recordDesiredState(*store.Service, *api.Cause) {}
+
+func (objectRules) recordRemoval(*store.Service) {}

@@ -1,0 +1,226 @@
+package orchestrator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/scheduler"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// objectRules is the volumeRules from feature level 5. docs/internals/volume-objects.md describes them. This file has their part in
+// the reconciliation of slots, volume_admission.go checks commands, volume_copies.go follows the workers' stores, and
+// volume_operations.go has the operations on volumes.
+type objectRules struct{ *Orchestrator }
+
+// maxImmediateMountReads is the number of mounts that one block checks outside the turns of services and the scan of unplaced slots.
+const maxImmediateMountReads = 4096
+
+func (o objectRules) advance() { o.failOverdueCreations() }
+
+func (o objectRules) hasWork() bool { return o.store.FindOverdueCreation() != nil }
+
+func (objectRules) beginRestore() {}
+
+// orderForeground lets the services that share a volume follow each other, ahead of the others. No other service then takes the
+// room that the placement of their group has found.
+func (o objectRules) orderForeground(services []foregroundService) []foregroundService {
+	if len(services) < 3 || o.store.Catalog.CountVolumes() == 0 {
+		return services
+	}
+	ranks := map[uint32]uint64{}
+	for _, changed := range services {
+		for _, b := range o.store.Services.Get(changed.index).Config.Bindings {
+			if b.IsShared || b.IsPerSlot {
+				continue
+			}
+			if v := o.store.Catalog.FindVolume(b.Pattern); v != nil && len(v.Users) > 1 {
+				ranks[changed.index] = min(cmp.Or(ranks[changed.index], math.MaxUint64), v.Users[0].ServiceId)
+			}
+		}
+	}
+	if len(ranks) > 0 {
+		slices.SortStableFunc(services, func(a, b foregroundService) int {
+			return cmp.Compare(cmp.Or(ranks[a.index], math.MaxUint64), cmp.Or(ranks[b.index], math.MaxUint64))
+		})
+	}
+	return services
+}
+
+func (objectRules) hasNumberedSlots(s *store.Service) bool {
+	return s.Config.HasNumberedSlots() || slices.ContainsFunc(s.Config.Retained, (*store.ParsedRevision).HasNumberedSlots)
+}
+
+func (objectRules) selectNewSlot(s *store.Service) uint32 { return s.Slots.FindFreeIndex() + 1 }
+
+func (objectRules) addSlotWithFollowers(*store.Service, *store.ParsedRevision) (hasSearched, isAdded bool) {
+	return false, false
+}
+
+func (o objectRules) reserveVolumeCheck(template *store.Template, number uint32) bool {
+	if !o.store.ClassifyData(template).HasVolumes {
+		return true
+	}
+	if o.store.Block.CheapCheckReadCount >= maxImmediateMountReads {
+		o.store.Volumes.Scan.IsRequested = true
+		return false
+	}
+	o.store.Block.CheapCheckReadCount += o.store.MeasureVolumeCheck(template, number)
+	return true
+}
+
+// prepareSlot takes the steps that the affinity of the slot asks for.
+func (o objectRules) prepareSlot(s *store.Service, r *store.ParsedRevision, number uint32, next store.Slot) (isRewritten bool) {
+	if len(r.Bindings) == 0 {
+		return false
+	}
+	stored, affinity := s.GetSlot(number), o.scheduler.FindAffinity(r, number)
+	if affinity.NeedsPlacement {
+		searchCost := o.store.Block.SearchCost
+		if g, w := o.scheduler.PlanPlacement(s, r, number); w != nil {
+			o.placeGroup(g, w, store.DeferCause(next.Cause))
+			affinity = o.scheduler.FindAffinity(r, number)
+		}
+		// Each slot repeats the search, so it counts within the turn.
+		o.store.Block.Cost, o.store.Block.SearchCost = o.store.Block.Cost+o.store.Block.SearchCost-searchCost, searchCost
+	}
+	for _, t := range affinity.Preempted {
+		o.preemptTask(t, store.DeferCause(next.Cause))
+	}
+	o.work.chargeVolumeReads()
+	switch {
+	case s.GetSlot(number) != stored:
+		// The slot's predecessor has been stopped.
+		return true
+	case !affinity.NeedsCurrentRevision:
+		return false
+	case stored == nil:
+		// The slot becomes unplaced, and the scan returns to it.
+		o.store.Block.HasAffinityChange = true
+		return false
+	}
+	next.Revision = s.Config.Number
+	o.store.WriteSlot(s, number, &next)
+	o.store.Queues.Enqueue(s)
+	return true
+}
+
+func (o objectRules) canPrepareSlot(s *store.Service, r *store.ParsedRevision, number uint32) bool {
+	if len(r.Bindings) == 0 {
+		return false
+	}
+	block := &o.store.Block
+	initialCost := block.SearchCost + block.VolumeReadCost
+	affinity := o.scheduler.FindAffinity(r, number)
+	canPrepare := affinity.NeedsCurrentRevision || len(affinity.Preempted) > 0
+	if affinity.NeedsPlacement {
+		_, w := o.scheduler.PlanPlacement(s, r, number)
+		canPrepare = w != nil
+	}
+	block.ScannedMountCount += block.SearchCost + block.VolumeReadCost - initialCost
+	return canPrepare
+}
+
+// preemptTask stops t for the next writer of its volume. Its slot continues with the current revision.
+func (o objectRules) preemptTask(t *store.Task, cause *api.Cause) {
+	if t = o.store.FindTask(t.ID); t.IsStopping() {
+		return
+	}
+	s := o.store.EditServiceOf(t)
+	o.tasks.stopTaskImmediately(t, cause, reasonUpdated)
+	if next := *s.GetSlot(t.Slot); next.TaskID == 0 && !s.Config.IsCurrent(next.Revision) {
+		next.Revision = s.Config.Number
+		o.store.WriteSlot(s, t.Slot, &next)
+	}
+}
+
+// placeGroup gives each instance of g that has no anchor a copy on the store of w.
+func (o objectRules) placeGroup(g *store.VolumeGroup, w *store.Worker, cause *api.Cause) {
+	anchor, _ := g.FindAnchors()
+	var failedIDs []uint32
+	for _, instance := range g.Instances {
+		if failedIDs == nil && anchor == nil && store.HasFailedCreation(instance.Record) {
+			failedIDs = instance.Record.FailedStoreIds[:min(len(instance.Record.FailedStoreIds), scheduler.MaxFailedStores-1)]
+			failedIDs = append(slices.Clip(failedIDs), instance.Copy.StoreId)
+		}
+	}
+	for _, instance := range g.Instances {
+		if anchor == nil || instance.Copy == nil {
+			o.createInstance(&statepb.InstanceRecord{Key: instance.Key, FailedStoreIds: failedIDs}, w, instance.SharesCopies, false, cause)
+		}
+	}
+}
+
+// finishTurn replaces the slots above the replica count that an update has given their first volume by the missing lower ones.
+func (o objectRules) finishTurn(s *store.Service) {
+	for s.PhaseCounts[store.PhaseUnplaced] > 0 && !s.IsGlobal() && s.Slots.Len() <= int(s.Replicas) {
+		key, _ := s.UnsteadySlots.SeekLast(store.MakePhaseKey(store.PhaseUnplaced+1) - 1)
+		number := store.GetSlotNumber(key)
+		sl := s.GetSlot(number)
+		if number <= s.Replicas || o.store.Catalog.IsMigrating {
+			return
+		}
+		if o.store.Queues.Enqueue(s); !o.work.hasBudget() {
+			return
+		}
+		o.tasks.removeSlot(s, number, sl.Cause, reasonUpdated)
+		s.Resizes = []store.Resize{{Cause: sl.Cause, Target: s.Replicas}}
+	}
+}
+
+func (objectRules) endsDeadlock(*store.Service, uint64) bool { return false }
+
+func (objectRules) getWakeTime(*store.Service) int64 { return 0 }
+
+// prepareTask resolves the mounts of t. An instance that is still missing follows t to its worker, as its affinity has allowed.
+func (o objectRules) prepareTask(t *store.Task, r *store.ParsedRevision) {
+	t.ChecksImageVolumes = r.ChecksImageVolumes
+	if len(r.Bindings) == 0 {
+		return
+	}
+	records, mounts := make([]statepb.TaskMountRecord, len(r.Bindings)), make([]*statepb.TaskMountRecord, 0, len(r.Bindings))
+	for index := range r.Bindings {
+		b, mount := &r.Bindings[index], &records[index]
+		resolved := o.store.ResolveMount(r, b, t.Slot)
+		switch {
+		case resolved.Volume == nil:
+			// Only a reader of shared volumes starts without a check of its affinity.
+			continue
+		case b.IsShared:
+			t.AdoptedVolumeMask |= 1 << b.Index
+		case resolved.Instance == nil:
+			resolved.Instance = &statepb.InstanceRecord{Key: resolved.Key}
+			o.createInstance(resolved.Instance, o.store.GetWorkerOf(t.ID), false, false, t.Cause)
+		}
+		mount.Index, mount.InstanceKey, mount.CopyId = b.Index, resolved.Key, resolved.Instance.GetCopyId()
+		mounts = append(mounts, mount)
+	}
+	t.Volumes = store.NewTaskVolumes(mounts)
+	o.store.Block.Cost += len(mounts)
+}
+
+func (objectRules) recordRelease(*store.Service, *store.Task) {}
+
+func (objectRules) recordRun(*store.Task) {}
+
+func (objectRules) recordExit(*store.Task) {}
+
+// checksImageVolumes returns api.Revision.ChecksImageVolumes for the spec next that follows config, which may be nil. A rollback
+// or a new secret version keeps the value of the revision that it repeats, so it fails no task that has run before the raise.
+func checksImageVolumes(st *store.Store, config *store.ServiceConfig, next *api.ServiceSpec) bool {
+	if st.IsBelowLevel5() || !next.GetTask().GetUnresolvedImage() {
+		return false
+	}
+	if config != nil {
+		for _, earlier := range slices.Backward(append([]*api.Revision{config.Fallback}, config.Revisions...)) {
+			if earlier != nil && spec.EqualsExceptSecretVersions(spec.ClearVolumeKeys(earlier.Spec.GetTask()), spec.ClearVolumeKeys(next.GetTask())) {
+				return earlier.ChecksImageVolumes
+			}
+		}
+	}
+	return true
+}

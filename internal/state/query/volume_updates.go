@@ -1,0 +1,21 @@
+package query
+
+import (
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// NeedsVolumeUpdate reports whether update would change the state.
+func (q *Reader) NeedsVolumeUpdate(update *statepb.VolumeUpdate) bool {
+	return q.store.NeedsVolumeUpdate(update)
+}
+
+// GetTaskStoreKey returns the key of the store that the worker of the task with taskID has, if that task has volumes. It is nil
+// for other tasks, and until the worker has reported a store.
+func (q *Reader) GetTaskStoreKey(taskID uint64) []byte {
+	if t := q.store.FindTask(taskID); t != nil && t.Volumes != nil {
+		if vs := q.store.Catalog.GetStore(q.store.GetWorkerOf(taskID).StoreID); vs != nil {
+			return vs.Key
+		}
+	}
+	return nil
+}

@@ -1,0 +1,313 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// objectPlacement is the volumePlacement from feature level 5.
+type objectPlacement struct{ *Scheduler }
+
+// maxStackMounts is the number of resolved mounts that a check keeps without an allocation.
+const maxStackMounts = 4
+
+func delayAffinity(format string, arguments ...any) Affinity {
+	return Affinity{IsRestricted: true, delayReason: fmt.Sprintf(format, arguments...)}
+}
+
+func (sc objectPlacement) findVolumeAffinity(r *store.ParsedRevision, number uint32) Affinity {
+	if len(r.Bindings) == 0 || number == 0 || r.Template.Global {
+		return Affinity{}
+	}
+	var buffer [maxStackMounts]store.ResolvedMount
+	return sc.locateMounts(r, number, sc.resolveMounts(buffer[:0], r, number))
+}
+
+func (sc objectPlacement) findAffinity(r *store.ParsedRevision, number uint32) Affinity {
+	if len(r.Bindings) == 0 || number == 0 {
+		return Affinity{}
+	}
+	var buffer [maxStackMounts]store.ResolvedMount
+	mounts := sc.resolveMounts(buffer[:0], r, number)
+	affinity := sc.locateMounts(r, number, mounts)
+	if affinity.delayReason == "" && !affinity.NeedsPlacement {
+		sc.restrictByConflicts(&affinity, r, number, mounts)
+	}
+	return affinity
+}
+
+// resolveMounts appends one element for each binding of r to mounts.
+func (sc objectPlacement) resolveMounts(mounts []store.ResolvedMount, r *store.ParsedRevision, number uint32) []store.ResolvedMount {
+	for index := range r.Bindings {
+		mounts = append(mounts, sc.store.ResolveMount(r, &r.Bindings[index], number))
+	}
+	sc.chargeReads(len(mounts))
+	return mounts
+}
+
+// chargeReads records the cost of a check.
+func (sc *Scheduler) chargeReads(readCount int) {
+	if !sc.isReadOnly {
+		sc.store.Block.VolumeReadCost += readCount
+	}
+}
+
+// locateMounts returns the restriction by all that does not depend on other tasks.
+func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, mounts []store.ResolvedMount) Affinity {
+	s := sc.store.FindService(r.Template.ServiceID)
+	if reason := sc.store.Catalog.ExplainFreeze(); reason != "" {
+		return Affinity{IsRestricted: true, delayReason: reason}
+	}
+	if number > s.Replicas && r.HasNumberedSlots() {
+		return delayAffinity("a service with volumes has the slots 1 to %d, so a lower slot replaces this one", s.Replicas)
+	}
+	for index, mount := range mounts {
+		b := &r.Bindings[index]
+		if mount.Volume == nil || !mount.Volume.HasUser(s.ID, b.GetUserSlot(number)) || b.IsWriter && sc.store.HasLeftVolumeObject(s.ID, mount.Volume, number) {
+			affinity := delayAffinity("the service is not among the users or writers of volume %s; deploy it again, together with the other writers", b.GetVolumeName(number))
+			affinity.NeedsCurrentRevision = r != s.Config.ParsedRevision
+			return affinity
+		}
+		if store.IsLost(mount.Instance) {
+			return Affinity{IsRestricted: true, delayReason: sc.describeInstance(mount.Instance)}
+		}
+	}
+	if r.Template.Global {
+		return sc.locateGlobalMounts(r, number, mounts)
+	}
+	return sc.locateReplicaMounts(s, r, mounts)
+}
+
+func (sc objectPlacement) locateReplicaMounts(s *store.Service, r *store.ParsedRevision, mounts []store.ResolvedMount) (affinity Affinity) {
+	var first *store.ResolvedMount
+	isMissing, isIndependent := false, true
+	for index := range mounts {
+		switch b, mount := &r.Bindings[index], &mounts[index]; {
+		case b.IsShared:
+		case mount.Copy == nil:
+			isMissing = true
+			isIndependent = isIndependent && len(mount.Volume.Users) == 1 && (b.DependsOnSlot() || s.Replicas == 1) && !sc.store.Catalog.MayHaveCopies(mount.Volume)
+		case store.HasFailedCreation(mount.Instance):
+			affinity = delayAffinity("%s", sc.describeInstance(mount.Instance))
+			affinity.NeedsPlacement = true
+			return affinity
+		case first == nil:
+			first = mount
+		case mount.Copy.StoreId != first.Copy.StoreId:
+			return delayAffinity("%s", sc.DescribeSeparation(first.Instance, mount.Instance))
+		}
+	}
+	switch {
+	case first == nil && (!isMissing || isIndependent):
+		// The new instances concern no other replica, and no store excludes them, so they follow the task to any worker.
+		return affinity
+	case isMissing:
+		return Affinity{IsRestricted: true, NeedsPlacement: true}
+	}
+	w := sc.store.GetCopyWorker(first.Copy)
+	if w == nil {
+		return delayAffinity("%s", sc.describeInstance(first.Instance))
+	}
+	return Affinity{IsRestricted: true, Worker: w, instance: first.Instance}
+}
+
+// locateGlobalMounts leaves a global slot unrestricted if it can use or create an instance of each local volume on its worker.
+func (sc objectPlacement) locateGlobalMounts(r *store.ParsedRevision, number uint32, mounts []store.ResolvedMount) Affinity {
+	w := sc.store.Workers.Get(number - 1)
+	for index, mount := range mounts {
+		switch {
+		case r.Bindings[index].IsShared || w == nil || w.StoreID == 0:
+			// FindShortage reports the missing store.
+		case store.HasFailedCreation(mount.Instance):
+			return delayAffinity("%s", sc.describeInstance(mount.Instance))
+		case mount.Instance != nil:
+		case sc.awaitsNumberedInstances(mount.Volume):
+			return delayAffinity("the replicated services that mount volume %s are placed first, and one of them is pending", mount.Volume.GetName())
+		default:
+			if sc.store.FindOccupant(mount.Volume, w, nil) != 0 {
+				return delayAffinity("worker %s has %s as volume %s; state that volume in the mount, or remove it with 'quorate volume rm'",
+					w.Spec.GetName(), occupiedReason, mount.Volume.GetName())
+			}
+		}
+	}
+	return Affinity{Worker: w}
+}
+
+// awaitsNumberedInstances reports whether the first or the last replica of a service still needs a store for its instance of v.
+func (sc objectPlacement) awaitsNumberedInstances(v *store.VolumeObject) bool {
+	readCount := 0
+	defer func() { sc.chargeReads(readCount) }()
+	for use := range sc.store.ListUses(v, &readCount) {
+		if use.Service.IsGlobal() || !use.IsCurrent() || !use.HasReplicas() {
+			continue
+		}
+		slots := [...]uint32{1, use.Service.Replicas}
+		if use.Slot != 0 {
+			slots = [...]uint32{use.Slot, use.Slot}
+		}
+		for _, slot := range slots {
+			if instance := sc.store.Catalog.GetInstance(store.MakeInstanceKey(v.Id, use.Binding.GetInstanceNumber(slot))); instance == nil || store.IsCreating(instance) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// restrictByConflicts makes the slot wait for the tasks of rule 7. A worker starts a task only after the previous one of its
+// slot has exited, so the worker of such a task may get the next one at once. An assigned task of the slot restricts nothing
+// while its worker can stop it, because its successor is held.
+func (sc objectPlacement) restrictByConflicts(affinity *Affinity, r *store.ParsedRevision, number uint32, mounts []store.ResolvedMount) {
+	readCount := 0
+	for index, mount := range mounts {
+		b := &r.Bindings[index]
+		if !b.IsWritable || mount.Instance == nil {
+			continue
+		}
+		for t, conflict := range sc.store.ListConflicts(r, b, number, mount, &readCount) {
+			w := sc.store.GetWorkerOf(t.ID)
+			switch {
+			case conflict != store.ConflictSameSlot:
+				sc.addOtherBlocker(affinity, r, t, conflict)
+			case r.Template.Global || w.CanAct() && !t.IsStopping():
+			case w.CanAct() && !affinity.IsRestricted:
+				affinity.IsRestricted, affinity.Worker = true, w
+			case !w.CanAct() || affinity.Worker != w:
+				affinity.IsRestricted = true
+				if affinity.Blocker == nil {
+					affinity.Blocker = t
+				}
+			}
+		}
+		if b.IsShared && affinity.Blocker == nil {
+			sc.restrictByFences(affinity, r.Template.ServiceID, number, mount.Volume, &readCount)
+		}
+	}
+	// A task is stopped only for a successor whose copies exist.
+	if slices.ContainsFunc(mounts, func(mount store.ResolvedMount) bool { return store.IsCreating(mount.Instance) }) {
+		affinity.Preempted = nil
+	}
+	sc.chargeReads(readCount)
+}
+
+// addOtherBlocker makes a slot with revision r wait for t, which belongs to another slot, and says how that wait can be ended.
+func (sc objectPlacement) addOtherBlocker(affinity *Affinity, r *store.ParsedRevision, t *store.Task, conflict store.Conflict) {
+	affinity.IsRestricted, affinity.Blocker, affinity.isOtherSlot = true, t, true
+	switch s := sc.store.FindService(t.Template.ServiceID); {
+	case t.IsStopping() || s.Removed || !s.IsGlobal() && s.Replicas == 0:
+	case conflict == store.ConflictSibling && r != s.Config.ParsedRevision:
+		affinity.NeedsCurrentRevision = true
+	case !slices.Contains(affinity.Preempted, t) && len(affinity.Preempted) < maxPreemptedTasks:
+		affinity.Preempted = append(affinity.Preempted, t)
+	}
+}
+
+// maxPreemptedTasks is the number of tasks that one visit of a slot stops.
+const maxPreemptedTasks = 64
+
+func (sc objectPlacement) restrictByFences(affinity *Affinity, serviceID uint64, number uint32, v *store.VolumeObject, readCount *int) {
+	fence := sc.store.Catalog.FindFence(v, readCount, func(writer *statepb.FencedWriter) bool {
+		return writer.ServiceId == serviceID && writer.Slot == number || sc.store.HasLeftVolumeObject(writer.ServiceId, v, writer.Slot)
+	})
+	if fence != nil {
+		affinity.IsRestricted, affinity.Worker = true, nil
+		affinity.delayReason = fmt.Sprintf("the removed worker %s may still write volume %s; if that machine is off, 'quorate node rm %s' releases it",
+			fence.WorkerName, v.GetName(), fence.WorkerName)
+	}
+}
+
+func (sc objectPlacement) explainAffinity(s *store.Service, number uint32) string {
+	r := s.GetSlotRevision(s.GetSlot(number))
+	switch a := sc.findAffinity(r, number); {
+	case a.delayReason != "":
+		return a.delayReason
+	case a.NeedsPlacement:
+		return sc.explainPlacement(sc.store.FindGroup(s, r, number))
+	case a.Blocker != nil && (a.isOtherSlot || a.instance == nil || sc.store.ClassifyData(a.Blocker.Template).WritesShared):
+		return sc.explainWriter(a.Blocker)
+	case a.instance != nil:
+		name := sc.store.Catalog.FormatInstanceName(a.instance.Key)
+		return fmt.Sprintf("volume %s is on worker %s, which %s; %s", name, a.Worker.Spec.GetName(), sc.ExplainRefusal(a.Worker, r, number), formatMoveCommand(name))
+	case a.Worker != nil && a.IsRestricted:
+		return fmt.Sprintf("the previous task has not stopped yet on worker %s, and may still write its volumes", a.Worker.Spec.GetName())
+	}
+	return "waiting for the scheduler"
+}
+
+func formatMoveCommand(instanceName string) string {
+	return fmt.Sprintf("'quorate volume move %s --without-data' starts with an empty copy on another worker", instanceName)
+}
+
+func (sc objectPlacement) explainWriter(t *store.Task) string {
+	w := sc.store.GetWorkerOf(t.ID)
+	name := w.Spec.GetName()
+	if w.CanAct() {
+		return fmt.Sprintf("task %d has not stopped yet on worker %s, and may still write its volumes", t.ID, name)
+	}
+	return fmt.Sprintf("task %d may still write its volumes on worker %s; if that machine is off, 'quorate node rm %s' releases them", t.ID, name, name)
+}
+
+func (sc objectPlacement) explainPinnedTask(t *store.Task) string {
+	w, isPinned := sc.store.GetWorkerOf(t.ID), sc.IsPinnedTask(t)
+	if isPinned && w.Down && sc.store.ClassifyData(t.Template).WritesShared {
+		return sc.explainWriter(t)
+	}
+	for _, mount := range t.Volumes.ListMounts() {
+		switch instance := sc.store.Catalog.GetInstance(mount.InstanceKey); {
+		case mount.CopyId == 0 || instance == nil:
+		case isPinned:
+			name := sc.store.Catalog.FormatInstanceName(mount.InstanceKey)
+			return fmt.Sprintf("stays on worker %s, which has its volume %s; %s", w.Spec.GetName(), name, formatMoveCommand(name))
+		case !t.Started && !t.IsStopping() && sc.ExplainInstance(instance) != "":
+			return sc.describeInstance(instance)
+		}
+	}
+	if t.Volumes != nil && !t.Started && !t.IsStopping() {
+		return sc.store.Catalog.ExplainFreeze()
+	}
+	return ""
+}
+
+func (sc *Scheduler) describeInstance(instance *statepb.InstanceRecord) string {
+	return "volume " + sc.store.Catalog.FormatInstanceName(instance.Key) + ": " + sc.ExplainInstance(instance)
+}
+
+// ExplainInstance says why tasks cannot use instance, and names the remedy. It returns "" if they can.
+func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
+	named := sc.store.Catalog.GetCopy(instance.CopyId)
+	if named == nil {
+		return ""
+	}
+	vs, name := sc.store.Catalog.GetStore(named.StoreId), sc.store.Catalog.FormatInstanceName(instance.Key)
+	move := "'quorate volume move " + name + " --without-data"
+	switch w := sc.store.GetStoreWorker(vs); {
+	case named.IsForeign:
+		return fmt.Sprintf("%s; an administrator's %s --to %s' adopts that volume", instance.Message, move, vs.WorkerName)
+	case store.IsLost(instance):
+		return fmt.Sprintf("%s; 'quorate volume select %s --copy ID' selects a copy that 'quorate volume ps' lists, and %s --to WORKER' starts with an empty one",
+			instance.Message, name, move)
+	case w == nil:
+		return fmt.Sprintf("its store was last on worker %s, and no worker has it now; start an agent with that store, or else %s", vs.WorkerName, formatMoveCommand(name))
+	case instance.Message != "":
+		return fmt.Sprintf("%s; correct that on the worker, or else %s --to WORKER' tries another", instance.Message, move)
+	case !w.HasUsableStore():
+		return fmt.Sprintf("worker %s cannot use its store: %s", vs.WorkerName, w.StoreStatus.GetProblem())
+	case instance.State == api.InstanceState_INSTANCE_STATE_CREATING:
+		return fmt.Sprintf("worker %s is creating it", vs.WorkerName)
+	}
+	return ""
+}
+
+// DescribeSeparation says that two instances of one group are on different stores.
+func (sc *Scheduler) DescribeSeparation(first, second *statepb.InstanceRecord) string {
+	c := &sc.store.Catalog
+	getWorkerName := func(instance *statepb.InstanceRecord) string {
+		return c.GetStore(c.GetCopy(instance.CopyId).StoreId).WorkerName
+	}
+	return fmt.Sprintf("volumes %s and %s are mounted together, but are on the workers %s and %s; mount them separately, or give up one with 'quorate volume move %s --without-data --to %s'",
+		c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key), getWorkerName(first), getWorkerName(second), c.FormatInstanceName(second.Key), getWorkerName(first))
+}

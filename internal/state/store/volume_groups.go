@@ -1,0 +1,188 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// VolumeGroup is a set of local instances that must be on one store, because replicas mount them together, with those replicas.
+// It is computed, and never stored. This is rule 5 of docs/internals/volume-objects.md.
+type VolumeGroup struct {
+	Instances []GroupInstance
+	Members   []GroupMember
+	// IsTooLarge is set if the search has ended at MaxGroupInstances or maxGroupReads.
+	IsTooLarge bool
+	// ReadCount is the work of the search.
+	ReadCount int
+
+	store *Store
+}
+
+// maxGroupReads bounds the mounts that the search of one group reads.
+const maxGroupReads = 1 << 16
+
+// GroupInstance is an instance of a group.
+type GroupInstance struct {
+	Key    uint64
+	Volume *VolumeObject
+	// Record and Copy are nil if the instance does not exist yet.
+	Record *statepb.InstanceRecord
+	Copy   *VolumeCopy
+	// SharesCopies is set if Binding.SharesCopies holds for one of its mounts.
+	SharesCopies bool
+}
+
+// GroupMember is one revision of the replicas that mount instances of a group.
+type GroupMember struct {
+	Service  *Service
+	Revision *ParsedRevision
+	// Slot is 0 for all replicas of the service.
+	Slot uint32
+}
+
+// FindGroup returns the group of the local instances that r mounts in the slot with number of the replicated service s.
+// That replica is the first member.
+func (st *Store) FindGroup(s *Service, r *ParsedRevision, number uint32) *VolumeGroup {
+	g := &VolumeGroup{store: st}
+	g.addMember(GroupMember{s, r, number})
+	g.expand()
+	return g
+}
+
+// FindGroupOf returns the group of the existing local instance with key, which is its first instance.
+func (st *Store) FindGroupOf(key uint64) *VolumeGroup {
+	g := &VolumeGroup{store: st}
+	g.addInstance(st.Catalog.GetVolume(GetVolumeID(key)), key, false)
+	g.expand()
+	return g
+}
+
+// expand adds the replicas that mount each instance, and with them their other instances.
+func (g *VolumeGroup) expand() {
+	for index := 0; index < len(g.Instances) && !g.IsTooLarge; index++ {
+		number := GetInstanceNumber(g.Instances[index].Key)
+		for use := range g.store.ListUses(g.Instances[index].Volume, &g.ReadCount) {
+			slot := use.Slot
+			if slot == 0 && use.Binding.Instance == 0 {
+				slot = number
+			}
+			isMounted := number != 0 && !use.Service.IsGlobal() && use.Binding.GetInstanceNumber(slot) == number
+			if isMounted && use.Service.Replicas >= max(slot, 1) {
+				g.addReplicas(GroupMember{use.Service, use.Revision, slot})
+			}
+		}
+		g.IsTooLarge = g.IsTooLarge || g.ReadCount > maxGroupReads
+	}
+}
+
+// addReplicas adds member or, if it stands for replicas that mount different instances, each of those. An earlier revision counts
+// only in the slots that have it.
+func (g *VolumeGroup) addReplicas(member GroupMember) {
+	s, r := member.Service, member.Revision
+	if member.Slot == 0 && slices.ContainsFunc(r.Bindings, func(b Binding) bool { return !b.IsShared && b.DependsOnSlot() }) {
+		for slot := uint32(1); slot <= min(s.Replicas, MaxGroupInstances+1) && !g.IsTooLarge; slot++ {
+			g.addReplicas(GroupMember{s, r, slot})
+		}
+		return
+	}
+	g.ReadCount++
+	if r != s.Config.ParsedRevision && member.Slot != 0 {
+		if sl := s.GetSlot(member.Slot); sl == nil || s.GetSlotRevision(sl) != r {
+			return
+		}
+	}
+	g.addMember(member)
+}
+
+func (g *VolumeGroup) addMember(member GroupMember) {
+	g.ReadCount += len(g.Members) / RowsPerScanCost
+	if g.IsTooLarge = g.IsTooLarge || g.ReadCount > maxGroupReads; g.IsTooLarge || slices.Contains(g.Members, member) {
+		return
+	}
+	g.Members = append(g.Members, member)
+	for index := range member.Revision.Bindings {
+		b := &member.Revision.Bindings[index]
+		if g.ReadCount++; b.IsShared {
+			continue
+		}
+		if v := g.store.Catalog.FindVolume(b.GetVolumeName(member.Slot)); v != nil {
+			g.addInstance(v, MakeInstanceKey(v.Id, b.GetInstanceNumber(member.Slot)), b.SharesCopies())
+		}
+	}
+}
+
+func (g *VolumeGroup) addInstance(v *VolumeObject, key uint64, sharesCopies bool) {
+	g.ReadCount += len(g.Instances) / RowsPerScanCost
+	if index := g.findInstance(key); index >= 0 {
+		g.Instances[index].SharesCopies = g.Instances[index].SharesCopies || sharesCopies
+		return
+	}
+	if len(g.Instances) == MaxGroupInstances {
+		g.IsTooLarge = true
+		return
+	}
+	added := GroupInstance{Key: key, Volume: v, Record: g.store.Catalog.GetInstance(key), SharesCopies: sharesCopies}
+	if added.Record != nil {
+		added.Copy = g.store.Catalog.GetCopy(added.Record.CopyId)
+	}
+	g.Instances = append(g.Instances, added)
+}
+
+func (g *VolumeGroup) findInstance(key uint64) int {
+	return slices.IndexFunc(g.Instances, func(instance GroupInstance) bool { return instance.Key == key })
+}
+
+// Includes reports whether instance belongs to g.
+func (g *VolumeGroup) Includes(instance *statepb.InstanceRecord) bool {
+	return g.findInstance(instance.Key) >= 0
+}
+
+// FindAnchors returns the first instance of g that has a copy, and one whose copy is on another store. Either may be nil.
+// Both are nil if a creation has failed and no instance can have data, so that the group may be placed again.
+func (g *VolumeGroup) FindAnchors() (first, other *GroupInstance) {
+	hasFailure, mayHaveData := false, false
+	for index := range g.Instances {
+		instance := &g.Instances[index]
+		if instance.Copy == nil {
+			continue
+		}
+		hasFailure = hasFailure || HasFailedCreation(instance.Record)
+		// The store of a move was the operator's choice.
+		mayHaveData = mayHaveData || !IsCreating(instance.Record) || instance.Copy.Order.GetMayAdopt() || len(instance.Record.OtherCopyIds) > 0
+		if first == nil {
+			first = instance
+		} else if other == nil && instance.Copy.StoreId != first.Copy.StoreId {
+			other = instance
+		}
+	}
+	if hasFailure && !mayHaveData {
+		return nil, nil
+	}
+	return first, other
+}
+
+// FindSourceClash returns two instances of g that cannot be on one store, because they have the same source and one of them
+// needs a copy of its own there. needsCopy selects the instances that get a copy. Both results are nil if there are none.
+func (g *VolumeGroup) FindSourceClash(needsCopy func(*GroupInstance) bool) (first, second *GroupInstance) {
+	for index := range g.Instances {
+		for otherIndex := range g.Instances {
+			first, second = &g.Instances[index], &g.Instances[otherIndex]
+			if index == otherIndex || first.Volume.SourceHash != second.Volume.SourceHash || !needsCopy(first) {
+				continue
+			}
+			if first.Volume.Definition.Source == second.Volume.Definition.Source && (!first.SharesCopies || first.Volume.Id != second.Volume.Id) {
+				return first, second
+			}
+		}
+	}
+	return nil, nil
+}
+
+// FindOccupant returns the key of an instance outside g that keeps instance from getting a copy on the store of w, or 0.
+func (g *VolumeGroup) FindOccupant(instance *GroupInstance, w *Worker) (key uint64) {
+	if instance.SharesCopies && g.store.Catalog.FindJoinableCopy(instance.Volume, w.StoreID) != nil {
+		return 0
+	}
+	return g.store.FindOccupant(instance.Volume, w, g.Includes)
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// This file finds the tasks for whose exit a new writer waits, which is rule 7 of docs/internals/volume-objects.md.
+
+// makeSharedMountKey returns a key of volumeCatalog.sharedMounts. The writers of a volume follow its readers.
+func makeSharedMountKey(volumeID uint32, isWritable bool, serviceIndex, slot uint32) uint64 {
+	return ((uint64(volumeID)<<1|uint64(CountIf(isWritable)))<<ServiceIndexBits+uint64(serviceIndex))<<SlotNumberBits + uint64(slot)
+}
+
+func (c *volumeCatalog) indexSharedMounts(t *Task, isPresent bool) {
+	if t == nil {
+		return
+	}
+	for _, mount := range t.Volumes.ListMounts() {
+		if mount.CopyId == 0 {
+			key := makeSharedMountKey(GetVolumeID(mount.InstanceKey), t.Writes(mount), GetServiceIndex(t.Template.ServiceID), t.Slot)
+			indexID(&c.sharedMounts, key, t.ID, isPresent)
+		}
+	}
+}
+
+// listSharedMounts iterates over the tasks under the keys from first to below end.
+func (st *Store) listSharedMounts(first, end uint64) iter.Seq[*Task] {
+	return func(yield func(*Task) bool) {
+		for key, ids := range st.Catalog.sharedMounts.Ascend(first) {
+			for _, id := range ids {
+				if key >= end || !yield(st.FindTask(id)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasLeftVolumeObject reports whether the service with serviceID may no longer write v: it is removed, has 0 replicas, or is
+// outside the writer set without a mount to which that set does not apply. slot is that of the task in question.
+func (st *Store) HasLeftVolumeObject(serviceID uint64, v *VolumeObject, slot uint32) bool {
+	s := st.FindService(serviceID)
+	switch {
+	case v == nil || s == nil || s.Removed || !s.IsGlobal() && s.Replicas == 0:
+		return true
+	case v.HasWriter(serviceID):
+		return false
+	}
+	for r := range s.Config.ListSlotRevisions() {
+		if slices.ContainsFunc(r.Bindings, func(b Binding) bool { return b.IsWritable && !b.IsWriter && b.GetVolumeName(slot) == v.GetName() }) {
+			return false
+		}
+	}
+	return true
+}
+
+// Conflict says why a task keeps another from starting.
+type Conflict uint8
+
+// The cases of rule 7.
+const (
+	// ConflictSameSlot is an earlier task of the same slot.
+	ConflictSameSlot Conflict = iota
+	// ConflictDeparture is a task for whose service HasLeftVolumeObject holds.
+	ConflictDeparture
+	// ConflictSibling is a task of the same service in another slot, on the same local instance.
+	ConflictSibling
+)
+
+// maxListedDepartures is the number of tasks of one service on a shared volume that ListConflicts yields. The others follow as these exit.
+const maxListedDepartures = 64
+
+// ListConflicts iterates over the tasks that may be running, and may write what the writable binding b of r mounts in the slot with number.
+// resolved is the result of ResolveMount, and has an instance. It adds the number of records that it has read to readCount.
+func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, resolved ResolvedMount, readCount *int) iter.Seq2[*Task, Conflict] {
+	return func(yield func(*Task, Conflict) bool) {
+		if resolved.Copy == nil {
+			st.listSharedConflicts(r.Template.ServiceID, number, resolved.Volume, readCount, yield)
+			return
+		}
+		w := st.GetCopyWorker(resolved.Copy)
+		if w != nil {
+			*readCount += len(w.Tasks) / RowsPerScanCost
+		}
+		for t, mount := range w.ListMountsOf(resolved.Copy.Id) {
+			conflict, isOwnService := ConflictSameSlot, t.Template.ServiceID == r.Template.ServiceID
+			switch {
+			case t.Held || !t.Writes(mount):
+				continue
+			case isOwnService && t.Slot == number:
+			case st.HasLeftVolumeObject(t.Template.ServiceID, st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)), t.Slot):
+				conflict = ConflictDeparture
+			case isOwnService && mount.InstanceKey == resolved.Key && !st.mayShareInstance(r, b, t, mount):
+				conflict = ConflictSibling
+			default:
+				continue
+			}
+			if !yield(t, conflict) {
+				return
+			}
+		}
+	}
+}
+
+// mayShareInstance reports whether t may write mount beside a task of r in another slot, whose binding b has the same instance.
+// Both must be jobs or state the instance's number. For t, the current spec counts too, because stating a key restarts nothing.
+func (st *Store) mayShareInstance(r *ParsedRevision, b *Binding, t *Task, mount *statepb.TaskMountRecord) bool {
+	number, name := GetInstanceNumber(mount.InstanceKey), st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)).GetName()
+	isShareable := func(revision *ParsedRevision, binding *Binding) bool {
+		return revision.Spec.GetJob() || binding.Mount.GetInstance() == number
+	}
+	config := st.FindService(t.Template.ServiceID).Config
+	for _, other := range [...]*ParsedRevision{config.ResolveRevision(t.Revision), config.ParsedRevision} {
+		for index := range other.Bindings {
+			if binding := &other.Bindings[index]; binding.IsWritable && isShareable(other, binding) && binding.GetVolumeName(t.Slot) == name {
+				return isShareable(r, b)
+			}
+		}
+	}
+	return false
+}
+
+func (st *Store) listSharedConflicts(serviceID uint64, number uint32, v *VolumeObject, readCount *int, yield func(*Task, Conflict) bool) {
+	own := makeSharedMountKey(v.Id, true, GetServiceIndex(serviceID), number)
+	for t := range st.listSharedMounts(own, own+1) {
+		if !t.Held && !yield(t, ConflictSameSlot) {
+			return
+		}
+	}
+	for first, end := makeSharedMountKey(v.Id, true, 0, 0), makeSharedMountKey(v.Id+1, false, 0, 0); ; {
+		key, ids, found := st.Catalog.sharedMounts.Seek(first)
+		if !found || key >= end {
+			return
+		}
+		// The tasks of one service follow each other.
+		first = (key>>SlotNumberBits + 1) << SlotNumberBits
+		sample, listedCount := st.FindTask(ids[0]), 0
+		if *readCount++; sample.Template.ServiceID == serviceID || !st.HasLeftVolumeObject(sample.Template.ServiceID, v, sample.Slot) {
+			continue
+		}
+		for t := range st.listSharedMounts(key, first) {
+			if *readCount++; t.Held {
+				continue
+			}
+			if listedCount++; !yield(t, ConflictDeparture) {
+				return
+			} else if listedCount == maxListedDepartures {
+				break
+			}
+		}
+	}
+}
+
+// CompareFencedWriters is the order of VolumeFenceRecord.writers.
+func CompareFencedWriters(a, b *statepb.FencedWriter) int {
+	return cmp.Or(cmp.Compare(a.VolumeId, b.VolumeId), cmp.Compare(a.ServiceId, b.ServiceId), cmp.Compare(a.Slot, b.Slot))
+}
+
+// FindFence returns the fence of a removed worker that has a writer of the shared volume v for which matches holds, or nil.
+// It adds the number of records that it has read to readCount.
+func (c *volumeCatalog) FindFence(v *VolumeObject, readCount *int, matches func(*statepb.FencedWriter) bool) *statepb.VolumeFenceRecord {
+	for _, fence := range c.fences.All() {
+		*readCount++
+		first, _ := slices.BinarySearchFunc(fence.Writers, &statepb.FencedWriter{VolumeId: v.Id}, CompareFencedWriters)
+		for _, writer := range fence.Writers[first:] {
+			if *readCount++; writer.VolumeId != v.Id {
+				break
+			} else if matches(writer) {
+				return fence
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/orchestrator"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+func defineVolumeOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetSelectVolume, operationDefinition[*api.SelectVolume]{
+			action: "volume.select", featureLevel: api.VolumeObjectsFeatureLevel, role: roleAdmin, class: eventClassWorkload, flags: flagScansState,
+			getTarget: (*api.SelectVolume).GetVolume,
+			authorize: func(signer authority, selection *api.SelectVolume) error {
+				return signer.checkVolumeName(selection.GetVolume())
+			},
+			apply: func(s *State, r *request, selection *api.SelectVolume) error {
+				return s.chargeScanCost(r, s.orchestrator.SelectVolume(r.command.ID, selection))
+			},
+			summarize: func(selection *api.SelectVolume) string {
+				return summarizeInstance(selection.Instance, selection.CopyId)
+			},
+		}),
+		defineOperation((*api.Operation).GetRemoveVolume, operationDefinition[*api.RemoveVolume]{
+			action: "volume.remove", featureLevel: api.VolumeObjectsFeatureLevel, role: roleDeployer, class: eventClassWorkload, flags: flagScansState,
+			getTarget: (*api.RemoveVolume).GetVolume,
+			authorize: func(signer authority, removal *api.RemoveVolume) error {
+				return signer.checkVolumeName(removal.GetVolume())
+			},
+			apply: func(s *State, r *request, removal *api.RemoveVolume) error {
+				return s.chargeScanCost(r, s.orchestrator.RemoveVolume(removal))
+			},
+			summarize: func(removal *api.RemoveVolume) string { return summarizeInstance(removal.Instance, removal.CopyId) },
+		}),
+		defineOperation((*api.Operation).GetMoveVolume, operationDefinition[*api.MoveVolume]{
+			action: "volume.move", featureLevel: api.VolumeObjectsFeatureLevel, role: roleDeployer, class: eventClassWorkload, flags: flagScansState,
+			getTarget: (*api.MoveVolume).GetVolume,
+			authorize: func(signer authority, move *api.MoveVolume) error { return signer.checkVolumeName(move.GetVolume()) },
+			apply: func(s *State, r *request, move *api.MoveVolume) error {
+				return s.chargeScanCost(r, s.orchestrator.MoveVolume(r.command.ID, move, s.getMoveAuthority(r)))
+			},
+			summarize: func(move *api.MoveVolume) string {
+				return fmt.Sprintf("instance %d to %s, without its data", move.Instance, cmp.Or(move.Worker, "another worker"))
+			},
+		}),
+	}
+}
+
+func summarizeInstance(number uint32, copyID uint64) string {
+	switch {
+	case number != 0 && copyID != 0:
+		return fmt.Sprintf("instance %d, copy %s", number, api.FormatCopyID(copyID))
+	case number != 0:
+		return fmt.Sprintf("instance %d", number)
+	case copyID != 0:
+		return "copy " + api.FormatCopyID(copyID)
+	}
+	return ""
+}
+
+// chargeScanCost adds the work of the orchestrator's last operation to r, and returns err, which is that operation's result.
+func (s *State) chargeScanCost(r *request, err error) error {
+	r.scanCost += s.orchestrator.TakeScanCost()
+	return err
+}
+
+func (s *State) getMoveAuthority(r *request) orchestrator.MoveAuthority {
+	operator := r.signer.operator
+	placement, _ := spec.ParsePlacement(&api.Placement{Constraints: operator.GetBounds().GetConstraints()})
+	return orchestrator.MoveAuthority{Scope: s.getAuthority(operator).scope, Placement: placement, MayAdopt: isAdministrator(operator)}
+}
+
+func (a authority) checkVolumeName(name string) error {
+	if a.scope.CoversVolume(name) {
+		return nil
+	}
+	return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
+		"operator %q is limited to names that start with %q, and the volume %.64q does not", a.operator.Name, a.scope.Prefix, name)
+}
+
+// checkStatedVolumes checks the volumes that the mounts of service state. A grant covers an external volume under its own name.
+func (a authority) checkStatedVolumes(service *api.ServiceSpec) (err error) {
+	if !spec.StatesVolumeKeys(service.GetTask()) {
+		return nil
+	}
+	for _, b := range store.ListBindings(service) {
+		if stated := b.Mount.GetVolume(); stated != "" && (!b.Mount.GetExternal() || stated != b.Mount.GetSource()) {
+			err = cmp.Or(err, a.checkVolumeName(b.Pattern))
+		}
+	}
+	return err
+}
+
+// needsVolumeAdmission reports whether admitVolumes may reject operation, or has work to do for it.
+func (s *State) needsVolumeAdmission(operation *api.Operation) bool {
+	if s.IsBelowLevel5() {
+		return false
+	}
+	if scale := operation.GetScaleService(); scale != nil {
+		service := s.getStore().LookUpService(scale.Name)
+		return service != nil && scale.Replicas > service.Replicas && len(service.Config.Bindings) > 0
+	}
+	return len(operation.GetDeployService().GetSpec().GetTask().GetContainer().GetMounts()) > 0 || operation.GetRollbackService() != nil
+}
+
+// admitVolumes applies the volume rules to the services that request has changed on its way from before to s. After an error, s
+// must be discarded.
+func (s *State) admitVolumes(before *State, request *request) error {
+	if s.IsBelowLevel5() {
+		return nil
+	}
+	var changes []orchestrator.ServiceChange
+	for _, operation := range request.operations {
+		if operation.GetDeployService() != nil || operation.GetRollbackService() != nil || operation.GetScaleService() != nil {
+			changes = append(changes, orchestrator.ServiceChange{Name: getTarget(operation), IsDeploy: operation.GetDeployService() != nil})
+		}
+	}
+	signer := s.getAuthority(request.signer.operator)
+	return signer.redactServiceNames(s.chargeScanCost(request, s.orchestrator.AdmitVolumes(before.getStore(), changes, signer.scope)), "")
+}
