@@ -507,7 +507,7 @@ func (objectRules) checkDeploy(existing *store.Service, next *api.ServiceSpec, _
 	if existing != nil {
 		previous = existing.Config.Spec
 	}
-	return rejection.WrapInvalid(spec.CheckVolumeNames(previous, next))
+	return rejection.WrapInvalid(cmp.Or(spec.CheckContradictions(next.Task), spec.CheckVolumeNames(previous, next)))
 }
 
 func (objectRules) checkScale(*store.Service, uint32) error { return nil }

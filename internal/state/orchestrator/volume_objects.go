@@ -191,7 +191,8 @@ func (o objectRules) prepareTask(t *store.Task, r *store.ParsedRevision) {
 			// Only a reader of shared volumes starts without a check of its affinity.
 			continue
 		case b.IsShared:
-			t.AdoptedVolumeMask |= 1 << b.Index
+			// Another worker may have created the volume. A plain one has no grant that would cover a volume made by hand.
+			t.AdoptedVolumeMask |= uint64(store.CountIf(b.Mount.UsesPlugin() || b.Mount.MountsDevice())) << b.Index
 		case resolved.Instance == nil:
 			resolved.Instance = &statepb.InstanceRecord{Key: resolved.Key}
 			o.createInstance(resolved.Instance, o.store.GetWorkerOf(t.ID), false, false, t.Cause)
