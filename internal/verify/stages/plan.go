@@ -19,11 +19,13 @@ const (
 	// The cores that a job reserves. Those on wall time get slack, because their timeouts expire if they share a core.
 	deterministicCoreCount = 2
 	wallTimeCoreCount      = 4
-	// clusterTestsPerJob divides a package's tests with a cluster among processes that have one thread each.
-	clusterTestsPerJob = 3
-	// clusterTestCost is the job.cost of a test with a cluster or a process.
-	clusterTestCost = 100
-	jobTimeout      = "20m"
+	// A package's deterministic tests are divided among jobs of about maxJobCost, because most of them are sequential.
+	maxJobCost = 300
+	// The estimated costs of a test, which are raceDetectorCostFactor times higher under the race detector.
+	unitTestCost           = 1
+	clusterTestCost        = 20
+	raceDetectorCostFactor = 5
+	jobTimeout             = "20m"
 )
 
 // buildMode selects how a test binary is compiled.
@@ -50,7 +52,7 @@ type job struct {
 	coreCount int
 	// parallelCount is the value of -parallel, or 0 for its default.
 	parallelCount int
-	// cost estimates the duration, as a number of unit tests.
+	// cost is the sum of its tests' estimateCost.
 	cost int
 }
 
@@ -79,6 +81,10 @@ func (t test) listRunModes() (modes []runMode) {
 	return modes
 }
 
+func (t test) estimateCost(mode runMode) int {
+	return lo.Ternary(t.traits.has(usesCluster|usesSystem), clusterTestCost, unitTestCost) * lo.Ternary(mode.hasRaceDetector, raceDetectorCostFactor, 1)
+}
+
 // planJobs returns the jobs for tests on a machine with coreCount cores, in the order of their start.
 func planJobs(tests []test, coreCount int) (jobs []job) {
 	groups := map[runMode][]test{}
@@ -96,15 +102,17 @@ func planJobs(tests []test, coreCount int) (jobs []job) {
 			template.coreCount, template.parallelCount = wallTimeCoreCount, max(2, coreCount/wallTimeCoreCount)
 		case mode.isSingleThreaded:
 			template.coreCount, template.parallelCount = 1, 1
-			clusterTestCount := lo.CountBy(group, func(member test) bool { return member.traits.has(usesCluster) })
-			jobCount = min(1+clusterTestCount/clusterTestsPerJob, coreCount)
 		}
 		template.coreCount = min(template.coreCount, coreCount)
+		if mode.stage != wallTimeStage {
+			totalCost := lo.SumBy(group, func(member test) int { return member.estimateCost(mode) })
+			jobCount = min(1+totalCost/maxJobCost, coreCount/template.coreCount)
+		}
 		shards := slices.Repeat([]job{template}, jobCount)
 		for index, member := range group {
 			shard := &shards[index%jobCount]
 			shard.testNames = append(shard.testNames, member.name)
-			shard.cost += lo.Ternary(member.traits.has(usesCluster|usesSystem), clusterTestCost, 1)
+			shard.cost += member.estimateCost(mode)
 		}
 		jobs = append(jobs, shards...)
 	}
