@@ -25,7 +25,8 @@ The outcome of a stopped job needs two equal claims, like that of an assigned ta
 ## What the random histories found
 
 The first version kept the rule that a new secret version retries a task that failed during the superseded update, even under `none`. Seed 14 ran a global job twice in that way.
-The rule no longer applies to jobs, which `service update --force` runs again.
+Seed 5000146 did so through a start-first update, which returned a failed slot to its old task and so forgot the failure.
+Both rules now apply to a job only if its task never had a process, so that new registry credentials still retry a failed pull. `service update --force` runs any job again.
 
 ## Limits
 

@@ -184,3 +184,18 @@ func TestTaskMovesOnceItsServiceIsNoJob(t *testing.T) {
 	s.deployService(job)
 	s.requireChanges(s.advanceClock(timeoutCheckIntervalMs), 1, 0, api.CauseKind_CAUSE_KIND_TIMEOUT)
 }
+
+func TestRetryOfAnUpdateRepeatsOnlyAJobThatNeverStarted(t *testing.T) {
+	for _, startsFirst := range []bool{false, true} {
+		for exitCode, expectedStarts := range map[int32]int{-1: 1, 1: 0} {
+			s, job, _ := startJob(t, never, false)
+			job.Task.Image, job.Update = "v2", &api.UpdatePolicy{StartFirst: startsFirst}
+			changes := s.deployService(job).TaskChanges
+			s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: changes[len(changes)-1].TaskID, Exited: true, ExitCode: exitCode})
+			s.runUntilSettled()
+			changes = append(s.deployService(job).TaskChanges, s.runUntilSettled()...)
+			starts := len(slices.DeleteFunc(changes, func(change TaskChange) bool { return !change.Start }))
+			s.require(starts == expectedStarts, "%d starts after exit code %d, expected %d", starts, exitCode, expectedStarts)
+		}
+	}
+}

@@ -78,16 +78,18 @@ func TestGlobalServiceGetsItsResourcesBeforeTheReplicasOfTheSameCommand(t *testi
 	for _, available := range []*budget{&blockBudget, &tinyBudget} {
 		s, global := newRegionalSimulation(t, 40), makeLargeSpec("logs", 0)
 		s.budget, global.Global, global.Replicas = available, true, nil
+		replicated := makeLargeSpec("api", 80)
+		replicated.Task.MemoryMib *= 4
 		s.runBlock(func(o *Orchestrator) {
 			id := s.nextCommandID()
-			for _, service := range []*api.ServiceSpec{makeLargeSpec("api", 160), global} {
+			for _, service := range []*api.ServiceSpec{replicated, global} {
 				_, err := o.DeployService(id, &api.DeployService{Spec: service}, s.resolveSecret)
 				s.requireNoError(err)
 			}
 		})
 		s.runUntilSettled()
 		s.requireAssignedCount("logs", 40)
-		s.requireAssignedCount("api", 120)
+		s.requireAssignedCount("api", 0)
 	}
 }
 

@@ -91,9 +91,14 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	if statusUpdate.GetExitCode() != 0 && next.Phase == store.PhaseFinished && o.hasEndedInEviction(s, &previous) {
 		next.Restart, next.Phase = &store.RestartState{WindowClockMs: o.store.ClockMs, DueClockMs: o.store.ClockMs}, store.PhaseDelayed
 	}
+	// A job that never had a process, as after a failed pull, can be retried without repeating any work.
+	isLastRun := o.store.RunsJobAtMostOnce(s) && (t.Started || mayHaveRun(statusUpdate))
+	if isLastRun {
+		next.Restart.ExitRollout = 0
+	}
 	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
 	if !o.store.IsLevel1() {
-		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
+		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || isLastRun || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
 			o.tasks.stopTask(next.PredecessorID, cause, reasonOfWorker)
 			next.PredecessorID = 0
 		}

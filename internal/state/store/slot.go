@@ -169,7 +169,7 @@ type RestartState struct {
 	WindowClockMs    int64
 	WindowAttempts   uint32
 	ConsecutiveExits uint32
-	// ExitRollout is the service's rollout number at the newest exit, or 0 if that task was outdated.
+	// ExitRollout is the service's rollout number at the newest exit, or 0 if that task was outdated or may not be retried.
 	ExitRollout uint32
 	// Failed is set if the newest exit had a code other than 0.
 	Failed bool
