@@ -70,7 +70,7 @@ func TestArchitectureConstraintIsValidatedByFeatureLevel(t *testing.T) {
 }
 
 func TestSuspectedWorkerGetsTasksWithNetworksLast(t *testing.T) {
-	s, web := newTwoArchitectureSimulation(t), makeLargeSpec("web", 3)
+	s, web := newTwoArchitectureSimulation(t), makeQuarterSpec("web", 3)
 	s.setCondition(&statepb.WorkerCondition{Problem: &api.WorkerProblem{Message: "the peer does not respond", IsSuspected: true}})
 	web.Task.UnresolvedImage, web.Task.Networks = true, []*api.NetworkAttachment{{Name: "backend"}}
 	s.deployService(web)

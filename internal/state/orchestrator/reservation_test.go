@@ -7,8 +7,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// makeLargeSpec returns a service whose task needs a quarter of a worker's memory.
-func makeLargeSpec(name string, replicas uint32) *api.ServiceSpec {
+// makeQuarterSpec returns a service whose task needs a quarter of a worker's memory.
+func makeQuarterSpec(name string, replicas uint32) *api.ServiceSpec {
 	service := makeServiceSpec(name, "v1", replicas)
 	service.Task.MemoryMib = makeWorkerSpec(0).GetMemoryMib() / 4
 	return service
@@ -23,7 +23,7 @@ func TestSlotKeepsItsResourcesThroughARestart(t *testing.T) {
 	for _, isGlobal := range []bool{false, true} {
 		for _, ports := range [][]*api.Port{nil, {{Target: 80, Published: 80}}} {
 			for _, available := range []*budget{&blockBudget, &tinyBudget} {
-				s, web, batch := newRegionalSimulation(t, 1), makeLargeSpec("web", 1), makeLargeSpec("batch", 9)
+				s, web, batch := newRegionalSimulation(t, 1), makeQuarterSpec("web", 1), makeQuarterSpec("batch", 9)
 				if web.Task.Ports, batch.Task.Ports = ports, ports; isGlobal {
 					web.Global, web.Replicas = true, nil
 				}
@@ -41,15 +41,15 @@ func TestSlotKeepsItsResourcesThroughARestart(t *testing.T) {
 
 func TestStoppingTaskKeepsItsResourcesUntilItsExit(t *testing.T) {
 	s := newRegionalSimulation(t, 1)
-	s.deployService(makeLargeSpec("old", 4))
-	s.deployService(makeLargeSpec("new", 1))
+	s.deployService(makeQuarterSpec("old", 4))
+	s.deployService(makeQuarterSpec("new", 1))
 	s.runUntilSettled()
 	s.requireChanges(s.scaleService("old", 3).TaskChanges, 0, 1, byCommand)
 	s.requireChanges(s.runStep(0).TaskChanges, 1, 0, continuation)
 }
 
 func TestSuccessorSharesTheResourcesOfItsStoppingPredecessor(t *testing.T) {
-	s, web := newRegionalSimulation(t, 1), makeLargeSpec("web", 4)
+	s, web := newRegionalSimulation(t, 1), makeQuarterSpec("web", 4)
 	s.deployService(web)
 	s.deployService(makeServiceSpec("small", "v1", 1))
 	s.runUntilSettled()
@@ -63,22 +63,22 @@ func TestSuccessorSharesTheResourcesOfItsStoppingPredecessor(t *testing.T) {
 
 func TestRaiseReservesTheResourcesOfStoppingTasks(t *testing.T) {
 	s := newRegionalSimulation(level4Reporter{t}, 1)
-	s.deployService(makeLargeSpec("old", 4))
+	s.deployService(makeQuarterSpec("old", 4))
 	s.runUntilSettled()
 	s.scaleService("old", 2)
 	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(5) })
 	restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
 	s.requireNoError(err)
 	s.requireEqualFleets(restored)
-	s.requireChanges(s.deployService(makeLargeSpec("new", 2)).TaskChanges, 0, 0, 0)
+	s.requireChanges(s.deployService(makeQuarterSpec("new", 2)).TaskChanges, 0, 0, 0)
 	s.requireChanges(s.runStep(0).TaskChanges, 2, 0, continuation)
 }
 
 func TestGlobalServiceGetsItsResourcesBeforeTheReplicasOfTheSameCommand(t *testing.T) {
 	for _, available := range []*budget{&blockBudget, &tinyBudget} {
-		s, global := newRegionalSimulation(t, 40), makeLargeSpec("logs", 0)
+		s, global := newRegionalSimulation(t, 40), makeQuarterSpec("logs", 0)
 		s.budget, global.Global, global.Replicas = available, true, nil
-		replicated := makeLargeSpec("api", 80)
+		replicated := makeQuarterSpec("api", 80)
 		replicated.Task.MemoryMib *= 4
 		s.runBlock(func(o *Orchestrator) {
 			id := s.nextCommandID()
@@ -94,7 +94,7 @@ func TestGlobalServiceGetsItsResourcesBeforeTheReplicasOfTheSameCommand(t *testi
 }
 
 func TestPendingGlobalTaskGetsFreedResourcesBeforeAQueuedService(t *testing.T) {
-	s, global, job := newRegionalSimulation(t, 1), makeLargeSpec("logs", 0), makeLargeSpec("job", 9)
+	s, global, job := newRegionalSimulation(t, 1), makeQuarterSpec("logs", 0), makeQuarterSpec("job", 9)
 	global.Global, global.Replicas, job.Restart = true, nil, &api.RestartPolicy{Condition: onFailure}
 	taskID := s.deployService(job).TaskChanges[0].TaskID
 	s.deployService(global)
