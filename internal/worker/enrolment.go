@@ -26,6 +26,15 @@ var (
 		"on the copy, delete " + identityFileName + " and join under another name")
 )
 
+// duplicateRefusalError is one manager's refusal. It matches ErrDuplicateAgent, whose advice would be wrong after a reboot.
+type duplicateRefusalError struct{}
+
+func (duplicateRefusalError) Error() string {
+	return "its last response said that another agent has used this worker's key in the last seconds, which is expected after a fast reboot"
+}
+
+func (duplicateRefusalError) Unwrap() error { return ErrDuplicateAgent }
+
 var errRecordLost = errors.New("the task has run before, and this worker has no record of it: its data directory was deleted, restored or copied")
 
 // GetInstanceID returns the workerpb.AgentDescription.instance_id of an agent in dataDirectory. A copy of the directory has
@@ -62,7 +71,7 @@ func describeAgent(config *Config) (*workerpb.AgentDescription, error) {
 // recordDuplicateRefusal ends the agent once two managers, and so an honest one, have kept refusing it for longer than
 // the agent before a reboot can explain.
 func (a *Agent) recordDuplicateRefusal(index int, refusal guard.Refusal) {
-	a.recordDialError(index, ErrDuplicateAgent)
+	a.recordDialError(index, duplicateRefusalError{})
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if refusal.Update != nil {

@@ -54,6 +54,9 @@ func TestAgentExitsOnlyIfTwoManagersKeepRefusingItAsADuplicate(t *testing.T) {
 			if err := c.agent.CheckReady(); test.managerCount > 1 && (err == nil || !strings.Contains(err.Error(), "another agent")) {
 				t.Errorf("%+v: readiness is %v, expected the refusal", test, err)
 			}
+			if err := c.agent.CheckReady(); err != nil && strings.Contains(err.Error(), identityFileName) {
+				t.Errorf("%+v: readiness is %v, which advises a deletion before a reboot is ruled out", test, err)
+			}
 			advanceClock(test.duration)
 			if err := c.agent.CheckReady(); (err == nil) != (test.expected == nil) {
 				t.Errorf("%+v: readiness after the refusals is %v", test, err)
