@@ -1,11 +1,13 @@
 package compose
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/compose-spec/compose-go/v2/template"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -88,6 +90,31 @@ func TestInterpolationBalancesBraces(t *testing.T) {
 	for _, text := range []string{"${", "${}", "${A", "${A B}", "${A:-{} ${B}", "${EMPTY:?reason}", strings.Repeat("${UNSET:-", 99) + strings.Repeat("}", 99)} {
 		_, err := interpolate(text, lookUp, func(string) {})
 		require.Error(t, err, text)
+	}
+}
+
+func TestInterpolationAgreesWithTheLibraryWithoutLiteralBraces(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	lookUp := func(name string) (string, bool) {
+		return map[string]string{"SET": "v$A"}[name], name == "SET" || name == "EMPTY"
+	}
+	choose := func(choices string) string { return strings.Fields(choices)[random.IntN(len(strings.Fields(choices)))] }
+	var generate func(depth int) string
+	generate = func(depth int) (text string) {
+		for range random.IntN(4) {
+			if text += choose("a $$ $SET. $UNSET. $. ${SET} ${EMPTY} - : ? +"); depth > 0 && random.IntN(2) == 0 {
+				text += "${" + choose("SET EMPTY UNSET") + choose(":- - :+ + :? ?") + generate(depth-1) + "}"
+			}
+		}
+		return text
+	}
+	disableLibraryLog()
+	for range 2000 {
+		text := generate(2)
+		expected, expectedErr := template.Substitute(text, lookUp)
+		actual, err := interpolate(text, lookUp, func(string) {})
+		require.Equal(t, expectedErr == nil, err == nil, "%q gives %v, expected %v", text, err, expectedErr)
+		require.True(t, err != nil || actual == expected, "%q gives %q, expected %q", text, actual, expected)
 	}
 }
 

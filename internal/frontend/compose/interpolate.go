@@ -54,9 +54,10 @@ func interpolate(text string, lookUp template.Mapping, reportUnset func(name str
 func findClosingBrace(text string) int {
 	depth := 0
 	for index := range len(text) {
-		if text[index] == '{' {
+		switch text[index] {
+		case '{':
 			depth++
-		} else if text[index] == '}' {
+		case '}':
 			if depth--; depth < 0 {
 				return index
 			}
