@@ -66,7 +66,8 @@ func (s *Store) addCopy(ctx context.Context, order *statepb.CopyOrder, hasIntent
 		err = s.checkData(ctx, copyID, file)
 	case !isDeletable(origin):
 		err = s.requireExisting(ctx, origin)
-	case hasIntent || origin.MountsDevice():
+	case hasIntent || origin.MountsDevice() || statepb.IsMigratedCopy(copyID):
+		// A task of feature level 4 may be creating the volume of a migrated copy at the same time.
 		err = s.config.Engine.CreateVolume(ctx, origin)
 	default:
 		err = s.createData(ctx, order, file)

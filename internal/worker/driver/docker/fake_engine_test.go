@@ -203,6 +203,10 @@ func (e *fakeEngine) addRoutes() {
 			return findObject(e.images, cmp.Or(key, name))
 		},
 		"GET /volumes/{name}": func(request *http.Request) (int, any) { return findObject(e.volumes, request.PathValue("name")) },
+		"DELETE /volumes/{name}": func(request *http.Request) (int, any) {
+			delete(e.volumes, request.PathValue("name"))
+			return http.StatusOK, nil
+		},
 		"POST /volumes/create": func(request *http.Request) (int, any) {
 			var created volume.Volume
 			lo.Must0(json.NewDecoder(request.Body).Decode(&created))

@@ -84,7 +84,7 @@ func (d *Driver) prepareContainer(ctx context.Context, request driver.Task, engi
 	defer release()
 	created.BootID, created.EngineInstance = d.bootID, engineInstance
 	t := d.newTask(created)
-	t.writableSources = driver.ListWritableSources(request.Spec)
+	t.writableSources, t.deviceVolumes = driver.ListWritableSources(request.Spec), listDeviceVolumes(request.Spec)
 	err = d.createContainer(t, request, image)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

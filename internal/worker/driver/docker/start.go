@@ -142,7 +142,9 @@ func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
 	}
 	requestStart := func() error { return d.requestStart(ctx, t) }
 	return startBehindGate(ctx, d.getGateDirectory(t), t.command.Command, requestStart, func(ctx context.Context, pid int) error {
-		switch {
+		switch err := checkDeviceVolumes(pid, t.deviceVolumes); {
+		case err != nil:
+			return err
 		case d.startHold.IsActive():
 			return errStartHeld
 		case t.Attachment == nil:

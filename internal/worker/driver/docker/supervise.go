@@ -20,6 +20,8 @@ type task struct {
 	containerID string
 	// writableSources is that of driver.Record.
 	writableSources []string
+	// deviceVolumes is the result of listDeviceVolumes for a task that this driver has prepared.
+	deviceVolumes []string
 	// enginePorts is the result of listEnginePorts for an adopted container.
 	enginePorts []overlay.HostPort
 	// ctx ends when the container has exited, or at Close.

@@ -184,5 +184,8 @@ func isReplaceable(existing *volume.Volume, request volumeRequest) bool {
 	if !request.isAdopted || request.missingError != nil || request.UsesPlugin() || existing.Driver != "local" || matchesMount(existing, request.Mount) {
 		return false
 	}
-	return request.isStoreCopy && existing.Options["device"] != "" || len(existing.Options) == 0 && isEmptyDirectory(existing.Mountpoint)
+	if len(existing.Options) > 0 {
+		return request.isStoreCopy && existing.Options["device"] != ""
+	}
+	return len(existing.Labels) == 0 && isEmptyDirectory(existing.Mountpoint)
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/moby/moby/client"
 
@@ -44,6 +45,11 @@ func (e volumeEngine) RemoveVolume(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := e.getEngine().VolumeRemove(ctx, name, client.VolumeRemoveOptions{})
+	if err != nil && strings.Contains(err.Error(), activeMountsMessage) {
+		// The engine has found no container with the volume, which only defines a device.
+		e.config.Logger.Warn("the engine keeps the definition of a deleted volume; remove it after the engine's next restart", "volume", name)
+		return nil
+	}
 	return shortenEngineError(ignoreNotFound(err))
 }
 

@@ -1,14 +1,17 @@
 package docker
 
 import (
+	"encoding/json"
 	"net/http"
 	"testing"
 
 	"github.com/moby/moby/api/types/volume"
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 func TestVolumeThatHasHeldDataIsNotCreatedAgain(t *testing.T) {
@@ -56,18 +59,35 @@ func TestVolumeWithoutTheLabelNeedsAdoption(t *testing.T) {
 	}
 }
 
-func TestIncompleteVolumeIsUsableAfterAnEngineCrash(t *testing.T) {
-	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data"})
-	remainder := volume.Volume{Driver: "local", Mountpoint: t.TempDir()}
+// prepareAfterEngineCrash returns the result of the second Prepare of request, whose first one the engine has failed within the
+// creation of the volume "data".
+func prepareAfterEngineCrash(t *testing.T, request driver.Task) error {
+	e, remainder := newFakeEngine(t), volume.Volume{Driver: "local", Mountpoint: t.TempDir()}
 	e.configure(func() {
-		createVolume := e.routes["POST /volumes/create"]
 		e.routes["POST /volumes/create"] = func(*http.Request) (int, any) {
-			e.volumes["data"], e.routes["POST /volumes/create"] = remainder, createVolume
+			e.volumes["data"] = remainder
+			e.routes["POST /volumes/create"] = func(request *http.Request) (int, any) {
+				var options struct{ DriverOpts, Labels map[string]string }
+				lo.Must0(json.NewDecoder(request.Body).Decode(&options))
+				e.volumes["data"] = volume.Volume{Driver: "local", Options: options.DriverOpts, Labels: options.Labels}
+				return http.StatusCreated, e.volumes["data"]
+			}
 			return http.StatusInternalServerError, "interrupted"
 		}
 	})
 	require.ErrorContains(t, e.Prepare(t.Context(), request), "interrupted")
-	knownissue.ExpectFailure(t, "TASK-78", e.Prepare(t.Context(), request))
+	return e.Prepare(t.Context(), request)
+}
+
+func TestIncompleteVolumeOfACopyIsUsableAfterAnEngineCrash(t *testing.T) {
+	request := createTask(1, &api.Mount{Source: "data", VolumeOptions: []*api.Label{{Key: "device", Value: "/store/1/data"}}})
+	request.AdoptedVolumeMask, request.StoreCopyMask = 1, 1
+	require.NoError(t, prepareAfterEngineCrash(t, request))
+}
+
+func TestIncompleteVolumeIsUsableAfterAnEngineCrash(t *testing.T) {
+	request := createTask(1, &api.Mount{Source: "data", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})
+	knownissue.ExpectFailure(t, "TASK-78", prepareAfterEngineCrash(t, request))
 }
 
 func TestPluginVolumeOutlastsAFailedLookup(t *testing.T) {
@@ -75,14 +95,33 @@ func TestPluginVolumeOutlastsAFailedLookup(t *testing.T) {
 	e.prepareTask(request)
 	// The engine deletes a volume's labels after an error of the plugin's Get.
 	e.configure(func() { e.volumes["data"] = volume.Volume{Driver: "blockstore"} })
-	request.ID, request.RequiredVolumeMask = 2, 1
-	knownissue.ExpectFailure(t, "TASK-77", e.Prepare(t.Context(), request))
+	// From feature level 5, the store adopts each volume for which it has a marker.
+	request.ID, request.RequiredVolumeMask, request.AdoptedVolumeMask = 2, 1, 1
+	e.prepareTask(request)
 }
 
 func TestSecondWorkerAcceptsANewSharedVolume(t *testing.T) {
 	first, second, mount := newFakeEngine(t), newFakeEngine(t), &api.Mount{Source: "data", VolumeDriver: "nfs"}
 	first.prepareTask(createTask(1, mount))
-	// Only the first engine has the labels. Task 1 has not run, so task 2 has no AdoptedVolumeMask.
+	// Only the first engine has the labels. From feature level 5, each shared volume is adopted from its first task.
 	second.configure(func() { second.volumes["data"] = volume.Volume{Driver: "nfs"} })
-	knownissue.ExpectFailure(t, "TASK-76", second.Prepare(t.Context(), createTask(2, mount)))
+	request := createTask(2, mount)
+	request.AdoptedVolumeMask = 1
+	second.prepareTask(request)
+}
+
+func TestSubstituteOfARemovedVolumeIsNotAdopted(t *testing.T) {
+	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data", Target: "/data"})
+	request.RequiredVolumeMask, request.AdoptedVolumeMask = 1, 1
+	e.configure(func() { e.volumes["data"] = volume.Volume{Driver: "local"} })
+	host := convertHostConfig(request.Spec.Container)
+	lo.Must(e.prepareVolumes(t.Context(), request, &localImage{}, host))
+
+	// A prune removes the volume just before the engine creates the container, and with it a volume that has the mount's labels.
+	e.interceptRequests("/containers/create", func(*http.Request) {
+		e.configure(func() {
+			e.volumes["data"] = volume.Volume{Driver: "local", Labels: host.Mounts[0].VolumeOptions.Labels}
+		})
+	})
+	require.ErrorContains(t, e.Prepare(t.Context(), request), "its data is missing")
 }
