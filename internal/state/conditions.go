@@ -14,6 +14,8 @@ func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition)
 	maxBytes := statepb.MaxConditionBytes
 	if c.IsBelowLevel3() {
 		maxBytes = statepb.Level2MaxConditionBytes
+	} else if c.IsBelowLevel5() {
+		maxBytes = statepb.Level4MaxConditionBytes
 	}
 	for _, condition := range conditions[:min(len(conditions), statepb.MaxReportConditions)] {
 		if condition != nil && condition.SizeVT() <= maxBytes {
@@ -23,6 +25,9 @@ func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition)
 				LacksEngine: condition.LacksEngine, Tunnel: copyTunnel(condition.Tunnel), Problem: spec.NormalizeProblem(condition.Problem),
 				HasStopped: condition.HasStopped && !c.IsBelowLevel4(),
 			})
+			if condition.VolumeStore != nil && !c.IsBelowLevel5() {
+				copies[len(copies)-1].VolumeStore = spec.NormalizeStoreStatus(condition.VolumeStore)
+			}
 		}
 	}
 	return copies

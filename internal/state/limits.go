@@ -90,7 +90,9 @@ const (
 	// each row that a block adds, so that they keep up under any load.
 	sessionSweepRows = 512
 	claimSweepRows   = 32
-	secretSweepRows  = 16
+	// markerSubjectsPerWorker is how many markers of one inventory can await their second report at once.
+	markerSubjectsPerWorker = 256
+	secretSweepRows         = 16
 
 	// eventsPerClass is the length of the trail of each eventClass at feature level 1.
 	eventsPerClass = 8192

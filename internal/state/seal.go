@@ -44,6 +44,9 @@ func (s *State) listTables() []hashedTable {
 	if s.IsLevel1() {
 		return tables[:level1TableCount]
 	}
+	if !s.IsBelowLevel5() {
+		tables = append(tables, &s.witnesses.volumeClaims)
+	}
 	return tables
 }
 

@@ -81,6 +81,9 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 		table.ReadSnapshot(reader, &s.proposals)
 		table.ReadSnapshot(reader, &s.byteUsages)
 	}
+	if !s.IsBelowLevel5() {
+		table.ReadSnapshot(reader, &s.witnesses.volumeClaims)
+	}
 	if s.history = history.New(); !s.IsLevel1() {
 		copy(s.writesHash[:], reader.ReadBytes())
 		s.history = history.ReadSnapshot(reader)

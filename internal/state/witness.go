@@ -19,16 +19,22 @@ type witnessStore struct {
 	suspects table.Table[uint32, *statepb.SuspectWorker]
 	// claims is keyed by task ID.
 	claims table.Table[uint64, *statepb.TaskClaims]
+	// volumeClaims is keyed by GetVolumeUpdateSubject. It is empty below feature level 5.
+	volumeClaims table.Table[string, *statepb.VolumeUpdateClaims]
 }
 
 func (w *witnessStore) fork() witnessStore {
-	return witnessStore{reporters: w.reporters.Fork(), timeSamples: w.timeSamples.Fork(), suspects: w.suspects.Fork(), claims: w.claims.Fork()}
+	return witnessStore{
+		reporters: w.reporters.Fork(), timeSamples: w.timeSamples.Fork(), suspects: w.suspects.Fork(), claims: w.claims.Fork(),
+		volumeClaims: w.volumeClaims.Fork(),
+	}
 }
 
 func (w *witnessStore) clearClaims() {
 	clearTable(&w.reporters)
 	clearTable(&w.suspects)
 	clearTable(&w.claims)
+	clearTable(&w.volumeClaims)
 }
 
 func clearTable[K table.Key, V api.Message](rows *table.Table[K, V]) {
@@ -51,10 +57,16 @@ func (w *witnessStore) getSequence(signer int) uint64 {
 // the report's clock may be skewed. Its height proves that it was signed after that block had committed.
 func (w *witnessStore) findRecentReporter(index int) *statepb.Reporter {
 	reporter, _ := w.reporters.Get(uint32(index))
-	if oldestHeight, _, found := w.timeSamples.Min(); !found || reporter.GetHeight() < oldestHeight {
+	if !w.isRecent(reporter.GetHeight()) {
 		return nil
 	}
 	return reporter
+}
+
+// isRecent reports whether the block at height has committed within the last reportLifetimeMs of cluster time.
+func (w *witnessStore) isRecent(height uint64) bool {
+	oldestHeight, _, found := w.timeSamples.Min()
+	return found && height >= oldestHeight
 }
 
 // acceptReports stores the reports that are newer than their signer's last one, returns them, and advances cluster

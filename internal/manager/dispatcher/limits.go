@@ -71,6 +71,9 @@ const (
 	messageTime        = 20 * time.Microsecond
 	statusUpdateTime   = 2 * time.Microsecond
 	directoryQueryTime = 2 * time.Microsecond
+	// volumeUpdateTime is charged for each update in the status of a store, and possessionProofTime for each change of its key.
+	volumeUpdateTime    = time.Microsecond
+	possessionProofTime = 100 * time.Microsecond
 	// streamOpeningTime is charged for each stream, and removedWorkerMessageTime for each message of a removed worker.
 	streamOpeningTime        = time.Millisecond
 	removedWorkerMessageTime = 500 * time.Microsecond

@@ -31,6 +31,8 @@ type workerStream struct {
 	lastHeartbeatAt atomic.Pointer[time.Time]
 	// These belong to the goroutine that reads the stream. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
+	// provenStoreKey is the last key of a store for which the stream has carried a valid proof. That goroutine owns it too.
+	provenStoreKey []byte
 
 	// directoryRequest waits for its turn.
 	directoryRequest atomic.Pointer[workerpb.DirectoryRequest]
@@ -58,6 +60,9 @@ type workerStream struct {
 	// isFirstPushQueued is set while pushFirstAssignment runs.
 	isFirstPushQueued bool
 }
+
+// errNewerStream ends a superseded stream, which must not overwrite the complete status of its successor.
+var errNewerStream = errors.New("the worker has opened a newer stream")
 
 // ServeWorker admits the worker of stream and handles its requests, until the stream ends.
 func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream) error {
@@ -120,15 +125,19 @@ func (d *Dispatcher) handleWorkerRequest(
 		d.recordProbeReply(worker, request.ProbeReply)
 	}
 	if request.Status != nil {
-		// A superseded stream must not overwrite the complete status of its successor.
 		if d.workers.find(worker.index) != worker {
-			return errors.New("the worker has opened a newer stream")
+			return errNewerStream
 		}
 		if err := d.config.Witness.RecordStatus(worker.stream.PeerKey(), request.Status); err != nil {
 			return err
 		}
 		d.config.ReportSignal.Notify()
 		d.acknowledgeAssignment(worker, request.Status)
+	}
+	if request.Volumes != nil {
+		if err := d.recordVolumeStatus(worker, receiver, request.Volumes); err != nil {
+			return err
+		}
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
 		d.config.Metrics.Heartbeats.Inc()

@@ -13,7 +13,7 @@ import (
 //
 // A manager proposes its own reports without verifying them, and workers supply most of their content. If that content
 // were invalid, each manager would vote for blocks that all others reject, and commits would stop. So this function
-// removes the conditions from an invalid body, and then the status updates. removalCause says why it has.
+// removes the conditions and volume updates from an invalid body, and then the status updates. removalCause says why it has.
 func encodeOwnReport(
 	signer int, body *statepb.Report, featureLevel uint32,
 ) (encoded *statepb.SignedReport, removalCause error) {
@@ -23,7 +23,7 @@ func encodeOwnReport(
 	if removalCause == nil {
 		return encoded, nil
 	}
-	body.WorkerConditions = nil
+	body.WorkerConditions, body.VolumeUpdates = nil, nil
 	encoded.Report = api.Encode(body)
 	if checkReport(encoded, featureLevel) != nil {
 		body.StatusUpdates = nil

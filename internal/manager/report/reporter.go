@@ -76,15 +76,16 @@ func (r *Reporter) Run(ctx context.Context) {
 		}
 		// The clock keeps the sequence above uncommitted reports that were signed before a restart.
 		sequence = max(sequence+1, committedSequence+1, uint64(max(0, r.Now().UnixMicro())))
-		statusUpdates := r.Witness.CollectStatusUpdates(witness.Draft{
+		volumes := r.Witness.CollectVolumeUpdates(witness.Draft{
 			Committed: committed.State, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
 			IsSmall:              time.Since(waitingSince) >= smallReportDelay,
 			ReducedStatusUpdates: validity.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
 			MaxExits:             getExitLimit(committed.State.Fleet().CountWorkers(), time.Since(lastCollectedAt)),
-		})
+		}, time.Now())
+		statusUpdates := r.Witness.CollectStatusUpdates(volumes.Remainder)
 		lastCollectedAt = time.Now()
-		if window.recordReport(sequence, len(statusUpdates)); isDue || len(statusUpdates) > 0 {
-			report := &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, Height: committed.Checkpoint.Height}
+		if window.recordReport(sequence, len(statusUpdates)+volumes.NewCount); isDue || len(statusUpdates)+volumes.NewCount > 0 {
+			report := &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, VolumeUpdates: volumes.Updates, Height: committed.Checkpoint.Height}
 			if !committed.State.IsBelowLevel3() {
 				report.RoundTripsUs = r.Replica.ListRoundTrips(status.Trust.Current().Epoch())
 			}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/query"
+	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
@@ -79,6 +79,8 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDesc
 	}
 	o.instanceID, o.boundAt, o.tunnel = instanceID, now, nil
 	o.architecture = agent.GetArchitecture()
+	// The new agent must prove again that it has the store.
+	o.store, o.volumeUpdates = nil, nil
 	if tunnel := agent.GetTunnel(); tunnel != nil {
 		// The copy drops unknown fields, with which the report would be invalid.
 		o.tunnel = &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port}
@@ -109,12 +111,16 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 }
 
 // findNewCondition returns the condition of the worker with index if a report should carry it, and otherwise nil.
-func (o *agentObservation) findNewCondition(workers *query.Reader, index uint32, lacksLease bool, now time.Time) *statepb.WorkerCondition {
+func (o *observation) findNewCondition(committed *state.State, index uint32, lacksLease bool, now time.Time) *statepb.WorkerCondition {
+	workers := committed.Fleet()
 	o.condition.LacksLease, o.condition.HasDuplicateAgent = lacksLease, now.Sub(o.duplicateSeenAt) < duplicateNoticeDuration
 	if workers.GetNetwork() != nil {
 		o.condition.Tunnel, o.condition.Problem = o.tunnel, workers.ReduceProblem(o.problem)
 	}
 	o.condition.Architecture = workers.ReduceArchitecture(o.architecture)
+	if !committed.IsBelowLevel5() {
+		o.condition.VolumeStore = o.store
+	}
 	isNeeded := workers.NeedsCondition(index, &o.condition)
 	if o.isConditionReported && !isNeeded {
 		o.conditionAppliedAt = now

@@ -19,6 +19,13 @@ const (
 	reportCostPerStatusUpdate = 2 * time.Microsecond
 	// statusUpdateFramingBytes covers the tag and the length of a status update in a report.
 	statusUpdateFramingBytes = 3
+	// statusUpdateFields is the number of fields that a status update can add to a report.
+	statusUpdateFields = 7
+	// The volume updates of a report take their fields, and in a small report their bytes, from the status updates.
+	maxReportVolumeUpdateBytes   = 96 << 10
+	smallReportVolumeUpdateBytes = 6 << 10
+	maxReportVolumeUpdateFields  = 10 << 10
+	volumeUpdateFramingBytes     = 5
 
 	// maxWorkerTasks bounds the status updates and the live task IDs held for one worker.
 	maxWorkerTasks = 1 << 15

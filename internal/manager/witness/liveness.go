@@ -62,10 +62,17 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		} else if min(observedAge, max(lastSeenAge, now.Sub(observed.reachedQuorumAt))) >= timeout && len(result.UnresponsiveWorkers) < validity.MaxReportWorkers {
 			result.UnresponsiveWorkers = append(result.UnresponsiveWorkers, index)
 		}
+		if lastSeenAge <= recentHeartbeatAge {
+			// A commit, or the expiry of a claim, may have made the state need what the worker has already stated.
+			w.enqueueVolumeUpdates(observed)
+			if len(observed.withheldExits) > 0 {
+				w.enqueueWorker(observed)
+			}
+		}
 		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == streampb.HeartbeatTimeout &&
 				min(observedAge, observed.lastSeenAt.Sub(observed.leaseLostAt), observed.lastSeenAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
-			if condition := observed.findNewCondition(workers, index, lacksLease, now); condition != nil {
+			if condition := observed.findNewCondition(committed, index, lacksLease, now); condition != nil {
 				result.Conditions = append(result.Conditions, condition)
 			}
 		}

@@ -36,15 +36,18 @@ type Draft struct {
 	IsSmall bool
 	// ReducedStatusUpdates is subtracted from validity.MaxReportStatusUpdates.
 	ReducedStatusUpdates int
+	// VolumeUpdateBytes is the size of the report's volume updates.
+	VolumeUpdateBytes int
 	// MaxExits, unless 0, limits the exits of tasks that were not told to stop.
 	MaxExits int
 }
 
-// GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers.
+// GetSmallReportBytes returns the largest encoded size of a small report about workerCount workers. Managers of all
+// releases must agree on it, so what feature level 5 adds to a report is taken from the share of the status updates.
 func GetSmallReportBytes(workerCount int) int {
 	const maxIndexBytes, maxScalarBytes = 3, 64
 	return smallReportStatusUpdateBytes + maxIndexBytes*min(workerCount, 2*validity.MaxReportWorkers) + maxScalarBytes +
-		statepb.MaxConditionBytes*min(workerCount, statepb.MaxReportConditions)
+		statepb.Level4MaxConditionBytes*min(workerCount, statepb.MaxReportConditions)
 }
 
 // statusUpdateCollector accumulates the status updates of one report.
@@ -58,11 +61,11 @@ type statusUpdateCollector struct {
 	exitCount      int
 }
 
-// HasUnsettledWorkers reports whether CollectStatusUpdates may have something to return, now or after a further commit.
+// HasUnsettledWorkers reports whether CollectStatusUpdates or CollectVolumeUpdates may have something to return, now or after a further commit.
 func (w *Witness) HasUnsettledWorkers() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return len(w.queue)+len(w.reports) > 0
+	return len(w.queue)+len(w.reports)+len(w.volumeQueue) > 0
 }
 
 // CollectStatusUpdates returns the status updates of the next report, up to its limits. If there are any, the caller
@@ -73,7 +76,11 @@ func (w *Witness) CollectStatusUpdates(draft Draft) []*statepb.TaskStatusUpdate 
 	w.settleReports(draft)
 	collector := statusUpdateCollector{Draft: draft, remainingBytes: maxReportStatusUpdateBytes}
 	if draft.IsSmall {
-		collector.remainingBytes = smallReportStatusUpdateBytes
+		collector.remainingBytes = smallReportStatusUpdateBytes - draft.VolumeUpdateBytes
+		if !draft.Committed.IsBelowLevel5() {
+			conditionCount := min(draft.Committed.Fleet().CountWorkers(), statepb.MaxReportConditions)
+			collector.remainingBytes -= (statepb.MaxConditionBytes - statepb.Level4MaxConditionBytes) * conditionCount
+		}
 	}
 	for remaining := len(w.queue); remaining > 0 && !collector.isFull; remaining-- {
 		observed := w.queue[0]
@@ -118,14 +125,10 @@ func (w *Witness) settleReports(draft Draft) {
 // examineWorker adds the queued status updates of a worker that the committed state needs, and reports whether nothing
 // is left to examine until the worker's next status.
 func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) {
-	workers := c.Committed.Fleet()
-	if !bytes.Equal(workers.GetWorkerSpec(o.index).GetKey(), o.key[:]) {
-		var found bool
-		if o.index, found = workers.FindWorkerByKey(o.key); !found {
-			return true
-		}
+	if !o.findIndex(c.Committed) {
+		return true
 	}
-	committedCounter := workers.GetChangeCounter(o.index)
+	committedCounter := c.Committed.Fleet().GetChangeCounter(o.index)
 	if committedCounter != o.examinedCounter {
 		o.examinedCounter = committedCounter
 		for _, pending := range o.statusUpdates {
@@ -134,6 +137,7 @@ func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) 
 			}
 		}
 	}
+	o.retryWithheldExits(c.Committed, c.Signer)
 	o.inferExits(c.Committed, c.Signer)
 	// After an exit that must wait, so does the rest of the worker's queue. A report then costs one step for each worker of a
 	// storm, and not one for each task.
@@ -143,6 +147,14 @@ func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) 
 		return !mustWait && c.examineStatusUpdate(o, taskID)
 	})
 	return len(o.queuedTasks) == 0 && o.changeCounter <= committedCounter
+}
+
+// findIndex updates o.index, and reports whether committed has the worker.
+func (o *observation) findIndex(committed *state.State) (found bool) {
+	if found = bytes.Equal(committed.Fleet().GetWorkerSpec(o.index).GetKey(), o.key[:]); !found {
+		o.index, found = committed.Fleet().FindWorkerByKey(o.key)
+	}
+	return found
 }
 
 // isUnrequestedExit reports whether statusUpdate is the exit of a task that is still assigned.
@@ -170,6 +182,10 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 		// Below feature level 5, no task counts as a job, and no block could include a report with that field.
 		pending.statusUpdate = pending.statusUpdate.CloneVT()
 		pending.statusUpdate.Completed = false
+	}
+	if pending.statusUpdate.Exited && !o.canConfirmExit(c.Committed, taskID) && c.Committed.NeedsStatusUpdate(c.Signer, o.index, pending.statusUpdate) {
+		pending.statusUpdate = o.withholdExit(pending.statusUpdate)
+		o.statusUpdates[taskID] = pending
 	}
 	if pending.statusUpdate.Failing && c.Committed.IsBelowLevel3() {
 		// No block could include a report with that field.
@@ -202,7 +218,8 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 // that never saw the task, or has forgotten it, sends no status update of its own.
 func (o *observation) inferExits(committed *state.State, signer int) {
 	for taskID, removedAtCounter := range committed.Fleet().ListStoppingTasks(o.index) {
-		if _, isLive := o.liveTasks[taskID]; isLive || removedAtCounter > o.changeCounter || o.statusUpdates[taskID].statusUpdate.GetExited() {
+		if _, isLive := o.liveTasks[taskID]; isLive || removedAtCounter > o.changeCounter || o.statusUpdates[taskID].statusUpdate.GetExited() ||
+			o.withheldExits[taskID] != nil {
 			continue
 		}
 		if exit := (&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}); committed.NeedsStatusUpdate(signer, o.index, exit) {

@@ -33,6 +33,7 @@ type pendingStatusUpdate struct {
 type observation struct {
 	key certificate.PublicKey
 	agentObservation
+	storeObservation
 	// firstScanAt starts the heartbeat timeout of a worker that has never been seen.
 	firstScanAt   time.Time
 	changeCounter uint64
@@ -56,6 +57,10 @@ type Witness struct {
 	queue []*observation
 	// reports holds the uncommitted reports that carry status updates, in ascending order of sequence.
 	reports []sentReport
+	// volumeQueue holds the workers whose volume updates the next report examines.
+	volumeQueue []*observation
+	// reportedVolumeUpdates holds those of the last report, by subject.
+	reportedVolumeUpdates map[string]*statepb.VolumeUpdate
 	// stoppedWorkers holds the keys of the removed workers that have stopped their tasks.
 	stoppedWorkers map[certificate.PublicKey]struct{}
 	// rejoinedKeys maps the key of a removed worker that has a fence to that of the last worker with its name.
@@ -109,7 +114,7 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 	}
 	if isFirst {
 		observed.statusUpdates, observed.liveTasks = map[uint64]pendingStatusUpdate{}, map[uint64]struct{}{}
-		observed.queuedTasks = nil
+		observed.queuedTasks, observed.withheldExits = nil, nil
 	}
 	observed.changeCounter = status.ChangeCounter
 	for _, statusUpdate := range status.StatusUpdates {

@@ -4,9 +4,13 @@ package statepb
 const (
 	// MaxReportConditions is the number of worker conditions that count in a Report, and MaxConditionBytes the largest one.
 	MaxReportConditions = 16
-	MaxConditionBytes   = 640
+	MaxConditionBytes   = 896
+	// Level4MaxConditionBytes replaces MaxConditionBytes below feature level 5.
+	Level4MaxConditionBytes = 640
 	// Level2MaxConditionBytes replaces MaxConditionBytes below feature level 3.
 	Level2MaxConditionBytes = 320
-	// MaxStatusUpdateMessageBytes is the longest TaskStatusUpdate.Message.
+	// MaxReportVolumeUpdates is the number of volume updates that count in a Report.
+	MaxReportVolumeUpdates = 1024
+	// MaxStatusUpdateMessageBytes is the longest TaskStatusUpdate.Message or VolumeUpdate.Message.
 	MaxStatusUpdateMessageBytes = 256
 )
