@@ -36,6 +36,17 @@ Whether the engine sees that directory cannot be read from `/proc` without privi
 
 qemu-user cannot create a PID namespace, so the tests do not run in it. They run natively, with the arm64 gate in the emulator. No arm64 machine was used.
 
+## Result
+
+On a cluster with one worker and live restore, 20 job tasks exited with 0 and 20 with 7, within 2 s, while a fault began. The table counts the tasks that were reported with the exit code 7, in one run each.
+With the record, the 20 others were also complete, and each task ran once.
+
+| Fault | 0.4.0, Docker 20.10 | With the record, Docker 20.10 and 29 |
+| --- | --- | --- |
+| The agent is killed, and the engine restarts twice | 16 | 20 and 20 |
+| containerd stops for 49 s, and the agent restarts | 11 | 20 and 20 |
+| The agent is killed 8 times during the starts | not run | 20 and 20 |
+
 ## Costs
 
 - Each start syncs a file three more times. Start times were not measured again.

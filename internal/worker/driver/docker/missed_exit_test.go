@@ -24,7 +24,7 @@ func (e *fakeEngine) setPIDNamespace(namespace string) {
 }
 
 // launchTaskWithPID starts task 1, whose main process has pid in the fake /proc. It returns when the driver waits for the exit.
-func (e *fakeEngine) launchTaskWithPID(pid int) *fakeContainer {
+func (e *fakeEngine) launchTaskWithPID(pid int) {
 	e.setPIDNamespace("pid:[1]")
 	c := e.prepareTask(createTask(1))
 	e.writeProcFile(fmt.Sprint(pid, "/cgroup"), "0::/docker/"+c.id+"\n")
@@ -34,7 +34,6 @@ func (e *fakeEngine) launchTaskWithPID(pid int) *fakeContainer {
 	e.interceptRequests("/wait", func(*http.Request) { isWaiting.Store(true) })
 	e.Start(createTask(1))
 	e.waitUntil("the wait", isWaiting.Load)
-	return c
 }
 
 func (e *fakeEngine) removeProcEntry(pid int) {
