@@ -41,6 +41,8 @@ type simulation struct {
 	// secretVersions holds the newest version of each secret.
 	secretVersions map[string]uint64
 	events         []Event
+	// creationOutcomes holds, by worker name, the outcome of creations other than DONE.
+	creationOutcomes map[string]statepb.CopyOutcome
 }
 
 var regions = []string{"north", "east", "south", "west"}
@@ -178,19 +180,58 @@ func (s *simulation) addWorkers(first, count int, configure func(number int, wor
 			}
 			_, err := o.AddWorker(s.nextCommandID(), worker)
 			s.requireNoError(err)
+			reportStore(o, worker, worker.Name)
 		}
 	})
 }
 
 func (s *simulation) submitDeploy(o *Orchestrator, service *api.ServiceSpec) certificate.Hash {
 	id := s.nextCommandID()
+	if len(service.GetTask().GetContainer().GetMounts()) > 0 {
+		s.requireNoError(s.runDeploy(o, id, service))
+		return id
+	}
 	_, err := o.DeployService(id, &api.DeployService{Spec: service}, s.resolveSecret)
 	s.requireNoError(err)
 	return id
 }
 
+// runDeploy deploys services in one command.
+func (s *simulation) runDeploy(o *Orchestrator, id certificate.Hash, services ...*api.ServiceSpec) error {
+	var changes []ServiceChange
+	for _, service := range services {
+		changes = append(changes, ServiceChange{Name: service.GetName(), IsDeploy: true})
+	}
+	return runCommand(o, changes, func(o *Orchestrator) error {
+		for _, service := range services {
+			if _, err := o.DeployService(id, &api.DeployService{Spec: service}, s.resolveSecret); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func runScale(o *Orchestrator, id certificate.Hash, name string, replicas uint32) error {
+	return runCommand(o, []ServiceChange{{Name: name}}, func(o *Orchestrator) error {
+		_, err := o.ScaleService(id, &api.ScaleService{Name: name, Replicas: replicas})
+		return err
+	})
+}
+
+func (s *simulation) runRollback(o *Orchestrator, id certificate.Hash, name string) error {
+	return runCommand(o, []ServiceChange{{Name: name}}, func(o *Orchestrator) error {
+		_, err := o.RollbackService(id, &api.RollbackService{Name: name}, s.resolveSecret)
+		return err
+	})
+}
+
 func (s *simulation) submitScale(o *Orchestrator, name string, replicas uint32) certificate.Hash {
 	id := s.nextCommandID()
+	if current := o.store.LookUpService(name); current != nil && len(current.Config.Bindings) > 0 {
+		s.requireNoError(runScale(o, id, name, replicas))
+		return id
+	}
 	_, err := o.ScaleService(id, &api.ScaleService{Name: name, Replicas: replicas})
 	s.requireNoError(err)
 	return id
@@ -235,6 +276,7 @@ func (s *simulation) listStatusUpdates() (statusUpdates []*statepb.TaskStatusUpd
 			case w.Down:
 			case t.IsStopping():
 				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true})
+			case !t.Held && s.awaitsCopy(t):
 			case image == "crash":
 				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true, ExitCode: 1, Message: "no such file"})
 			case image == "missing":
@@ -252,7 +294,15 @@ func (s *simulation) listStatusUpdates() (statusUpdates []*statepb.TaskStatusUpd
 // runStep advances the time and runs one block with the workers' status updates.
 func (s *simulation) runStep(elapsedMs int64) Effects {
 	s.timeMs += elapsedMs
-	return s.applyStatusUpdates(s.listStatusUpdates()...)
+	statusUpdates, volumeUpdates := s.listStatusUpdates(), s.listVolumeUpdates()
+	return s.runBlock(func(o *Orchestrator) {
+		for _, statusUpdate := range statusUpdates {
+			o.ApplyStatusUpdate(statusUpdate)
+		}
+		for _, update := range volumeUpdates {
+			o.ApplyVolumeUpdate(update)
+		}
+	})
 }
 
 // runUntil runs steps until done, and returns their task changes.
@@ -266,7 +316,7 @@ func (s *simulation) runUntil(stepMs int64, done func() bool) (changes []TaskCha
 }
 
 func (s *simulation) isSettled() bool {
-	return newReader(s.fleet).Summarize().GetUnfinishedWork() == 0 && len(s.listStatusUpdates()) == 0
+	return newReader(s.fleet).Summarize().GetUnfinishedWork() == 0 && len(s.listStatusUpdates())+len(s.listVolumeUpdates()) == 0
 }
 
 func (s *simulation) runUntilSettled() []TaskChange {

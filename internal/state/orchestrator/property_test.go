@@ -37,6 +37,11 @@ func raisesLevel(t *rapid.T) bool { return strings.Contains(t.Name(), "AcrossARa
 
 func hasVolumes(t *rapid.T) bool { return strings.HasSuffix(t.Name(), "WithVolumes") }
 
+// hasVolumeObjects reports whether a test has volumes at feature level 5.
+func hasVolumeObjects(t *rapid.T) bool {
+	return hasVolumes(t) && !raisesLevel(t) && !strings.Contains(t.Name(), "AtLevel4")
+}
+
 func drawWorkerSpec(t *rapid.T, number int) *api.WorkerSpec {
 	worker := makeWorkerSpec(number)
 	worker.Runtime = getRuntime(t)
@@ -81,6 +86,9 @@ func drawServiceSpec(t *rapid.T, name string) *api.ServiceSpec {
 	}
 	if hasVolumes(t) {
 		service.Task.Container = &api.ContainerSpec{Mounts: drawOne(t, "mounts", mountChoices...)}
+		if hasVolumeObjects(t) {
+			service.Task.Container.Mounts = drawMounts(t)
+		}
 		service.Update.StopFirst = !service.Update.StartFirst && !raisesLevel(t) && rapid.Bool().Draw(t, "stop first")
 	}
 	if !service.GetGlobal() {
@@ -99,16 +107,19 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 		operation := &api.MoveTask{Service: name, Slot: rapid.Uint32Range(0, 3).Draw(t, "slot"), Worker: drawOne(t, "target", "", workerName)}
 		return func(o *Orchestrator) { _ = o.MoveTask(id, operation) }
 	}
+	if hasVolumeObjects(t) && rapid.IntRange(0, 7).Draw(t, "volume") == 7 {
+		return s.drawVolumeOperation(t, workerName)
+	}
 	switch drawOne(t, "operation", "status updates", "deploy", "status updates", "deploy", "scale", "availability", "exit", "down", "up", "status updates",
 		"rollback", "label", "remove", "rebalance", "add worker", "remove worker", "secret", "condition") {
 	case "deploy":
-		operation := &api.DeployService{Spec: drawServiceSpec(t, name)}
-		return func(o *Orchestrator) { _, _ = o.DeployService(id, operation, s.resolveSecret) }
+		service := drawServiceSpec(t, name)
+		return func(o *Orchestrator) { _ = s.runDeploy(o, id, service) }
 	case "scale":
-		operation := &api.ScaleService{Name: name, Replicas: rapid.Uint32Range(0, 20).Draw(t, "replicas")}
-		return func(o *Orchestrator) { _, _ = o.ScaleService(id, operation) }
+		replicas := rapid.Uint32Range(0, 20).Draw(t, "replicas")
+		return func(o *Orchestrator) { _ = runScale(o, id, name, replicas) }
 	case "rollback":
-		return func(o *Orchestrator) { _, _ = o.RollbackService(id, &api.RollbackService{Name: name}, s.resolveSecret) }
+		return func(o *Orchestrator) { _ = s.runRollback(o, id, name) }
 	case "remove":
 		return func(o *Orchestrator) { _ = o.RemoveService(id, &api.RemoveService{Name: name}) }
 	case "rebalance":
@@ -121,7 +132,11 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 		return func(o *Orchestrator) { _ = o.UpdateWorker(id, operation) }
 	case "add worker":
 		worker := drawWorkerSpec(t, number)
-		return func(o *Orchestrator) { _, _ = o.AddWorker(id, worker) }
+		return func(o *Orchestrator) {
+			if _, err := o.AddWorker(id, worker); err == nil {
+				reportStore(o, worker, worker.Name)
+			}
+		}
 	case "remove worker":
 		return func(o *Orchestrator) { _, _ = o.RemoveWorker(id, &api.RemoveWorker{Name: workerName, Force: true}) }
 	case "condition":
@@ -148,7 +163,13 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 		}
 	}
 	statusUpdates, mask := s.listStatusUpdates(), ^rapid.Uint64().Draw(t, "withheld status updates")
+	volumeUpdates := s.listVolumeUpdates()
 	return func(o *Orchestrator) {
+		for position, update := range volumeUpdates {
+			if mask>>(position%64)&1 != 0 {
+				o.ApplyVolumeUpdate(update)
+			}
+		}
 		for position, statusUpdate := range statusUpdates {
 			if mask>>(position%64)&1 != 0 {
 				o.ApplyStatusUpdate(statusUpdate)
@@ -168,10 +189,14 @@ func runRandomBlocks(t *rapid.T, workerCount int, runBlock func(s *simulation, o
 	s.budget, s.secretVersions["key"] = drawOne(t, "budget", &blockBudget, &tinyBudget), 1
 	s.runBlock(func(o *Orchestrator) {
 		for number := range workerCount {
-			_, err := o.AddWorker(s.nextCommandID(), drawWorkerSpec(t, number))
+			worker := drawWorkerSpec(t, number)
+			_, err := o.AddWorker(s.nextCommandID(), worker)
 			s.requireNoError(err)
+			reportStore(o, worker, worker.Name)
 		}
-		s.submitDeploy(o, drawServiceSpec(t, "a"))
+		// The volume rules reject some specs.
+		err := s.runDeploy(o, s.nextCommandID(), drawServiceSpec(t, "a"))
+		s.require(err == nil || hasVolumeObjects(t), "the first deploy is rejected: %v", err)
 	})
 	for index := range 40 {
 		if raisesLevel(t) && index == 25 {
@@ -220,6 +245,7 @@ func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 		s.require(!s.fleet.HasWork(), "the settled fleet has work")
 		for _, current := range s.fleet.store.Services.Ascend(0) {
 			s.checkConverged(current)
+			s.checkUnplacedSlots(current)
 		}
 
 		s.runBlock(func(o *Orchestrator) {
