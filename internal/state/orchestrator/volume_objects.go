@@ -79,6 +79,10 @@ func (o objectRules) prepareSlot(s *store.Service, r *store.ParsedRevision, numb
 		return false
 	}
 	stored, affinity := s.GetSlot(number), o.scheduler.FindAffinity(r, number)
+	if !affinity.IsRestricted {
+		// The slot may stay vacant, so its check must not end the turn.
+		return false
+	}
 	if affinity.NeedsPlacement {
 		searchCost := o.store.Block.SearchCost
 		if g, w := o.scheduler.PlanPlacement(s, r, number); w != nil {
