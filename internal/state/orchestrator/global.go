@@ -176,7 +176,7 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 			continue
 		}
 		if sl := s.GetSlot(number); sl != nil && sl.Phase == store.PhaseUnplaced && c.reserveWakeupCheck(s, number) {
-			c.wakeGlobalSlot(index, w)
+			c.wakeGlobalSlot(index, c.store.Workers.Get(w.Index))
 		}
 	}
 }

@@ -31,7 +31,7 @@ func reservesResources(template *store.Template) bool {
 
 // reserveForGlobalSlot returns the reservation with which the slot sl of s, which fits on w now, waits for its turn.
 func (c *replicaController) reserveForGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) *statepb.ReservationRecord {
-	if !prefersGlobalTasks(c.store) || !c.canPlaceGlobalSlot(s, sl, w) {
+	if sl.Reservation != nil || !prefersGlobalTasks(c.store) || !c.canPlaceGlobalSlot(s, sl, w) {
 		return sl.Reservation
 	}
 	return store.NewReservation(w.Index, s.GetGlobalSlotRevision(sl, w).Template)

@@ -102,3 +102,22 @@ func TestPendingGlobalTaskGetsFreedResourcesBeforeAQueuedService(t *testing.T) {
 	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true})
 	s.requireAssignedCount("logs", 1)
 }
+
+// A block runs each command on a fork, after which a record of a worker from before a write is outdated.
+func TestTwoWokenGlobalSlotsDoNotReserveTheSameResources(t *testing.T) {
+	s, job := newRegionalSimulation(t, 1), makeQuarterSpec("job", 4)
+	job.Restart = &api.RestartPolicy{Condition: onFailure}
+	taskID := s.deployService(job).TaskChanges[0].TaskID
+	for _, name := range []string{"logs", "metrics"} {
+		global := makeQuarterSpec(name, 0)
+		global.Global, global.Replicas = true, nil
+		s.deployService(global)
+	}
+	s.runUntilSettled()
+	s.commitBlock(func(o *Orchestrator) *Orchestrator {
+		o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Exited: true})
+		return o.Fork()
+	})
+	s.requireAssignedCount("logs", 1)
+	s.requireAssignedCount("metrics", 0)
+}

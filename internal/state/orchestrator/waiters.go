@@ -22,8 +22,9 @@ func (c *workerController) wakeWaiters() {
 		if w == nil || w.ReconcileCause != nil {
 			continue
 		}
+		// A woken global slot reserves resources, which may replace the record of the worker.
 		c.replicas.wakeGlobalSlots(w)
-		if w.IsSchedulable() {
+		if w = c.store.Workers.Get(index); w.IsSchedulable() {
 			waiters.WakeGroups(w, func(r *store.ParsedRevision) bool { return c.scheduler.HasRoom(w, r, 0) })
 			c.wakeHolds(w)
 		}
