@@ -193,7 +193,7 @@ func TestRetryOfAnUpdateRepeatsOnlyAJobThatNeverStarted(t *testing.T) {
 			changes := s.deployService(job).TaskChanges
 			s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: changes[len(changes)-1].TaskID, Exited: true, ExitCode: exitCode})
 			s.runUntilSettled()
-			changes = append(s.deployService(job).TaskChanges, s.runUntilSettled()...)
+			changes = slices.Concat(s.deployService(job).TaskChanges, s.runUntilSettled())
 			starts := len(slices.DeleteFunc(changes, func(change TaskChange) bool { return !change.Start }))
 			s.require(starts == expectedStarts, "%d starts after exit code %d, expected %d", starts, exitCode, expectedStarts)
 		}
