@@ -9,9 +9,11 @@ import (
 // The shared volumes of a removed worker stay fenced until two managers report that its tasks have stopped. The agent therefore exits
 // only when three managers have replied to a heartbeat that followed its last status.
 
-// finishRemoval runs once the status that shows no task under the final assignment has been sent.
+// finishRemoval runs once the status that shows no task under the final assignment has been sent. That status counts only
+// with the worker's store.
 func (a *Agent) finishRemoval() {
-	if a.running && a.finalStatusSentAt.IsZero() {
+	awaitsStore := a.hasVolumeStore() && a.volumeSender.sent.GetStore() == nil
+	if a.running && a.finalStatusSentAt.IsZero() && !awaitsStore {
 		a.finalStatusSentAt = time.Now()
 		a.heartbeatTimer.Reset(0)
 	}

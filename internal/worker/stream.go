@@ -131,12 +131,9 @@ func (a *Agent) openStream(s *managerStream) {
 	if a.streams[s.index] = s; !errors.Is(a.dialErrors[s.index], ErrDuplicateAgent) {
 		a.dialErrors[s.index] = nil
 	}
-	s.stream.Send(&workerpb.WorkerRequest{
+	a.sendFirstRequest(s, &workerpb.WorkerRequest{
 		Heartbeat: a.createHeartbeat(s, true, now), Status: a.getCompleteStatus(), SupportsDeltasAndProbes: true, Agent: a.description,
 	})
-	if a.volumeSender.sent != nil {
-		s.stream.Send(&workerpb.WorkerRequest{Volumes: a.volumeSender.sent})
-	}
 	if err := a.guard.CheckLease(now); err != nil {
 		a.retrySoon()
 	}

@@ -142,3 +142,16 @@ func (a *Agent) sendVolumeStatus() {
 		a.sendVolumeStatus()
 	}
 }
+
+// sendFirstRequest adds the store to request, because the exits in it count only with the store. The updates follow separately, so that
+// neither message has too many fields.
+func (a *Agent) sendFirstRequest(s *managerStream, request *workerpb.WorkerRequest) {
+	sent := a.volumeSender.sent
+	if sent != nil {
+		request.Volumes = &workerpb.VolumeStatus{Store: sent.Store, PossessionProof: sent.PossessionProof}
+	}
+	s.stream.Send(request)
+	if len(sent.GetUpdates()) > 0 {
+		s.stream.Send(&workerpb.WorkerRequest{Volumes: sent})
+	}
+}

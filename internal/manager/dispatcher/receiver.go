@@ -17,6 +17,8 @@ type workerReceiver struct {
 	unchargedTime time.Duration
 	// size is that of the last message.
 	size int
+	// storeKey is the verified key in the last status of the worker's store.
+	storeKey []byte
 
 	// decode is the job. It reads encoded, and sets WorkerRequest and err.
 	decode  func()

@@ -15,7 +15,7 @@ func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerRec
 	ctx, cancel := context.WithTimeout(ctx, removedWorkerStreamDuration)
 	defer cancel()
 	context.AfterFunc(ctx, stream.Close)
-	liveTasks := witness.LiveTasks{}
+	removed := witness.NewRemovedWorker(stream.PeerKey())
 	for {
 		cost := removedWorkerMessageTime + receiver.takeCost()
 		err := d.resources.processingTime.ChargeAndWait(ctx, stream.PeerKey(), float64(cost))
@@ -26,7 +26,12 @@ func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerRec
 		if err != nil {
 			return err
 		}
-		if err := d.config.Witness.RecordStatusOfRemovedWorker(stream.PeerKey(), liveTasks, request.Status); err != nil {
+		if request.Volumes != nil {
+			if err := d.verifyStoreKey(receiver, request.Volumes); err != nil {
+				return err
+			}
+		}
+		if err := d.config.Witness.RecordStatusOfRemovedWorker(removed, request.Status, receiver.storeKey); err != nil {
 			return err
 		}
 		committed := d.config.States.GetLatest()
@@ -38,6 +43,7 @@ func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerRec
 				AssignmentUpdate: &workerpb.AssignmentUpdate{Assignment: assignment, Path: path, Certificate: committed.Certificate},
 				Heartbeat: &workerpb.HeartbeatReply{
 					Number: request.Heartbeat.Number, Epoch: epoch, ChangeCounter: math.MaxUint64, ClockMs: d.config.Now().UnixMilli(),
+					FeatureLevel: committed.State.ActiveFeatureLevel(),
 				},
 			})
 		}

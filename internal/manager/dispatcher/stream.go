@@ -31,8 +31,6 @@ type workerStream struct {
 	lastHeartbeatAt atomic.Pointer[time.Time]
 	// These belong to the goroutine that reads the stream. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
-	// provenStoreKey is the last key of a store for which the stream has carried a valid proof. That goroutine owns it too.
-	provenStoreKey []byte
 
 	// directoryRequest waits for its turn.
 	directoryRequest atomic.Pointer[workerpb.DirectoryRequest]

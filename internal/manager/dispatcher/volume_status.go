@@ -14,18 +14,26 @@ func (d *Dispatcher) recordVolumeStatus(worker *workerStream, receiver *workerRe
 	if d.workers.find(worker.index) != worker {
 		return errNewerStream
 	}
-	workerKey := worker.stream.PeerKey()
-	if storeKey := status.GetStore().GetKey(); len(storeKey) > 0 && !bytes.Equal(storeKey, worker.provenStoreKey) {
-		receiver.unchargedTime += possessionProofTime
-		if !certificate.VerifyPossession(storeKey, d.config.GetStatus().Trust.ClusterID(), workerKey, status.PossessionProof) {
-			return errors.New("the worker has not proved that it has the key of its store")
-		}
-		worker.provenStoreKey = storeKey
+	if err := d.verifyStoreKey(receiver, status); err != nil {
+		return err
 	}
 	receiver.unchargedTime += time.Duration(len(status.Updates)) * volumeUpdateTime
-	if err := d.config.Witness.RecordVolumeStatus(workerKey, status); err != nil {
+	if err := d.config.Witness.RecordVolumeStatus(worker.stream.PeerKey(), status); err != nil {
 		return err
 	}
 	d.config.ReportSignal.Notify()
+	return nil
+}
+
+// verifyStoreKey sets receiver.storeKey to the key in status, and fails unless that key has signed the worker's.
+func (d *Dispatcher) verifyStoreKey(receiver *workerReceiver, status *workerpb.VolumeStatus) error {
+	storeKey := status.GetStore().GetKey()
+	if len(storeKey) > 0 && !bytes.Equal(storeKey, receiver.storeKey) {
+		receiver.unchargedTime += possessionProofTime
+		if !certificate.VerifyPossession(storeKey, d.config.GetStatus().Trust.ClusterID(), receiver.stream.PeerKey(), status.PossessionProof) {
+			return errors.New("the worker has not proved that it has the key of its store")
+		}
+	}
+	receiver.storeKey = storeKey
 	return nil
 }

@@ -27,7 +27,11 @@ type scannedFleet struct {
 }
 
 func newScannedFleet(t *testing.T, workerCount int) *scannedFleet {
-	f := &scannedFleet{Witness: New(), t: t, chain: managertest.NewChain(t), now: time.Now()}
+	return newScannedFleetAtLevel(t, workerCount, state.FeatureLevel)
+}
+
+func newScannedFleetAtLevel(t *testing.T, workerCount int, featureLevel uint32) *scannedFleet {
+	f := &scannedFleet{Witness: New(), t: t, chain: managertest.NewChainAtLevel(t, featureLevel), now: time.Now()}
 	for index := range workerCount {
 		f.keys = append(f.keys, addWorker(f.chain, fmt.Sprint("north-", index)))
 		require.NoError(t, f.BindAgent(f.keys[index], &workerpb.AgentDescription{InstanceId: 5}, f.now))

@@ -13,27 +13,44 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// LiveTasks holds the IDs of the tasks that have a process, according to the statuses on one stream of a removed worker.
-type LiveTasks map[uint64]struct{}
+// liveTasks holds the IDs of the tasks that have a process, according to the statuses on one stream.
+type liveTasks map[uint64]struct{}
 
-// RecordStatusOfRemovedWorker applies status to liveTasks. If the worker with key has then acted on its final assignment, and has no
-// process, the reports say so for as long as a fence waits for that.
-func (w *Witness) RecordStatusOfRemovedWorker(key certificate.PublicKey, liveTasks LiveTasks, status *workerpb.WorkerStatus) error {
-	if taskCount := len(liveTasks) + len(status.GetStatusUpdates()); taskCount > maxWorkerTasks {
+// RemovedWorker is what one stream of a removed worker has carried.
+type RemovedWorker struct {
+	key           certificate.PublicKey
+	liveTasks     liveTasks
+	changeCounter uint64
+}
+
+// NewRemovedWorker returns the state of a new stream of the removed worker with key.
+func NewRemovedWorker(key certificate.PublicKey) *RemovedWorker {
+	return &RemovedWorker{key: key, liveTasks: liveTasks{}}
+}
+
+// RecordStatusOfRemovedWorker applies status, which may be nil, to removed. If the worker has then acted on its final assignment, and has no
+// process, the reports say so for as long as a fence waits for that. storeKey is the key that the stream has proved, or nil.
+func (w *Witness) RecordStatusOfRemovedWorker(removed *RemovedWorker, status *workerpb.WorkerStatus, storeKey []byte) error {
+	if taskCount := len(removed.liveTasks) + len(status.GetStatusUpdates()); taskCount > maxWorkerTasks {
 		return fmt.Errorf("worker reports %d tasks, limit %d", taskCount, maxWorkerTasks)
 	}
 	for _, statusUpdate := range status.GetStatusUpdates() {
-		liveTasks.applyStatusUpdate(statusUpdate)
+		removed.liveTasks.applyStatusUpdate(statusUpdate)
 	}
-	if status.GetChangeCounter() == math.MaxUint64 && len(liveTasks) == 0 {
+	if status != nil {
+		removed.changeCounter = status.ChangeCounter
+	}
+	if removed.changeCounter == math.MaxUint64 && len(removed.liveTasks) == 0 {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.stoppedWorkers[key] = struct{}{}
+		if len(storeKey) > 0 || w.stoppedWorkers[removed.key] == nil {
+			w.stoppedWorkers[removed.key] = storeKey
+		}
 	}
 	return nil
 }
 
-func (l LiveTasks) applyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
+func (l liveTasks) applyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
 	if statusUpdate.Started && !statusUpdate.Exited {
 		l[statusUpdate.TaskId] = struct{}{}
 	} else {
@@ -51,13 +68,13 @@ func (w *Witness) recordStopsOfRejoinedWorkers(workers *query.Reader) {
 		o := w.observations[rejoinedKey]
 		if o != nil && o.liveTasks != nil && !o.lastSeenAt.IsZero() && !o.condition.LacksEngine &&
 			!slices.ContainsFunc(slices.Collect(maps.Keys(o.liveTasks)), isDeleted) {
-			w.stoppedWorkers[key] = struct{}{}
+			w.stoppedWorkers[key] = nil
 		}
 	}
 	// The new worker may have been removed too.
 	for key, rejoinedKey := range w.rejoinedKeys {
 		if _, hasStopped := w.stoppedWorkers[rejoinedKey]; hasStopped {
-			w.stoppedWorkers[key] = struct{}{}
+			w.stoppedWorkers[key] = nil
 		}
 	}
 }
@@ -70,13 +87,14 @@ func (w *Witness) listStopConditions(workers *query.Reader) (conditions []*state
 	}
 	isFenced := workers.GetFencedWorkerKeys()
 	maps.DeleteFunc(w.rejoinedKeys, func(key, _ certificate.PublicKey) bool { return !isFenced[string(key[:])] })
-	maps.DeleteFunc(w.stoppedWorkers, func(key certificate.PublicKey, _ struct{}) bool {
+	maps.DeleteFunc(w.stoppedWorkers, func(key certificate.PublicKey, _ []byte) bool {
 		// The scanned state may precede the removal.
 		_, isEnrolled := workers.FindWorkerByKey(key)
 		return !isEnrolled && !isFenced[string(key[:])]
 	})
-	for key := range w.stoppedWorkers {
-		if isFenced[string(key[:])] {
+	for key, storeKey := range w.stoppedWorkers {
+		// An agent without the fence's store may run on a copy of the data directory, on another machine.
+		if expected := workers.GetFenceStoreKey(key); isFenced[string(key[:])] && (len(expected) == 0 || bytes.Equal(storeKey, expected)) {
 			conditions = append(conditions, &statepb.WorkerCondition{WorkerKey: key[:], HasStopped: true})
 		}
 	}

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -11,14 +10,13 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// newFencedFleet returns a fleet whose only worker has been removed with force while it had a writer of a shared volume.
+// newFencedFleet returns a fleet at feature level 4 whose only worker has been removed with force while it had a writer of a shared volume.
 func newFencedFleet(t *testing.T) *scannedFleet {
-	f := newScannedFleet(t, 1)
+	f := newScannedFleetAtLevel(t, 1, 4)
 	key := f.keys[0]
 	f.executeReports(2, []*statepb.WorkerCondition{{WorkerKey: key[:], Runtime: api.Runtime_RUNTIME_CONTAINER.Enum()}})
 	mount := &api.Mount{Source: "data", Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_SHARED}
@@ -30,10 +28,10 @@ func newFencedFleet(t *testing.T) *scannedFleet {
 
 func TestFenceOfARemovedWorkerEndsWhenTwoManagersReportItsStop(t *testing.T) {
 	f := newFencedFleet(t)
-	key, liveTasks := f.keys[0], LiveTasks{}
+	removed := NewRemovedWorker(f.keys[0])
 	sendStatus := func(changeCounter uint64, statusUpdates ...*statepb.TaskStatusUpdate) []*statepb.WorkerCondition {
 		status := &workerpb.WorkerStatus{ChangeCounter: changeCounter, StatusUpdates: statusUpdates}
-		require.NoError(t, f.RecordStatusOfRemovedWorker(key, liveTasks, status))
+		require.NoError(t, f.RecordStatusOfRemovedWorker(removed, status, nil))
 		return f.runSecond(func(int) *workerpb.Heartbeat { return nil }).Conditions
 	}
 	require.Empty(t, sendStatus(1), "the worker has not acted on its final assignment")
@@ -93,19 +91,8 @@ func TestFenceEndsWhenTheRejoinedWorkerConfirmsTheStopAfterItsOwnRemoval(t *test
 	require.Empty(t, scanStops())
 	f.chain.Apply(&api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: "north-0", Force: true}}})
 	require.Empty(t, scanStops())
-	require.NoError(t, f.RecordStatusOfRemovedWorker(f.keys[0], LiveTasks{}, &workerpb.WorkerStatus{ChangeCounter: math.MaxUint64}))
+	require.NoError(t, f.RecordStatusOfRemovedWorker(NewRemovedWorker(f.keys[0]), &workerpb.WorkerStatus{ChangeCounter: math.MaxUint64}, nil))
 	f.executeReports(2, scanStops())
 	require.Empty(t, f.chain.State.Fleet().GetFencedWorkerKeys())
 	require.Empty(t, scanStops())
-}
-
-func TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop(t *testing.T) {
-	f := newRejoinedFleet(t)
-	require.NoError(t, f.RecordStatus(f.keys[0], &workerpb.WorkerStatus{Complete: true}))
-	f.executeReports(2, f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{} }).Conditions)
-	var violation error
-	if len(f.chain.State.Fleet().GetFencedWorkerKeys()) == 0 {
-		violation = errors.New("an agent that has never seen task 1 has confirmed its stop")
-	}
-	knownissue.ExpectFailure(t, "LOSS-53", violation)
 }

@@ -37,7 +37,7 @@ type observation struct {
 	// firstScanAt starts the heartbeat timeout of a worker that has never been seen.
 	firstScanAt   time.Time
 	changeCounter uint64
-	liveTasks     LiveTasks
+	liveTasks     liveTasks
 	statusUpdates map[uint64]pendingStatusUpdate
 	// queuedTasks holds the keys of the status updates that the next report examines.
 	queuedTasks []uint64
@@ -61,8 +61,8 @@ type Witness struct {
 	volumeQueue []*observation
 	// reportedVolumeUpdates holds those of the last report, by subject.
 	reportedVolumeUpdates map[string]*statepb.VolumeUpdate
-	// stoppedWorkers holds the keys of the removed workers that have stopped their tasks.
-	stoppedWorkers map[certificate.PublicKey]struct{}
+	// stoppedWorkers maps the key of each removed worker that has stopped its tasks to that of its store, or to nil.
+	stoppedWorkers map[certificate.PublicKey][]byte
 	// rejoinedKeys maps the key of a removed worker that has a fence to that of the last worker with its name.
 	rejoinedKeys map[certificate.PublicKey]certificate.PublicKey
 
@@ -75,7 +75,7 @@ type Witness struct {
 
 // New returns a witness without observations.
 func New() *Witness {
-	return &Witness{observations: map[certificate.PublicKey]*observation{}, stoppedWorkers: map[certificate.PublicKey]struct{}{},
+	return &Witness{observations: map[certificate.PublicKey]*observation{}, stoppedWorkers: map[certificate.PublicKey][]byte{},
 		rejoinedKeys: map[certificate.PublicKey]certificate.PublicKey{}}
 }
 
