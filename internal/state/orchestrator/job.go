@@ -42,8 +42,9 @@ func getJobOutcome(t *store.Task, exit *statepb.TaskStatusUpdate) jobOutcome {
 }
 
 // isSameRun reports whether a task of r would repeat the work of t.
-func isSameRun(t *store.Task, r *store.ParsedRevision) bool {
-	return t.Template.RunsLike(r.Template) || spec.EqualsExceptSecretVersions(t.Template.Spec, r.Template.Spec)
+func (c *taskController) isSameRun(t *store.Task, r *store.ParsedRevision) bool {
+	hasSameSpec := t.Template.RunsLike(r.Template) || spec.EqualsExceptSecretVersions(t.Template.Spec, r.Template.Spec)
+	return hasSameSpec && !c.store.HasOutdatedMounts(t, r)
 }
 
 // isRunningJob reports whether t, which may be nil, is the task of a job's slot, and may be doing its work.
@@ -69,7 +70,7 @@ func (c *taskController) awaitsJobOutcome(s *store.Service, sl *store.Slot) bool
 		return false
 	}
 	t := c.store.FindTask(sl.PredecessorID)
-	return t != nil && c.store.IsJobTask(t) && isSameRun(t, s.GetSlotRevision(sl))
+	return t != nil && c.store.IsJobTask(t) && c.isSameRun(t, s.GetSlotRevision(sl))
 }
 
 // mustLeaveWorker reports whether the running job t cannot stay on w for good. A replica that uses data stays unless the

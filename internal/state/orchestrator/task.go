@@ -185,11 +185,11 @@ func (c *taskController) isExcluded(w *store.Worker, t *store.Task) bool {
 // isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes. A job
 // that would only be repeated is not: it finishes with its earlier secret versions, and reconcileJob enforces the constraints.
 func (c *taskController) isOutdated(s *store.Service, id uint64) bool {
-	if t := c.store.FindTask(id); c.mayFinishJob(t) && isSameRun(t, s.Config.ParsedRevision) {
+	t := c.store.FindTask(id)
+	if c.mayFinishJob(t) && c.isSameRun(t, s.Config.ParsedRevision) {
 		return false
 	}
 	w, limit := c.store.GetWorkerOf(id), s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker()
-	t := c.store.FindTask(id)
 	return !t.Template.RunsLike(s.Config.Template) || c.store.HasOutdatedMounts(t, s.Config.ParsedRevision) || !s.Config.Placement.Admits(w.Terms) ||
 		limit != 0 && w.CountAssignedTasks(s.ID) > limit
 }
