@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -91,6 +92,8 @@ type cluster struct {
 	sequence     uint64
 	sessionCount int
 	archive      historytest.Archive
+	// longestBlock is the longest time that executeBlock has taken. Only benchmarks read it.
+	longestBlock time.Duration
 }
 
 // newUntimedCluster returns a cluster that has executed no report.
@@ -130,7 +133,9 @@ func newClusterAtLevel(t testing.TB, level uint32) *cluster {
 }
 
 func (c *cluster) executeBlock(reports []Report, commands ...*Command) (effects *Effects) {
+	start := time.Now()
 	c.state, effects = c.state.Execute(Block{Height: c.state.Height() + 1, Reports: reports, Commands: commands})
+	c.longestBlock = max(c.longestBlock, time.Since(start))
 	c.archive.Add(effects.SealedSegments)
 	return effects
 }
