@@ -20,9 +20,8 @@ func newStoreCluster(t testing.TB, workerCount int) *cluster {
 	var operations []*api.Operation
 	var conditions []*statepb.WorkerCondition
 	for index := range workerCount {
-		operation := buildAddWorker(fmt.Sprint("w", index))
+		operation := buildAddContainerWorker(fmt.Sprint("w", index))
 		worker := operation.GetAddWorker().Spec
-		worker.Runtime = api.Runtime_RUNTIME_CONTAINER
 		operations = append(operations, operation)
 		conditions = append(conditions, &statepb.WorkerCondition{WorkerKey: worker.Key, VolumeStore: &api.VolumeStoreStatus{Key: derivePublicKey("store " + worker.Name)}})
 	}

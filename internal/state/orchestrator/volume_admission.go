@@ -424,7 +424,7 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 		if anchor, _ := g.FindAnchors(); anchor == nil {
 			first = cmp.Or(first, g)
 			for _, instance := range g.Instances {
-				if instance.Copy == nil && !instance.SharesCopies && store.GetInstanceNumber(instance.Key) == slot || g == first {
+				if instance.Copy == nil && !instance.SharesCopies && (store.GetInstanceNumber(instance.Key) == slot || g == first) {
 					missingCounts[instance.Volume.Id]++
 				}
 			}

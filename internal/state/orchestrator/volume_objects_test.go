@@ -570,3 +570,23 @@ func TestOnlyNewTaskSpecsCheckImageVolumes(t *testing.T) {
 	s.runUntilSettled()
 	require.False(t, s.getSlotTask("db", 1).ChecksImageVolumes)
 }
+
+func TestReplicasOfOneRevisionNeverPreemptEachOther(t *testing.T) {
+	s := newContainerSimulation(t, 1)
+	require.Len(t, s.deployTogether(makeMountingSpec("db", 3, namedText+byWorkerText, namedText+` instance: 1`)), 3)
+}
+
+func TestInstancesOfALostSharedCopyMoveOneByOne(t *testing.T) {
+	s := newContainerSimulation(t, 1)
+	s.deployTogether(makeMountingSpec("db", 2, namedText+byWorkerText))
+	copyID := s.getCopyOfSlot("db", 1)
+	s.runBlock(func(o *Orchestrator) {
+		o.ApplyVolumeUpdate(makeVolumeUpdate(o.store, o.store.Catalog.GetCopy(copyID), statepb.CopyOutcome_COPY_OUTCOME_MISSING))
+	})
+	for number := range uint32(2) {
+		s.runUntilSettled()
+		require.NoError(t, s.tryMoveVolume("data", number+1, "worker-0", false))
+	}
+	s.runUntilSettled()
+	require.Equal(t, s.getCopyOfSlot("db", 1), s.getCopyOfSlot("db", 2))
+}

@@ -363,7 +363,7 @@ func (objectRules) measureMove(*store.Service, uint32) int { return 0 }
 
 // moveGroup gives a new copy to each instance of g that is not usable on the worker with workerName, or on the best other worker.
 func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup, workerName string, authority MoveAuthority) error {
-	o.store.Block.Cost += g.ReadCount
+	o.store.Block.Cost, g.IsMoving = o.store.Block.Cost+g.ReadCount, true
 	if err := o.checkMovableGroup(g, authority.Scope); err != nil {
 		return err
 	}

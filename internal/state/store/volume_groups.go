@@ -13,6 +13,8 @@ type VolumeGroup struct {
 	Members   []GroupMember
 	// IsTooLarge is set if the search has ended at MaxGroupInstances or maxGroupReads.
 	IsTooLarge bool
+	// IsMoving is set by the caller if an operator gives up the data of the group.
+	IsMoving bool
 	// ReadCount is the work of the search.
 	ReadCount int
 
@@ -184,5 +186,9 @@ func (g *VolumeGroup) FindOccupant(instance *GroupInstance, w *Worker) (key uint
 	if instance.SharesCopies && g.store.Catalog.FindJoinableCopy(instance.Volume, w.StoreID) != nil {
 		return 0
 	}
-	return g.store.FindOccupant(instance.Volume, w, g.Includes)
+	return g.store.FindOccupant(instance.Volume, w, func(other *statepb.InstanceRecord) bool {
+		// The instances that have shared an unusable copy get their new one by one move each.
+		isUnusableSibling := instance.SharesCopies && GetVolumeID(other.Key) == instance.Volume.Id && (IsLost(other) || HasFailedCreation(other))
+		return g.Includes(other) || g.IsMoving && isUnusableSibling
+	})
 }

@@ -114,6 +114,10 @@ func (st *Store) mayShareInstance(r *ParsedRevision, b *Binding, t *Task, mount 
 		return revision.Spec.GetJob() || binding.Mount.GetInstance() == number
 	}
 	config := st.FindService(t.Template.ServiceID).Config
+	if r == config.ParsedRevision && config.IsCurrent(t.Revision) && !st.HasOutdatedMounts(t, r) {
+		// Rule 5 admits a spec that gives two slots one instance only if it states that.
+		return true
+	}
 	for _, other := range [...]*ParsedRevision{config.ResolveRevision(t.Revision), config.ParsedRevision} {
 		for index := range other.Bindings {
 			if binding := &other.Bindings[index]; binding.IsWritable && isShareable(other, binding) && binding.GetVolumeName(t.Slot) == name {

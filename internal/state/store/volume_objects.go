@@ -241,9 +241,15 @@ func (st *Store) FindOccupant(v *VolumeObject, w *Worker, isExempt func(*statepb
 
 // FindJoinableCopy returns the copy that a new instance of v names on the store with storeID under "instance: worker", or nil.
 func (c *volumeCatalog) FindJoinableCopy(v *VolumeObject, storeID uint32) *VolumeCopy {
-	if instance := c.FindInstanceOn(v, storeID); instance != nil && !IsLost(instance) && !HasFailedCreation(instance) {
-		if named := c.GetCopy(instance.CopyId); named.InstanceKeys.Len() < MaxCopyInstances {
-			return named
+	for listed := range c.ListCopiesOn(v, storeID) {
+		key, _ := listed.InstanceKeys.Seek(MakeInstanceKey(v.Id, 0))
+		if GetVolumeID(key) != v.Id || listed.InstanceKeys.Len() >= MaxCopyInstances || !listed.IsActive && !listed.Order.GetMayCreate() {
+			continue
+		}
+		for instance := range c.ListNamingInstances(listed) {
+			if GetVolumeID(instance.Key) == v.Id && !IsLost(instance) && !HasFailedCreation(instance) {
+				return listed
+			}
 		}
 	}
 	return nil
