@@ -102,8 +102,7 @@ func (s *State) needsVolumeAdmission(operation *api.Operation) bool {
 		return false
 	}
 	if scale := operation.GetScaleService(); scale != nil {
-		service := s.getStore().LookUpService(scale.Name)
-		return service != nil && scale.Replicas > service.Replicas && len(service.Config.Bindings) > 0
+		return s.orchestrator.NeedsVolumeAdmission(scale)
 	}
 	return len(operation.GetDeployService().GetSpec().GetTask().GetContainer().GetMounts()) > 0 || operation.GetRollbackService() != nil
 }

@@ -151,7 +151,8 @@ func BenchmarkLongestVolumeBlock(b *testing.B) {
 	var sharers, manyMounts []*api.Operation
 	var mounts []*api.Mount
 	for index := range store.MaxVolumeServices {
-		sharers = append(sharers, buildMountingDeploy(fmt.Sprint("s", index), 250, &api.Mount{Source: "part-{{.Task.Slot}}"}, &api.Mount{Source: "logs", ReadOnly: true}))
+		sharers = append(sharers, buildMountingDeploy(fmt.Sprint("s", index), store.MaxGroupInstances-1,
+			&api.Mount{Source: "part-{{.Task.Slot}}", ReadOnly: true}, &api.Mount{Source: "logs", ReadOnly: true}))
 		mounts = append(mounts, &api.Mount{Source: fmt.Sprint("v", index)})
 	}
 	for index := range store.MaxVolumeServices {
@@ -168,10 +169,10 @@ func BenchmarkLongestVolumeBlock(b *testing.B) {
 	}{
 		{"volume for each slot", 2000, rename(&api.Mount{Source: "data-{{.Task.Slot}}"})},
 		{"instance for each slot", replicas, append(rename(named), []*api.Operation{buildRemoveVolume("data")})},
-		{"instance for each worker", 10, append(rename(byWorker), []*api.Operation{buildRemoveVolume("data")})},
+		{"instance for each worker", 20, append(rename(byWorker), []*api.Operation{buildRemoveVolume("data")})},
 		{"shared volume", 2000, rename(shared)},
 		{"largest command", 2000, commands{{buildMountingDeploy("db", 250_000, perSlotMount)}}},
-		{"largest group", 10, commands{sharers}},
+		{"largest group", 10, commands{sharers[:1], sharers[1:2], sharers[2:3], sharers[3:]}},
 		{"most mounts and services", 10, commands{manyMounts, {buildMoveVolume("v0", "")}}},
 	} {
 		b.Run(test.name, func(b *testing.B) {

@@ -15,13 +15,19 @@ import (
 // Rules 2 to 5 of docs/internals/volume-objects.md judge a command as a whole, so they run after its last operation, and their
 // rejection discards the fork on which it has run. They also register the volumes that its services mount.
 
-// maxAdmissionCost bounds the work on the volumes of one command, in the units of store.SlotWriteCost.
-const maxAdmissionCost = 640 << 10
-
-// The cost of checking one mount of one slot, and of registering its volume.
+// The work on the volumes of one command, in units of about 0.05 microseconds. One unit is the comparison of two mounts.
 const (
-	mountCheckCost   = 2
-	registrationCost = 8
+	maxAdmissionCost = 2 << 20
+	// mountCheckCost is the lookup of one mount of one slot, groupCheckCost that of a group besides its reads, and
+	// registrationCost the write of a volume.
+	mountCheckCost   = 6
+	groupCheckCost   = 12
+	registrationCost = 36
+	// admissionCostPerScanCost converts this cost to the scan cost.
+	admissionCostPerScanCost = 64
+
+	// maxUnforkedMounts is the number of mounts of new slots up to which a scale-up tries to do without a fork.
+	maxUnforkedMounts = 16
 )
 
 // ServiceChange is a service that a command has deployed, scaled or rolled back.
@@ -64,6 +70,23 @@ func (o *Orchestrator) AdmitVolumes(before *store.Store, changes []ServiceChange
 	return o.volumes.admitChanges(before, changes, scope)
 }
 
+// NeedsVolumeAdmission reports whether AdmitVolumes may reject operation, or has anything to record for it.
+func (o *Orchestrator) NeedsVolumeAdmission(operation *api.ScaleService) bool {
+	s, replicas := o.store.LookUpService(operation.GetName()), operation.GetReplicas()
+	if s == nil || len(s.Config.Bindings) == 0 || replicas <= s.Replicas || s.IsGlobal() {
+		return false
+	}
+	if int(replicas-s.Replicas)*len(s.Config.Bindings) > maxUnforkedMounts || o.store.Catalog.ExplainFreeze() != "" {
+		return true
+	}
+	for slot := s.Replicas + 1; slot <= replicas; slot++ {
+		if !o.store.IsSlotUncontested(s, slot) {
+			return true
+		}
+	}
+	return false
+}
+
 func (o objectRules) admitChanges(before *store.Store, changes []ServiceChange, scope spec.Scope) error {
 	var services []changedService
 	for _, change := range changes {
@@ -91,7 +114,7 @@ func (o objectRules) admitServices(before *store.Store, services []changedServic
 	}
 	// The command's own budget covers the writes.
 	blockCost := o.store.Block.Cost
-	defer func() { o.scanCost, o.store.Block.Cost = o.scanCost+a.cost/store.RowsPerScanCost, blockCost }()
+	defer func() { o.scanCost, o.store.Block.Cost = o.scanCost+a.cost/admissionCostPerScanCost, blockCost }()
 	if reason := o.store.Catalog.ExplainFreeze(); reason != "" {
 		return a.checkFreeze(reason)
 	}
@@ -177,8 +200,9 @@ func (a *volumeAdmission) checkKeys(s changedService) error {
 			err = cmp.Or(err, a.checkGainedVolume(s, b, previous))
 		}
 		for _, other := range s.Config.Bindings[:index] {
-			if !b.IsShared && !other.IsShared && other.Pattern != b.Pattern && other.GetSource(1) == b.GetSource(1) {
-				err = cmp.Or(err, rejectService(s.Service, "the mounts at %s and %s have one source and two volumes, which no worker can hold together",
+			isOtherInstance := other.Pattern != b.Pattern || b.Instance != 0 && other.Instance != 0 && b.Instance != other.Instance
+			if !b.IsShared && !other.IsShared && isOtherInstance && other.GetSource(1) == b.GetSource(1) {
+				err = cmp.Or(err, rejectService(s.Service, "the mounts at %s and %s use two instances of one source, which no worker can hold together",
 					spec.Quote(other.Mount.GetTarget()), spec.Quote(b.Mount.GetTarget())))
 			}
 		}
@@ -285,10 +309,8 @@ func (a *volumeAdmission) registerVolume(s *store.Service, b *store.Binding, slo
 		// No other service is concerned.
 		return nil
 	}
-	if !a.isTouched[v.Id] {
-		a.isTouched[v.Id], a.touchedIDs = true, append(a.touchedIDs, v.Id)
-	}
 	if isUser {
+		a.markTouched(v.Id)
 		return nil
 	}
 	next := v.CloneRecord()
@@ -302,10 +324,20 @@ func (a *volumeAdmission) registerVolume(s *store.Service, b *store.Binding, slo
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "service %q: volume %s is mounted by %d services, which is the limit; "+
 			"state 'volume: NAME' with a new name, or the scope disposable if it holds no data", s.GetName(), spec.Quote(v.GetName()), len(next.Users))
 	}
-	next.Users = append(next.Users, &statepb.VolumeUser{ServiceId: s.ID, Slot: b.GetUserSlot(slot)})
+	if next.Users = append(next.Users, &statepb.VolumeUser{ServiceId: s.ID, Slot: b.GetUserSlot(slot)}); len(next.Users) > 1 {
+		a.markTouched(v.Id)
+	} else if b.IsWriter {
+		next.WriterServiceIds = []uint64{s.ID}
+	}
 	a.store.WriteVolume(next)
 	a.cost += registrationCost
 	return nil
+}
+
+func (a *volumeAdmission) markTouched(id uint32) {
+	if !a.isTouched[id] {
+		a.isTouched[id], a.touchedIDs = true, append(a.touchedIDs, id)
+	}
 }
 
 func (a *volumeAdmission) createVolume(s *store.Service, b *store.Binding, slot uint32) error {
@@ -319,7 +351,7 @@ func (a *volumeAdmission) createVolume(s *store.Service, b *store.Binding, slot 
 		record.WriterServiceIds = []uint64{s.ID}
 	}
 	a.store.WriteVolume(record)
-	a.cost += registrationCost + record.Definition.SizeVT()>>8
+	a.cost += registrationCost + record.Definition.SizeVT()>>6
 	if b.IsShared {
 		a.store.WriteInstance(&statepb.InstanceRecord{Key: store.MakeInstanceKey(record.Id, 1), State: api.InstanceState_INSTANCE_STATE_READY})
 		a.cost += mountCheckCost
@@ -417,8 +449,14 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 	missingCounts := map[uint32]int{}
 	var first *store.VolumeGroup
 	for slot := s.firstSlot; slot <= lastSlot; slot++ {
+		if err := a.charge(mountCheckCost * len(r.Bindings)); err != nil {
+			return err
+		}
+		if a.store.IsSlotUncontested(s.Service, slot) {
+			continue
+		}
 		g := a.store.FindGroup(s.Service, r, slot)
-		if err := cmp.Or(a.charge(g.ReadCount), a.checkGroup(s.Service, g)); err != nil {
+		if err := cmp.Or(a.checkGroup(s.Service, g), a.charge(groupCheckCost+g.ReadCount)); err != nil {
 			return err
 		}
 		if anchor, _ := g.FindAnchors(); anchor == nil {
@@ -489,7 +527,7 @@ func (a *volumeAdmission) checkFreeStores(s *store.Service, g *store.VolumeGroup
 			if freeCount += store.CountIf(g.FindOccupant(instance, a.store.Workers.Get(workerIndex)) == 0); freeCount >= neededCount {
 				break
 			}
-			if err := a.charge(1); err != nil {
+			if err := a.charge(mountCheckCost); err != nil {
 				return err
 			}
 		}

@@ -17,8 +17,8 @@ import (
 // volume_operations.go has the operations on volumes.
 type objectRules struct{ *Orchestrator }
 
-// maxImmediateMountReads is the number of mounts that one block checks outside the turns of services and the scan of unplaced slots.
-const maxImmediateMountReads = 4096
+// maxImmediateMountReads is the number of mounts that one block reads for unplaced slots, those of the scan included.
+const maxImmediateMountReads = 2 * maxScannedMounts
 
 func (o objectRules) advance() { o.failOverdueCreations() }
 
@@ -65,7 +65,7 @@ func (o objectRules) reserveVolumeCheck(template *store.Template, number uint32)
 	if !o.store.ClassifyData(template).HasVolumes {
 		return true
 	}
-	if o.store.Block.CheapCheckReadCount >= maxImmediateMountReads {
+	if o.store.Block.CheapCheckReadCount+o.store.Block.ScannedMountCount >= maxImmediateMountReads {
 		o.store.Volumes.Scan.IsRequested = true
 		return false
 	}
@@ -125,6 +125,7 @@ func (o objectRules) canPrepareSlot(s *store.Service, r *store.ParsedRevision, n
 		_, w := o.scheduler.PlanPlacement(s, r, number)
 		canPrepare = w != nil
 	}
+	// The caller's other checks repeat these reads.
 	block.ScannedMountCount += block.SearchCost + block.VolumeReadCost - initialCost
 	return canPrepare
 }

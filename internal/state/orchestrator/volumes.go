@@ -112,8 +112,8 @@ func (c *replicaController) wakeRestrictedSlot(waiter store.SlotReference, index
 	sl := s.GetSlot(waiter.Number)
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
 	awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
-	if !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.planReservation(s, waiter.Number, sl) != nil ||
-		c.volumes.canPrepareSlot(s, s.GetSlotRevision(sl), waiter.Number) {
+	canPrepare := c.volumes.canPrepareSlot(s, s.GetSlotRevision(sl), waiter.Number)
+	if canPrepare || !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.planReservation(s, waiter.Number, sl) != nil {
 		s = c.store.EditService(waiter.ServiceIndex)
 		c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
 		c.store.Queues.Enqueue(s)

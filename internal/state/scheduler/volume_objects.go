@@ -90,7 +90,7 @@ func (sc objectPlacement) locateReplicaMounts(s *store.Service, r *store.ParsedR
 		case b.IsShared:
 		case mount.Copy == nil:
 			isMissing = true
-			isIndependent = isIndependent && len(mount.Volume.Users) == 1 && (b.DependsOnSlot() || s.Replicas == 1) && !sc.store.Catalog.MayHaveCopies(mount.Volume)
+			isIndependent = isIndependent && sc.store.IsIndependent(s, b, *mount)
 		case store.HasFailedCreation(mount.Instance):
 			affinity = delayAffinity("%s", sc.describeInstance(mount.Instance))
 			affinity.NeedsPlacement = true
@@ -103,7 +103,6 @@ func (sc objectPlacement) locateReplicaMounts(s *store.Service, r *store.ParsedR
 	}
 	switch {
 	case first == nil && (!isMissing || isIndependent):
-		// The new instances concern no other replica, and no store excludes them, so they follow the task to any worker.
 		return affinity
 	case isMissing:
 		return Affinity{IsRestricted: true, NeedsPlacement: true}

@@ -71,8 +71,9 @@ const (
 	ConflictSibling
 )
 
-// maxListedDepartures is the number of tasks of one service on a shared volume that ListConflicts yields. The others follow as these exit.
-const maxListedDepartures = 64
+// maxListedConflicts is the number of tasks of other slots that ListConflicts yields for a copy, or for one service on a shared volume.
+// The others follow as these exit.
+const maxListedConflicts = 64
 
 // ListConflicts iterates over the tasks that may be running, and may write what the writable binding b of r mounts in the slot with number.
 // resolved is the result of ResolveMount, and has an instance. It adds the number of records that it has read to readCount.
@@ -86,20 +87,28 @@ func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, res
 		if w != nil {
 			*readCount += len(w.Tasks) / RowsPerScanCost
 		}
+		otherCount := 0
 		for t, mount := range w.ListMountsOf(resolved.Copy.Id) {
 			conflict, isOwnService := ConflictSameSlot, t.Template.ServiceID == r.Template.ServiceID
 			switch {
 			case t.Held || !t.Writes(mount):
 				continue
 			case isOwnService && t.Slot == number:
-			case st.HasLeftVolumeObject(t.Template.ServiceID, st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)), t.Slot):
-				conflict = ConflictDeparture
-			case isOwnService && mount.InstanceKey == resolved.Key && !st.mayShareInstance(r, b, t, mount):
+			case isOwnService && GetVolumeID(mount.InstanceKey) == resolved.Volume.Id:
+				if mount.InstanceKey != resolved.Key {
+					continue
+				}
+				if *readCount++; st.mayShareInstance(r, b, t, mount) {
+					continue
+				}
 				conflict = ConflictSibling
 			default:
-				continue
+				if *readCount++; !st.HasLeftVolumeObject(t.Template.ServiceID, st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)), t.Slot) {
+					continue
+				}
+				conflict = ConflictDeparture
 			}
-			if !yield(t, conflict) {
+			if otherCount += CountIf(conflict != ConflictSameSlot); !yield(t, conflict) || otherCount == maxListedConflicts {
 				return
 			}
 		}
@@ -152,7 +161,7 @@ func (st *Store) listSharedConflicts(serviceID uint64, number uint32, v *VolumeO
 			}
 			if listedCount++; !yield(t, ConflictDeparture) {
 				return
-			} else if listedCount == maxListedDepartures {
+			} else if listedCount == maxListedConflicts {
 				break
 			}
 		}

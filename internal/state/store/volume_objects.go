@@ -175,6 +175,43 @@ func (st *Store) ResolveMount(r *ParsedRevision, b *Binding, number uint32) (res
 	return resolved
 }
 
+// IsIndependent reports whether the missing instance of mount, which b resolves to in a slot of s, concerns no other replica and
+// is excluded from no store. It can then follow its task to any worker.
+func (st *Store) IsIndependent(s *Service, b *Binding, mount ResolvedMount) bool {
+	return len(mount.Volume.Users) == 1 && (b.DependsOnSlot() || s.Replicas == 1) && !st.Catalog.MayHaveCopies(mount.Volume)
+}
+
+// IsSlotUncontested reports whether no volume rule can reject the slot with number of the current revision of s, or has anything
+// to record for it. Its volumes then have no other user, and their instances are either all independent, or all ready on one worker
+// that the constraints admit.
+func (st *Store) IsSlotUncontested(s *Service, number uint32) bool {
+	r := s.Config.ParsedRevision
+	var first *VolumeCopy
+	isMissing := false
+	for index := range r.Bindings {
+		b := &r.Bindings[index]
+		mount := st.ResolveMount(r, b, number)
+		switch v := mount.Volume; {
+		case v == nil || len(v.Users) != 1 || !v.HasUser(s.ID, b.GetUserSlot(number)) || b.IsWriter && !v.HasWriter(s.ID):
+			return false
+		case b.IsShared:
+		case mount.Copy == nil:
+			if isMissing = true; !b.IsPerSlot || b.Instance == 0 || !st.IsIndependent(s, b, mount) {
+				return false
+			}
+		case !mount.Copy.IsActive || first != nil && mount.Copy.StoreId != first.StoreId || !b.DependsOnSlot() && len(r.Bindings) > 1:
+			return false
+		default:
+			first = mount.Copy
+		}
+	}
+	if first == nil {
+		return st.Catalog.CountCopies() < MaxCopies
+	}
+	w := st.GetCopyWorker(first)
+	return !isMissing && w != nil && r.Placement.Admits(w.Terms)
+}
+
 // IsLost reports whether instance, which may be nil, is lost.
 func IsLost(instance *statepb.InstanceRecord) bool {
 	return instance.GetState() == api.InstanceState_INSTANCE_STATE_LOST
@@ -267,7 +304,10 @@ func (w *Worker) ListMountsOf(copyID uint64) iter.Seq2[*Task, *statepb.TaskMount
 			return
 		}
 		for _, t := range w.Tasks {
-			for _, mount := range t.Volumes.ListMounts() {
+			if !t.Volumes.MountsCopy(copyID) {
+				continue
+			}
+			for _, mount := range t.Volumes.mounts {
 				if mount.CopyId == copyID && !yield(t, mount) {
 					return
 				}

@@ -8,9 +8,11 @@ import (
 
 // TaskVolumes holds the instances and copies that a task mounts. It is immutable, and its methods accept nil.
 type TaskVolumes struct {
-	mounts []*statepb.TaskMountRecord
-	// copyIDs is workerpb.AssignedTask.CopyIds.
-	copyIDs []uint64
+	// copyIDs is workerpb.AssignedTask.CopyIds. Every encoding of the assignment reads it, so it starts out in inlineIDs, which
+	// saves a cache miss for each task.
+	copyIDs   []uint64
+	inlineIDs [2]uint64
+	mounts    []*statepb.TaskMountRecord
 }
 
 // NewTaskVolumes returns the volumes of a task with mounts, which are sorted by index. It returns nil if there are none.
@@ -19,6 +21,7 @@ func NewTaskVolumes(mounts []*statepb.TaskMountRecord) *TaskVolumes {
 		return nil
 	}
 	v := &TaskVolumes{mounts: mounts}
+	v.copyIDs = v.inlineIDs[:0]
 	for _, mount := range mounts {
 		if padding := int(mount.Index) - len(v.copyIDs); mount.CopyId != 0 && padding >= 0 && mount.Index < maxMountCount {
 			v.copyIDs = append(append(v.copyIDs, make([]uint64, padding)...), mount.CopyId)
@@ -36,7 +39,7 @@ func (v *TaskVolumes) ListMounts() []*statepb.TaskMountRecord {
 }
 
 func (v *TaskVolumes) getCopyIDs() []uint64 {
-	if v == nil {
+	if v == nil || len(v.copyIDs) == 0 {
 		return nil
 	}
 	return v.copyIDs
