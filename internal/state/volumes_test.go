@@ -181,6 +181,8 @@ func BenchmarkLongestVolumeBlock(b *testing.B) {
 				c := newStoreCluster(b, test.workerCount)
 				c.longestBlock = 0
 				for _, operations := range test.commands {
+					// The previous command has used the signer's byte budget.
+					c.advanceTime(10_000)
 					result := c.executeBlock(nil, c.openSession("root").buildCommand(operations...)).Results[0]
 					commandDuration := c.longestBlock
 					c.settleCopies()

@@ -59,8 +59,10 @@ type volumeAdmission struct {
 	touchedIDs []uint32
 	isTouched  map[uint32]bool
 	isDeployed map[uint64]bool
-	// isChanged holds the IDs of services.
-	isChanged map[uint64]bool
+	// firstSlots holds changedService.firstSlot by the IDs of services.
+	firstSlots map[uint64]uint32
+	// isGrouped holds the replicas whose group has been checked with that of another replica.
+	isGrouped map[store.GroupMember]bool
 	cost      int
 }
 
@@ -105,11 +107,14 @@ func (o objectRules) admitServices(before *store.Store, services []changedServic
 	if len(services) == 0 {
 		return nil
 	}
-	a := &volumeAdmission{objectRules: o, before: before, scope: scope, isTouched: map[uint32]bool{}, isDeployed: map[uint64]bool{}, isChanged: map[uint64]bool{}}
+	a := &volumeAdmission{
+		objectRules: o, before: before, scope: scope,
+		isTouched: map[uint32]bool{}, isDeployed: map[uint64]bool{}, firstSlots: map[uint64]uint32{}, isGrouped: map[store.GroupMember]bool{},
+	}
 	for _, s := range services {
-		if a.isDeployed[s.ID] = a.isDeployed[s.ID] || s.isDeploy; !a.isChanged[s.ID] {
-			a.isChanged[s.ID], s.firstSlot = true, s.findFirstChangedSlot()
-			a.services = append(a.services, s)
+		if a.isDeployed[s.ID] = a.isDeployed[s.ID] || s.isDeploy; a.firstSlots[s.ID] == 0 {
+			s.firstSlot = s.findFirstChangedSlot()
+			a.services, a.firstSlots[s.ID] = append(a.services, s), s.firstSlot
 		}
 	}
 	// The command's own budget covers the writes.
@@ -276,7 +281,7 @@ func (a *volumeAdmission) checkGainedVolume(s changedService, b *store.Binding, 
 // registerVolumes creates the volumes that s mounts and that do not exist, and makes s a user of the others.
 func (a *volumeAdmission) registerVolumes(s changedService) error {
 	firstSlot := s.firstSlot
-	if s.isDeploy && s.PhaseCounts[store.PhaseUnplaced] > 0 || s.QueuePosition != 0 && s.isDeploy {
+	if s.isDeploy && (s.PhaseCounts[store.PhaseUnplaced] > 0 || s.QueuePosition != 0) {
 		// The slots may wait for this command to add the service to a writer set.
 		firstSlot = 1
 	}
@@ -373,7 +378,7 @@ func (a *volumeAdmission) checkUsers(id uint32) error {
 	}
 	err := cmp.Or(a.charge(mountCheckCost), checkUnstatedInstances(v, numbered), a.admitWriters(id, writers, func(id uint64) bool { return a.isDeployed[id] }))
 	for _, writer := range writers {
-		if own := writer.Service.ID; err == nil && a.isChanged[own] && !a.isDeployed[own] {
+		if own := writer.Service.ID; err == nil && a.firstSlots[own] != 0 && !a.isDeployed[own] {
 			err = a.admitWriters(id, writers, func(id uint64) bool { return id == own })
 		}
 	}
@@ -452,12 +457,15 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 		if err := a.charge(mountCheckCost * len(r.Bindings)); err != nil {
 			return err
 		}
-		if a.store.IsSlotUncontested(s.Service, slot) {
+		if a.isGrouped[store.GroupMember{Service: s.Service, Revision: r, Slot: slot}] || a.store.IsSlotUncontested(s.Service, slot) {
 			continue
 		}
 		g := a.store.FindGroup(s.Service, r, slot)
-		if err := cmp.Or(a.checkGroup(s.Service, g), a.charge(groupCheckCost+g.ReadCount)); err != nil {
+		if err := cmp.Or(a.checkGroup(s.Service, g), a.charge(groupCheckCost+g.ReadCount+len(g.Instances)*len(g.Instances)/store.RowsPerScanCost)); err != nil {
 			return err
+		}
+		for _, member := range g.Members[1:] {
+			a.isGrouped[member] = true
 		}
 		if anchor, _ := g.FindAnchors(); anchor == nil {
 			first = cmp.Or(first, g)
@@ -497,10 +505,16 @@ func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) err
 	if anchor == nil || store.IsLost(anchor.Record) {
 		return nil
 	}
-	if w := a.store.GetCopyWorker(anchor.Copy); w != nil && !s.Config.Placement.Admits(w.Terms) {
-		name := c.FormatInstanceName(anchor.Key)
-		return rejectService(s, "its constraints exclude worker %s, which has volume %s; keep admitting that worker, or else give up the data: "+
-			"admit both workers, run 'quorate volume move %s --without-data --to WORKER', and then deploy this", w.Spec.GetName(), name, name)
+	w := a.store.GetCopyWorker(anchor.Copy)
+	for _, member := range g.Members {
+		// A label that the worker has lost concerns only the replicas that the command changes.
+		firstSlot, isChanged := a.firstSlots[member.Service.ID]
+		isChanged = isChanged && member.Revision == member.Service.Config.ParsedRevision && cmp.Or(member.Slot, member.Service.Replicas) >= firstSlot
+		if isChanged && w != nil && !member.Revision.Placement.Admits(w.Terms) {
+			name := c.FormatInstanceName(anchor.Key)
+			return rejectService(member.Service, "its constraints exclude worker %s, which has volume %s; keep admitting that worker, or else give up the data: "+
+				"admit both workers, run 'quorate volume move %s --without-data --to WORKER', and then deploy this", w.Spec.GetName(), name, name)
+		}
 	}
 	return nil
 }
