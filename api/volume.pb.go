@@ -592,8 +592,12 @@ type RaisePlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By service name and target.
 	AddedMountKeys []*AddedMountKeys `protobuf:"bytes,1,rep,name=added_mount_keys,json=addedMountKeys,proto3" json:"added_mount_keys,omitempty"`
-	// Why the raise would be rejected, with the remedy. Empty if it would apply.
-	Rejection     string `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Why the raise would be rejected. Each entry of these lists names its remedy.
+	Obstacles []string `protobuf:"bytes,2,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	// What the raise would convert by a guess that can lose data, repeat a job or keep a right. Clients refuse it without an override.
+	Losses []string `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	// What may need an operator's command after the raise.
+	Warnings      []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,11 +639,25 @@ func (x *RaisePlan) GetAddedMountKeys() []*AddedMountKeys {
 	return nil
 }
 
-func (x *RaisePlan) GetRejection() string {
+func (x *RaisePlan) GetObstacles() []string {
 	if x != nil {
-		return x.Rejection
+		return x.Obstacles
 	}
-	return ""
+	return nil
+}
+
+func (x *RaisePlan) GetLosses() []string {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *RaisePlan) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 // VolumeInfo describes a volume.
@@ -1094,10 +1112,12 @@ const file_api_volume_proto_rawDesc = "" +
 	"\binstance\x18\x04 \x01(\rR\binstance\x12=\n" +
 	"\rinstance_mode\x18\x05 \x01(\x0e2\x18.quorate.v1.InstanceModeR\finstanceMode\x12\x1f\n" +
 	"\vsharing_all\x18\x06 \x01(\bR\n" +
-	"sharingAll\"o\n" +
+	"sharingAll\"\xa3\x01\n" +
 	"\tRaisePlan\x12D\n" +
 	"\x10added_mount_keys\x18\x01 \x03(\v2\x1a.quorate.v1.AddedMountKeysR\x0eaddedMountKeys\x12\x1c\n" +
-	"\trejection\x18\x02 \x01(\tR\trejection\"\x87\x02\n" +
+	"\tobstacles\x18\x02 \x03(\tR\tobstacles\x12\x16\n" +
+	"\x06losses\x18\x03 \x03(\tR\x06losses\x12\x1a\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\x87\x02\n" +
 	"\n" +
 	"VolumeInfo\x12<\n" +
 	"\n" +

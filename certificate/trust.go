@@ -14,7 +14,10 @@ const (
 	// RaisingGenesisVersion marks a restore that raises the feature level of its backup. Releases up to 0.3.0 refuse it.
 	// They would keep that level, and so compute another first state.
 	RaisingGenesisVersion = 2
-	trustChainVersion     = 1
+	// Level5GenesisVersion marks a restore that raises its backup to feature level 5 if it can, and otherwise to level 4.
+	// Releases up to 0.4.0 refuse it, for the same reason.
+	Level5GenesisVersion = 3
+	trustChainVersion    = 1
 )
 
 // Trust is a genesis and the verified reconfigurations that follow it. It is immutable.
@@ -32,8 +35,9 @@ func NewTrust(encodedGenesis []byte) (*Trust, error) {
 	if err := genesis.UnmarshalVT(encodedGenesis); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	if genesis.FormatVersion != GenesisVersion && (genesis.FormatVersion != RaisingGenesisVersion || len(genesis.RestoredSnapshotDigest) == 0) {
-		return nil, fmt.Errorf("genesis has format version %d, expected %d, or %d for a restore", genesis.FormatVersion, GenesisVersion, RaisingGenesisVersion)
+	isRaising := genesis.FormatVersion == RaisingGenesisVersion || genesis.FormatVersion == Level5GenesisVersion
+	if genesis.FormatVersion != GenesisVersion && (!isRaising || len(genesis.RestoredSnapshotDigest) == 0) {
+		return nil, fmt.Errorf("genesis has format version %d, expected %d, or up to %d for a restore", genesis.FormatVersion, GenesisVersion, Level5GenesisVersion)
 	}
 	managers, err := NewManagers(HashGenesis(encodedGenesis), genesis.Managers)
 	if err != nil {

@@ -33,7 +33,8 @@ var (
 // IsTransient reports whether err is a refusal that a later attempt of the same client may not get.
 func IsTransient(err error) bool {
 	isPermanent := errors.Is(err, ErrUnknownKey) || errors.Is(err, ErrClosed) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrUnreadableSecret)
-	return errors.Is(err, ErrRefused) && !isPermanent
+	_, isRaiseRefused := errors.AsType[*RaiseRefusedError](err)
+	return errors.Is(err, ErrRefused) && !isPermanent && !isRaiseRefused
 }
 
 // RejectedError is the cluster's verified rejection of a command or a query. Nothing changed.

@@ -33,7 +33,7 @@ func (r *clientRequest) decodeQuery() (fieldCount int, err error) {
 
 // estimateRequestTime returns the charge for request, beside its decoding and its commands.
 func estimateRequestTime(request *clientRequest) time.Duration {
-	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil || request.ConfirmTasksOf != "" ||
+	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil || request.ConfirmTasksOf != "" || request.RaisePlan ||
 		request.Read.GetSignsResult() {
 		return signedRequestTime
 	}
@@ -42,7 +42,7 @@ func estimateRequestTime(request *clientRequest) time.Duration {
 
 func needsResponse(request *clientRequest) bool {
 	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil ||
-		request.SecretComparison != nil || request.ConfirmTasksOf != ""
+		request.SecretComparison != nil || request.ConfirmTasksOf != "" || request.RaisePlan
 }
 
 // getReadHeight returns 0 if the manager serves no fresh read.
@@ -81,6 +81,9 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 	if err == nil && request.SecretComparison != nil {
 		response.SecretComparison, err = m.compareSecret(ctx, key, request.SecretComparison)
 	}
+	if err == nil && request.RaisePlan {
+		response.RaisePlan, err = m.planRaise(ctx)
+	}
 	if err == nil && request.ConfirmTasksOf != "" {
 		err, response.TasksConfirmed = m.dispatcher.ConfirmTasks(ctx, key, request.ConfirmTasksOf), true
 	}
@@ -91,7 +94,7 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 }
 
 func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientRequest) error {
-	if !request.Status && !request.KeyOffer && request.Relay == nil && request.Backup == nil {
+	if !request.Status && !request.KeyOffer && request.Relay == nil && request.Backup == nil && !request.RaisePlan {
 		// The state authorizes each query and comparison itself.
 		return nil
 	}
@@ -100,12 +103,12 @@ func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientReq
 		return fmt.Errorf("key %s is not the key of an operator", key)
 	}
 	if operator.BackupOnly {
-		if request.Status || request.KeyOffer || request.Relay != nil {
+		if request.Status || request.KeyOffer || request.Relay != nil || request.RaisePlan {
 			return fmt.Errorf("operator %q may only take backups", operator.Name)
 		}
 		return nil
 	}
-	if (request.KeyOffer || request.Backup != nil) && (operator.Role != api.Role_ROLE_ADMIN || operator.ServicePrefix != "") {
+	if (request.KeyOffer || request.Backup != nil || request.RaisePlan) && (operator.Role != api.Role_ROLE_ADMIN || operator.ServicePrefix != "") {
 		return fmt.Errorf("operator %q is not an administrator of the whole cluster", operator.Name)
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -81,7 +82,8 @@ type Manager struct {
 	throttling *fairshare.Monitor
 	resources  resources
 
-	level2Replay level2Replay
+	level2Replay   level2Replay
+	raisePlanMutex sync.Mutex
 
 	// The inputs of blocks: commands, and reports of what the workers say.
 	pool                 *pool.Pool

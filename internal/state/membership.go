@@ -253,16 +253,17 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 				manager.Name, level, reportLifetimeMs/1000)
 		}
 	}
+	if level >= 5 && s.IsBelowLevel5() {
+		if err := s.raiseToLevel5(request); err != nil {
+			return err
+		}
+	}
 	s.raiseFeatureLevel(request, level)
 	return nil
 }
 
-// raiseFeatureLevel activates level, and migrates the state.
+// raiseFeatureLevel activates level, and migrates the state. Only raiseToLevel5 may pass from below level 5 to it.
 func (s *State) raiseFeatureLevel(request *request, level uint32) {
-	if level >= 5 && s.IsBelowLevel4() {
-		// The migration to level 5 starts from the records of level 4.
-		s.raiseFeatureLevel(request, 4)
-	}
 	wasLevel1, wasBelowLevel3, wasBelowLevel4 := s.IsLevel1(), s.IsBelowLevel3(), s.IsBelowLevel4()
 	s.membership = s.membership.CloneVT()
 	s.membership.FeatureLevel = level

@@ -75,7 +75,7 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	result := &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED}
 	switch kind {
 	case api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_SERVICE, api.QueryKind_QUERY_KIND_TASKS,
-		api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_ENDPOINTS:
+		api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_ENDPOINTS, api.QueryKind_QUERY_KIND_VOLUMES, api.QueryKind_QUERY_KIND_VOLUME_INSTANCES:
 		return s.Fleet().Query(query, operator.ServicePrefix), nil
 	case api.QueryKind_QUERY_KIND_CLUSTER:
 		result.Cluster = s.describeCluster()
@@ -131,7 +131,7 @@ func (s *State) describeCluster() *api.ClusterInfo {
 		Managers: s.membership.Managers, TimeMs: s.header.TimeMs, RecoveryKey: s.membership.RecoveryKey,
 		Replacement: s.membership.Replacement, FeatureLevel: s.membership.FeatureLevel,
 		Fleet: s.Fleet().Summarize(), CommandCount: s.header.CommandCount, ApprovalThreshold: uint32(s.getApprovalThreshold()),
-		Network: s.Fleet().GetNetwork(),
+		Network: s.Fleet().GetNetwork(), Volumes: s.Fleet().DescribeVolumeCluster(),
 	}
 	info.RoundTripsUs = s.membership.RoundTripsUs
 	for index := range uint32(certificate.ManagerCount) {

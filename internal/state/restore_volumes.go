@@ -4,32 +4,35 @@ import (
 	"fmt"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 )
 
-// volumeFeatureLevel is the first level at which a restored cluster keeps every task with its volumes.
-const volumeFeatureLevel = 4
-
-// protectRestoredVolumes raises a cluster that is restored from an older backup with volumes to volumeFeatureLevel. Each task that
-// the old cluster has replaced since the backup is about to be reported as failed. Level 2 would restart it on any worker, and
-// level 3 beside the writer that the old cluster has started. A genesis of an earlier release keeps the level of its backup.
-func (s *State) protectRestoredVolumes(genesis *api.Genesis) {
-	if genesis.GetFeatureLevel() < volumeFeatureLevel || !s.IsRaisedByRestore() {
-		return
-	}
+// raiseRestoredLevel raises a cluster that is restored from an older backup, because only the newest level protects its volumes and
+// its task IDs from what the old cluster has done since. A backup that level 5 cannot convert gets level 4.
+func (s *State) raiseRestoredLevel(genesis *api.Genesis) {
 	var raise request
-	raise.addEvent(eventClassAccess, "cluster.feature-level", "",
-		fmt.Sprintf("the restore raised level %d to %d, which protects volumes", s.membership.FeatureLevel, volumeFeatureLevel))
-	s.raiseFeatureLevel(&raise, volumeFeatureLevel)
+	previousLevel := s.membership.FeatureLevel
+	switch {
+	case genesis.GetFormatVersion() == certificate.Level5GenesisVersion && s.IsBelowLevel5():
+		*s = *s.forkAtLevel4(&raise)
+		// The restored cluster can be raised once the obstacles are gone.
+		_ = s.raiseToLevel5(&raise)
+	case genesis.GetFeatureLevel() >= 4 && s.IsBelowLevel4() && s.hasLevel4Volumes():
+		// Release 0.4.0 raises only these backups.
+		s.raiseFeatureLevel(&raise, 4)
+	}
+	if level := s.membership.FeatureLevel; level != previousLevel {
+		s.appendEvent(eventClassAccess, &api.Event{
+			Code: api.ResultCode_RESULT_CODE_APPLIED, Action: "cluster.feature-level",
+			Message: fmt.Sprintf("the restore raised level %d to %d, which protects volumes", previousLevel, level),
+		})
+	}
 	for _, queued := range raise.events {
 		s.appendEvent(queued.class, queued.event)
 	}
 }
 
-// IsRaisedByRestore reports whether a restore of s by this release raises the feature level.
-func (s *State) IsRaisedByRestore() bool {
-	if !s.IsBelowLevel4() {
-		return false
-	}
+func (s *State) hasLevel4Volumes() bool {
 	for _, service := range s.getStore().Services.Ascend(0) {
 		if service.HasVolumes() {
 			return true

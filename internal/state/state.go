@@ -105,9 +105,9 @@ func (s *State) applyGenesis(trust *certificate.Trust, featureLevel uint32) (*St
 	}
 	s.orchestrator.BeginBlock(0, s.header.TimeMs)
 	if len(genesis.RestoredSnapshotDigest) > 0 {
-		s.protectRestoredVolumes(genesis)
-		s.orchestrator.PrepareRestore()
+		s.raiseRestoredLevel(genesis)
 		s.orchestrator.SeparateTaskIDs(clusterID)
+		s.orchestrator.PrepareRestore()
 	}
 	// The chain of state hashes starts at the cluster ID, which covers the digest of a restored snapshot.
 	s.finishBlock(clusterID, true, false, &Effects{})

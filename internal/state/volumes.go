@@ -48,6 +48,15 @@ func defineVolumeOperations() []operationDefinition[*api.Operation] {
 				return fmt.Sprintf("instance %d to %s, without its data", move.Instance, cmp.Or(move.Worker, "another worker"))
 			},
 		}),
+		defineOperation((*api.Operation).GetFinishRestore, operationDefinition[*api.FinishRestore]{
+			action: "restore.finish", featureLevel: api.VolumeObjectsFeatureLevel, role: roleAdmin, class: eventClassWorkload, flags: flagScansState,
+			apply: func(s *State, r *request, finish *api.FinishRestore) error {
+				return s.chargeScanCost(r, s.orchestrator.FinishRestore(finish))
+			},
+			summarize: func(finish *api.FinishRestore) string {
+				return fmt.Sprintf("without %d workers", len(finish.WithoutWorkers))
+			},
+		}),
 	}
 }
 

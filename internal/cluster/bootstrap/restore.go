@@ -53,7 +53,11 @@ func parseRestoreSource(info *client.BackupInfo, snapshot io.Reader) (*RestoreSo
 	if err != nil {
 		return nil, fmt.Errorf("read the state of the backup: %w", err)
 	}
-	return &RestoreSource{BackupInfo: info, RaisesLevel: backupState.IsRaisedByRestore()}, nil
+	source := &RestoreSource{BackupInfo: info}
+	if backupState.IsBelowLevel5() {
+		source.RaisePlan = backupState.PlanRaise()
+	}
+	return source, nil
 }
 
 // CreateRestoredCluster defines a new cluster of managers that starts from backup, with admin as an administrator. It

@@ -14,6 +14,11 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	// The new level may select other volume rules.
 	defer o.connectControllers()
 	defer o.store.MigrateLevel4Reservations()
+	if level >= 5 && o.store.IsBelowLevel5() {
+		// The migration to level 5 starts from the records of level 4.
+		o.RaiseFeatureLevel(4)
+		defer o.beginMigration()
+	}
 	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3
 	if level >= 4 && o.store.IsBelowLevel4() {
 		// The migration to level 4 starts from the records of level 3.

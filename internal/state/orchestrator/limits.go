@@ -92,6 +92,8 @@ type budget struct {
 	eviction                   int
 	// timerCount is the number of services that timers may queue.
 	timerCount int
+	// conversion is for the raise to feature level 5, and for the comparison of the markers after a restore.
+	conversion int
 }
 
 var blockBudget = budget{
@@ -102,6 +104,7 @@ var blockBudget = budget{
 	workers: 1024 * store.SlotWriteCost, workersPerCommand: 16 * store.SlotWriteCost,
 	eviction:   512 * store.SlotWriteCost,
 	timerCount: 512,
+	conversion: 4096 * claimConversionCost,
 }
 
 // maxFirstBatchMonitorMs bounds the wait after the first batch of an update that follows no failed one.

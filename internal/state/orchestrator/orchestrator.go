@@ -152,7 +152,7 @@ func (o *Orchestrator) acceptCommand(commandID certificate.Hash) *api.Cause {
 	return &api.Cause{Kind: api.CauseKind_CAUSE_KIND_COMMAND, CommandId: commandID[:], Signer: o.signer}
 }
 
-// SeparateTaskIDs follows PrepareRestore. It skips a number of task IDs that depends on clusterID, because two clusters
+// SeparateTaskIDs precedes PrepareRestore. It skips a number of task IDs that depends on clusterID, because two clusters
 // can be restored from one backup, and a worker that moves between them tells tasks apart only by their IDs.
 func (o *Orchestrator) SeparateTaskIDs(clusterID certificate.Hash) {
 	if !o.store.IsBelowLevel4() {

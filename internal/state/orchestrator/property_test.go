@@ -18,7 +18,7 @@ import (
 // tinyBudget makes small services span blocks, as large ones do under blockBudget.
 var tinyBudget = budget{
 	foreground: 2 * taskChangeCost, perCommand: store.SlotWriteCost, fullShareCount: 2, idleBacklog: 8 * taskChangeCost, busyBacklog: 1,
-	firstQuantum: store.SlotWriteCost, backlogQuantum: taskChangeCost, workers: 1, eviction: 1, timerCount: 1,
+	firstQuantum: store.SlotWriteCost, backlogQuantum: taskChangeCost, workers: 1, eviction: 1, timerCount: 1, conversion: 1,
 }
 
 func drawOne[T any](t *rapid.T, label string, values ...T) T {

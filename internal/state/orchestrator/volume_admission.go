@@ -64,6 +64,8 @@ type volumeAdmission struct {
 	// isGrouped holds the replicas whose group has been checked with that of another replica.
 	isGrouped map[store.GroupMember]bool
 	cost      int
+	// hasConvertedClaims is set if the command is the first to mount data of feature level 4.
+	hasConvertedClaims bool
 }
 
 // AdmitVolumes applies the volume rules to the changes by which one command has led from before to the store of o. After an
@@ -123,7 +125,11 @@ func (o objectRules) admitServices(before *store.Store, services []changedServic
 	if reason := o.store.Catalog.ExplainFreeze(); reason != "" {
 		return a.checkFreeze(reason)
 	}
-	for _, step := range [...]func(changedService) error{a.checkKeys, a.registerVolumes} {
+	return a.explainConversion(a.runChecks())
+}
+
+func (a *volumeAdmission) runChecks() error {
+	for _, step := range [...]func(changedService) error{a.convertClaims, a.checkKeys, a.registerVolumes} {
 		for _, s := range a.services {
 			if err := step(s); err != nil {
 				return err
@@ -493,7 +499,7 @@ func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) err
 		}
 		if unnumbered := c.FindUnnumberedInstance(instance.Volume.Id); unnumbered != nil {
 			name, copyID := c.FormatInstanceName(instance.Key), api.FormatCopyID(unnumbered.CopyId)
-			return rejectService(s, "it needs the new instance %s, but a global service has left an unnumbered one on worker %s; "+
+			return rejectService(s, "it needs the new instance %s, but a global service or the raise has left an unnumbered one on worker %s; "+
 				"'quorate volume select %s --copy %s' uses that, and 'quorate volume rm %s --copy %s' deletes it",
 				name, c.GetStore(c.GetCopy(unnumbered.CopyId).StoreId).WorkerName, name, copyID, instance.Volume.GetName(), copyID)
 		}

@@ -109,6 +109,10 @@ func (o *Orchestrator) ApplyVolumeUpdate(update *statepb.VolumeUpdate) {
 		return
 	}
 	rules, c := objectRules{o}, o.store.Catalog.GetCopy(update.CopyId)
+	if update.RestoreId != 0 {
+		rules.applyInventoryUpdate(update)
+		return
+	}
 	prefix, message := "worker "+o.store.Catalog.GetStore(c.StoreId).WorkerName, spec.NormalizeVolumeMessage(update.Message)
 	switch update.Outcome {
 	case statepb.CopyOutcome_COPY_OUTCOME_DONE:

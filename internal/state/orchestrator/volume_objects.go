@@ -20,11 +20,15 @@ type objectRules struct{ *Orchestrator }
 // maxImmediateMountReads is the number of mounts that one block reads for unplaced slots, those of the scan included.
 const maxImmediateMountReads = 2 * maxScannedMounts
 
-func (o objectRules) advance() { o.failOverdueCreations() }
+func (o objectRules) advance() {
+	o.advanceMigration()
+	o.advanceRestore()
+	o.failOverdueCreations()
+}
 
-func (o objectRules) hasWork() bool { return o.store.FindOverdueCreation() != nil }
-
-func (objectRules) beginRestore() {}
+func (o objectRules) hasWork() bool {
+	return o.store.FindOverdueCreation() != nil || o.store.Catalog.IsMigrating || o.store.Catalog.IsFinishingRestore
+}
 
 // orderForeground lets the services that share a volume follow each other, ahead of the others. No other service then takes the
 // room that the placement of their group has found.

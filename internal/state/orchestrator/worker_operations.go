@@ -106,6 +106,10 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"worker %q is up and has %d tasks; drain it and wait for them to stop, or force the removal", w.Spec.GetName(), len(w.Tasks))
 	}
+	if o.store.Catalog.IsMigrating && len(w.Tasks) > 0 {
+		// The fences follow from the mounts of the tasks, which the raise has yet to set.
+		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "%s; repeat the command", o.store.Catalog.ExplainFreeze())
+	}
 	cause := o.acceptCommand(commandID)
 	w = o.store.EditWorker(w.Index)
 	o.replicas.recordWorkerRemoval(w)

@@ -77,7 +77,7 @@ func (q *Reader) describeWorker(w *store.Worker, scope spec.Scope) *api.WorkerIn
 		ReservedCpuMillis: w.Reserved.CPUMillis, ReservedMemoryMib: w.Reserved.MemoryMiB, LacksLease: w.LacksLease, HasDuplicateAgent: w.HasDuplicateAgent,
 		TaskCount: w.AssignedCount, Message: q.explainWorker(w, scope), ChangeCounter: w.ChangeCounter, LacksEngine: w.LacksEngine,
 		Tunnel: w.Tunnel, Problem: w.Problem,
-		PinnedTaskCount: q.countPinnedTasks(w),
+		PinnedTaskCount: q.countPinnedTasks(w), VolumeStore: w.StoreStatus,
 	}
 }
 

@@ -44,9 +44,11 @@ type pageBuilder struct {
 	result *api.QueryResult
 	// remainingItems and remainingBytes are the room left on the page.
 	remainingItems, remainingBytes int
+	// readCount is the work of a query of volumes so far.
+	readCount int
 }
 
-// Query returns one page for a query of kind SERVICES, SERVICE, TASKS, WORKERS or ENDPOINTS, for a reader who sees only the
+// Query returns one page for a query of kind SERVICES, SERVICE, TASKS, WORKERS, ENDPOINTS, VOLUMES or VOLUME_INSTANCES, for a reader who sees only the
 // services that servicePrefix covers. The result must not be modified.
 func (q *Reader) Query(query *api.Query, servicePrefix string) *api.QueryResult {
 	page := &pageBuilder{
@@ -90,6 +92,10 @@ func (p *pageBuilder) build() error {
 		}
 	}
 	switch kind := p.query.GetKind(); {
+	case kind == api.QueryKind_QUERY_KIND_VOLUMES:
+		return p.addVolumes()
+	case kind == api.QueryKind_QUERY_KIND_VOLUME_INSTANCES:
+		return p.addInstances(selected)
 	case kind == api.QueryKind_QUERY_KIND_WORKERS && selected == nil && len(p.query.GetWorkers()) > 0:
 		return p.addNamedWorkers(p.query.GetWorkers())
 	case kind == api.QueryKind_QUERY_KIND_WORKERS:

@@ -28,6 +28,7 @@ func (q *Reader) addTaskCounts(summary *api.FleetSummary) *api.FleetSummary {
 func (q *Reader) Summarize() *api.FleetSummary {
 	_, timerDue := q.store.Queues.FindDueTimer(q.store.ClockMs)
 	unfinished := int(q.store.Totals.Services.Unfinished) + q.store.WorkerSets.Unreconciled.Count() + store.CountIf(timerDue || q.store.Volumes.Scan.IsPending())
+	unfinished += store.CountIf(q.store.Catalog.IsMigrating || q.store.Catalog.IsFinishingRestore)
 	if !q.store.AreEvictionsPaused() {
 		unfinished += q.store.EvictionQueue.Len()
 	}
@@ -39,5 +40,6 @@ func (q *Reader) Summarize() *api.FleetSummary {
 
 		ContainerWorkers:  uint64(q.store.WorkerSets.CountContainerWorkers()),
 		TasksAwaitingData: q.countTasksAwaitingData(),
+		Volumes:           uint64(q.store.Catalog.CountVolumes()), LostVolumeInstances: uint64(q.store.Catalog.CountLostInstances()),
 	})
 }

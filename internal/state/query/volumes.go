@@ -13,6 +13,12 @@ import (
 func (q *Reader) describeTask(t *store.Task) *api.TaskInfo {
 	info := q.store.DescribeTask(t)
 	info.Message = cmp.Or(info.Message, q.scheduler.ExplainPinnedTask(t))
+	for _, mount := range t.Volumes.ListMounts() {
+		// A stopping task can outlast its volume.
+		if q.store.Catalog.GetVolume(store.GetVolumeID(mount.InstanceKey)) != nil {
+			info.VolumeInstances = append(info.VolumeInstances, q.store.Catalog.FormatInstanceName(mount.InstanceKey))
+		}
+	}
 	return info
 }
 

@@ -293,6 +293,8 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 		return fmt.Sprintf("its store was last on worker %s, and no worker has it now; start an agent with that store, or else %s", vs.WorkerName, formatMoveCommand(name))
 	case instance.Message != "":
 		return fmt.Sprintf("%s; correct that on the worker, or else %s --to WORKER' tries another", instance.Message, move)
+	case w.StoreStatus == nil:
+		return fmt.Sprintf("worker %s has not reported its store since the raise; start its agent, with this release", vs.WorkerName)
 	case !w.HasUsableStore():
 		return fmt.Sprintf("worker %s cannot use its store: %s", vs.WorkerName, w.StoreStatus.GetProblem())
 	case instance.State == api.InstanceState_INSTANCE_STATE_CREATING:

@@ -240,7 +240,7 @@ func (st *Store) NeedsVolumeUpdate(update *statepb.VolumeUpdate) bool {
 		return false
 	}
 	if update.GetRestoreId() != 0 || st.Catalog.restoreID != 0 {
-		return false
+		return st.needsInventoryUpdate(w, update)
 	}
 	c := st.Catalog.GetCopy(update.GetCopyId())
 	if c == nil || c.StoreId != w.StoreID || update.GetMarkerVersion() != c.Order.GetMarker().GetVersion() {

@@ -74,7 +74,7 @@ func (st *Store) ReadCatalog(reader *table.Reader, fleet *statepb.VolumeFleetRec
 	readRecords(reader, "instance", fleet.GetInstanceCount(), c.isValidInstance, st.WriteInstance)
 	readRecords(reader, "fence", fleet.GetFenceCount(), func(fence *statepb.VolumeFenceRecord) bool { return len(fence.Writers) > 0 }, st.WriteFence)
 	readRecords(reader, "marker", fleet.GetMarkerCount(), func(reported *statepb.ReportedMarkerRecord) bool {
-		return reported.Marker != nil
+		return reported.Marker != nil && isValidMarker(reported.Marker) && c.GetStore(reported.StoreId) != nil
 	}, st.WriteReportedMarker)
 	if reader.Err() == nil && fleet != nil {
 		reader.Fail(st.checkTaskMounts())

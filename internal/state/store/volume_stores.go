@@ -15,6 +15,8 @@ type VolumeStore struct {
 
 	// Derived.
 	CopyCount int
+	// reportedCount and reportedBytes measure the markers that the store has reported for the current restore.
+	reportedCount, reportedBytes int
 	// workerIndex is that of the worker that has the store, unless the store is detached.
 	workerIndex uint32
 	orders      table.Map[uint64, *statepb.CopyOrder]
@@ -41,8 +43,11 @@ func (st *Store) GetStoreWorker(vs *VolumeStore) *Worker {
 	return st.Workers.Get(vs.workerIndex)
 }
 
-// HasUsableStore reports whether w can mount and create copies.
-func (w *Worker) HasUsableStore() bool { return w.StoreID != 0 && w.StoreStatus.GetProblem() == "" }
+// HasUsableStore reports whether w can mount and create copies. After the raise to feature level 5, it has a store before its agent
+// has stated one, and an agent of an earlier release would ignore the copies of its tasks.
+func (w *Worker) HasUsableStore() bool {
+	return w.StoreID != 0 && w.StoreStatus != nil && w.StoreStatus.GetProblem() == ""
+}
 
 func (st *Store) editStore(id uint32) *VolumeStore {
 	vs := st.Catalog.GetStore(id)
@@ -136,7 +141,10 @@ func (c *volumeCatalog) GetReportedMarkers() *table.Map[string, *statepb.Reporte
 
 // WriteReportedMarker stores record or, if it has no marker, deletes the reported marker.
 func (st *Store) WriteReportedMarker(record *statepb.ReportedMarkerRecord) {
-	if key := MakeMarkerKey(record.StoreId, record.CopyId); record.Marker == nil {
+	key := MakeMarkerKey(record.StoreId, record.CopyId)
+	previous, _ := st.Catalog.markers.Get(key)
+	st.countReportedMarker(previous, -1)
+	if st.countReportedMarker(record, 1); record.Marker == nil {
 		st.Catalog.markers.Delete(key)
 	} else {
 		st.Catalog.markers.Set(key, record)
@@ -147,5 +155,5 @@ func (st *Store) WriteReportedMarker(record *statepb.ReportedMarkerRecord) {
 // LacksStoreFor reports whether the store of w keeps it from running a task of template. A worker that cannot use its store could
 // not confirm the exit of a task with shared volumes either.
 func (st *Store) LacksStoreFor(w *Worker, template *Template) bool {
-	return template.class.HasVolumes && !st.IsBelowLevel5() && (w.StoreStatus.GetProblem() != "" || template.class.IsPinned && w.StoreID == 0)
+	return template.class.HasVolumes && !st.IsBelowLevel5() && (w.StoreStatus.GetProblem() != "" || template.class.IsPinned && !w.HasUsableStore())
 }

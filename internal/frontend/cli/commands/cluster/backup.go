@@ -165,9 +165,8 @@ func newBackupRestoreCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if config.Trust.Genesis().FormatVersion == certificate.RaisingGenesisVersion {
-			output.PrintLine(a.Stderr, "The backup has volumes, so it is restored at feature level 4, and every manager, worker and client needs this release. "+
-				"To return to an earlier release, run its `quorate backup restore` with another --output-dir.")
+		if config.Trust.Genesis().FormatVersion == certificate.Level5GenesisVersion {
+			printRestorePlan(a, source.RaisePlan)
 		}
 		trustPath := filepath.Join(*directory, bootstrap.TrustFile)
 		document := output.Object{"cluster_id": config.Trust.ClusterID(), "config": config.Path, "trust": trustPath, "complete": !*detach}

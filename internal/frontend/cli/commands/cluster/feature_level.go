@@ -2,22 +2,25 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
-	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // NewFeatureLevelCommand returns `quorate feature-level`.
 func NewFeatureLevelCommand(a *app.App) *cobra.Command {
-	return &cobra.Command{
+	var options raiseOptions
+	command := &cobra.Command{
 		Use:   "feature-level [LEVEL]",
-		Short: "Show the feature level, or raise it after all managers have been upgraded",
+		Short: "Show the feature level, or raise it after all managers and workers have been upgraded",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, arguments []string) error {
 			if len(arguments) == 1 {
@@ -25,7 +28,10 @@ func NewFeatureLevelCommand(a *app.App) *cobra.Command {
 				if err != nil {
 					return app.NewUsageError("level %q: %w", arguments[0], err)
 				}
-				return raiseFeatureLevel(ctx, conn, level)
+				return raiseFeatureLevel(ctx, conn, level, options)
+			}
+			if options != (raiseOptions{}) {
+				return app.NewUsageError("--dry-run and --accept-losses need a LEVEL")
 			}
 			cluster, err := conn.GetCluster(ctx)
 			if err != nil {
@@ -40,47 +46,85 @@ func NewFeatureLevelCommand(a *app.App) *cobra.Command {
 			return a.PrintLines(output.Object{"feature_level": cluster.FeatureLevel, "supported": supported}, lines...)
 		}),
 	}
+	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "list the keys that the raise adds to mounts, and what it cannot convert, and change nothing")
+	command.Flags().BoolVar(&options.AcceptsLosses, "accept-losses", false, "raise although an earlier level has not kept all that the conversion needs")
+	return command
 }
 
-const raiseAdvice = "upgrade all managers and workers to this release, and run `quorate feature-level 4`"
-
-// checkRaise refuses the migrations that lose the completions of level 1. They are replayed from logs, so they cannot be corrected.
-func checkRaise(currentLevel, level uint32) error {
-	if currentLevel == 1 && (level == 2 || level == 3) {
-		return fmt.Errorf("a raise from level 1 to level %d can mark completed replicas as failed, so that they run again: %s", level, raiseAdvice)
-	}
-	return nil
+type raiseOptions struct {
+	client.RaiseOptions
+	isDryRun bool
 }
 
-// checkRaiseToLevel3 refuses the migration from level 2 if it can narrow the prefix of a deployer. That migration is replayed
-// too, and has no event for a volume or a network that leaves a prefix.
-func checkRaiseToLevel3(operators []*api.Operator) error {
-	for _, operator := range operators {
-		if operator.Role == api.Role_ROLE_DEPLOYER && (spec.Scope{Prefix: operator.ServicePrefix}).ExcludesPartialMatches() {
-			return fmt.Errorf("a raise from level 2 to level 3 can take volumes and networks out of the prefix %q of operator %q without an event: %s",
-				operator.ServicePrefix, operator.Name, raiseAdvice)
+// describeRaisePlan returns one line for each added key, accepted loss and warning of plan.
+func describeRaisePlan(plan *api.RaisePlan, includesLosses bool) (lines []string) {
+	for _, added := range plan.GetAddedMountKeys() {
+		var keys []string
+		if added.Volume != "" {
+			keys = append(keys, fmt.Sprintf("volume: %q", added.Volume))
 		}
+		if added.Instance != 0 {
+			keys = append(keys, fmt.Sprintf("instance: %d", added.Instance))
+		} else if added.InstanceMode != api.InstanceMode_INSTANCE_MODE_UNSPECIFIED {
+			keys = append(keys, "instance: "+strings.ToLower(strings.TrimPrefix(added.InstanceMode.String(), "INSTANCE_MODE_")))
+		}
+		lines = append(lines, fmt.Sprintf("service %q gets `%s` in its mount at %s; add that to its stack file after the raise",
+			added.Service, strings.Join(keys, ", "), added.Target))
 	}
-	return nil
+	if includesLosses {
+		lines = append(lines, plan.GetLosses()...)
+	}
+	return append(lines, plan.GetWarnings()...)
+}
+
+// printRestorePlan says what the restore of a backup below the newest feature level converts.
+func printRestorePlan(a *app.App, plan *api.RaisePlan) {
+	level := api.VolumeObjectsFeatureLevel
+	if len(plan.GetObstacles()) > 0 {
+		level--
+	}
+	output.PrintLine(a.Stderr, "The backup is restored at feature level %d, so every manager, worker and client needs this release. "+
+		"To return to an earlier release, run its `quorate backup restore` with another --output-dir.", level)
+	for _, obstacle := range plan.GetObstacles() {
+		output.PrintLine(a.Stderr, "Before `quorate feature-level %d`: %s", api.VolumeObjectsFeatureLevel, obstacle)
+	}
+	for _, line := range describeRaisePlan(plan, true) {
+		output.PrintLine(a.Stderr, "Note: %s", line)
+	}
+}
+
+// checkRaise prints the reasons of a refusal one to a line.
+func checkRaise(ctx context.Context, conn *app.Connection, level uint32, options client.RaiseOptions) (*api.RaisePlan, error) {
+	plan, err := conn.Client.CheckRaise(ctx, level, options)
+	refusal, isRefused := errors.AsType[*client.RaiseRefusedError](err)
+	if !isRefused {
+		return plan, err
+	}
+	for _, reason := range refusal.Reasons {
+		output.PrintLine(conn.Stderr, "- %s", reason)
+	}
+	message := fmt.Sprintf("the raise to feature level %d cannot convert the items above", level)
+	if refusal.IsOverridable {
+		message += "; follow their remedies, or pass --accept-losses"
+	}
+	return plan, &client.RejectedError{Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: message}
 }
 
 // raiseFeatureLevel also prints the rights that the raise has changed.
-func raiseFeatureLevel(ctx context.Context, conn *app.Connection, level uint32) error {
-	cluster, err := conn.GetCluster(ctx)
-	if err == nil {
-		err = checkRaise(cluster.FeatureLevel, level)
-	}
-	if err == nil && cluster.FeatureLevel == 2 && level == 3 {
-		var result *api.QueryResult
-		if result, err = conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS}); err == nil {
-			err = checkRaiseToLevel3(result.Operators)
-		}
-	}
+func raiseFeatureLevel(ctx context.Context, conn *app.Connection, level uint32, options raiseOptions) error {
+	plan, err := checkRaise(ctx, conn, level, options.RaiseOptions)
 	if err != nil {
 		return err
 	}
-	set := &api.SetFeatureLevel{Level: level}
-	outcome, err := conn.Execute(ctx, &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: set}})
+	set := &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: level}}}
+	lines := describeRaisePlan(plan, options.AcceptsLosses)
+	if options.isDryRun {
+		if err := checkManagerLevels(ctx, conn, level); err != nil {
+			return err
+		}
+		return conn.PrintLines(output.Object{"feature_level": level, "plan": plan}, append(lines, fmt.Sprintf("The cluster can be raised to feature level %d.", level))...)
+	}
+	outcome, err := conn.Execute(ctx, set)
 	if err != nil {
 		return err
 	}
@@ -90,8 +134,26 @@ func raiseFeatureLevel(ctx context.Context, conn *app.Connection, level uint32) 
 	}
 	for _, event := range result.GetEvents() {
 		if event.Message != "" {
-			conn.PrintNotices([]string{fmt.Sprintf("%s %s: %s", event.Action, event.Target, event.Message)})
+			lines = append(lines, fmt.Sprintf("%s %s: %s", event.Action, event.Target, event.Message))
 		}
 	}
+	conn.PrintNotices(lines)
 	return conn.PrintOutcome(outcome, fmt.Sprint(level))
+}
+
+// checkManagerLevels repeats the cluster's own check of a raise, which a dry run below feature level 3 cannot ask for.
+func checkManagerLevels(ctx context.Context, conn *app.Connection, level uint32) error {
+	cluster, err := conn.GetCluster(ctx)
+	if err != nil {
+		return err
+	}
+	if level < cluster.FeatureLevel {
+		return fmt.Errorf("feature level %d is below the cluster's level %d, which never falls", level, cluster.FeatureLevel)
+	}
+	for index, reporter := range cluster.Reporters {
+		if level > max(cluster.FeatureLevel, reporter.FeatureLevel) {
+			return fmt.Errorf("manager %q has not reported support for feature level %d; upgrade it first", cluster.Managers.Managers[index].Name, level)
+		}
+	}
+	return nil
 }

@@ -1,0 +1,269 @@
+package orchestrator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// This file is rule 9 of docs/internals/volume-objects.md. The old cluster may have changed any instance since the backup, so a
+// restored cluster collects the markers of all stores, and FinishRestore compares them with its records over several blocks.
+
+// The steps of the comparison. The first byte of Catalog.RestoreCursor is one of them, and the rest is a position.
+const (
+	// stepMarkers lists each reported copy in the instances that its marker names.
+	stepMarkers byte = iota
+	// stepInstances decides which instances of the backup stay ready.
+	stepInstances
+	// stepOrders corrects the orders of the reported copies, and deletes the reported markers.
+	stepOrders
+	stepFinished
+)
+
+// maxListedWorkers is the number of workers that a rejection names.
+const maxListedWorkers = 10
+
+// beginRestore also discards the reports of an earlier restore that was unfinished at the backup.
+func (o objectRules) beginRestore() {
+	catalog := &o.store.Catalog
+	for _, reported, found := catalog.GetReportedMarkers().Min(); found; _, reported, found = catalog.GetReportedMarkers().Min() {
+		o.store.WriteReportedMarker(&statepb.ReportedMarkerRecord{StoreId: reported.StoreId, CopyId: reported.CopyId})
+	}
+	catalog.IsFinishingRestore, catalog.RestoreCursor = false, ""
+	// The task sequence differs between all restored clusters.
+	o.store.SetRestoreID(o.store.TaskSequence)
+}
+
+// applyInventoryUpdate applies update, for which Store.NeedsVolumeUpdate holds.
+func (o objectRules) applyInventoryUpdate(update *statepb.VolumeUpdate) {
+	vs := o.store.Catalog.GetStore(o.store.Workers.Get(update.WorkerIndex).StoreID)
+	if update.Marker != nil {
+		isMissing := update.Outcome == statepb.CopyOutcome_COPY_OUTCOME_MISSING
+		o.store.WriteReportedMarker(&statepb.ReportedMarkerRecord{StoreId: vs.Id, CopyId: update.CopyId, Marker: update.Marker, IsMissing: isMissing})
+		return
+	}
+	next := vs.CloneVT()
+	next.ReportedRestoreId = update.RestoreId
+	o.store.WriteStore(next)
+}
+
+// FinishRestore begins the comparison of the markers, once every worker has reported them or is stated to be off.
+func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
+	catalog := &o.store.Catalog
+	o.scanCost += (o.store.Workers.Len() + len(operation.GetWithoutWorkers())) / store.RowsPerScanCost
+	switch {
+	case catalog.GetRestoreID() == 0 || catalog.IsFinishingRestore:
+		return rejectConflict("no restore is waiting to be finished")
+	case catalog.IsMigrating:
+		return rejectConflict("%s; repeat the command", catalog.ExplainFreeze())
+	}
+	isOff := map[string]bool{}
+	for _, name := range operation.GetWithoutWorkers() {
+		if _, err := o.store.FindWorkerByName(name); err != nil {
+			return err
+		}
+		isOff[name] = true
+	}
+	var awaited []string
+	for name, index := range o.store.WorkersByName.All() {
+		if o.store.AwaitsInventory(o.store.Workers.Get(index)) && !isOff[name] {
+			awaited = append(awaited, name)
+		}
+	}
+	if len(awaited) > 0 {
+		return rejectConflict("%d workers have not reported their volumes, among them %s; move them to this cluster and wait or, if a machine is off, name it with --without",
+			len(awaited), strings.Join(awaited[:min(len(awaited), maxListedWorkers)], ", "))
+	}
+	catalog.IsFinishingRestore, catalog.RestoreCursor = true, string([]byte{stepMarkers})
+	return nil
+}
+
+// advanceRestore continues the comparison, within the budget that a block has for the raise.
+func (o objectRules) advanceRestore() {
+	catalog := &o.store.Catalog
+	limit := o.store.Block.Cost + o.work.budget.conversion
+	for catalog.IsFinishingRestore && o.store.Block.Cost < limit {
+		o.store.Block.Cost += store.SlotWriteCost
+		step, position := stepFinished, ""
+		if cursor := catalog.RestoreCursor; cursor != "" {
+			step, position = cursor[0], cursor[1:]
+		}
+		if step >= stepFinished {
+			catalog.IsFinishingRestore, catalog.RestoreCursor = false, ""
+			o.store.SetRestoreID(0)
+			o.effects.emitEvent("restore.finished", "", fmt.Sprintf("lost instances: %d", catalog.CountLostInstances()))
+		} else if next, found := o.runRestoreStep(step, position); found {
+			catalog.RestoreCursor = string([]byte{step}) + next
+		} else {
+			catalog.RestoreCursor = string([]byte{step + 1})
+		}
+	}
+}
+
+// runRestoreStep runs step for the first record from position on, and returns the position after it.
+func (o objectRules) runRestoreStep(step byte, position string) (next string, found bool) {
+	if step == stepInstances {
+		instance := o.store.Catalog.SeekInstance(binary.BigEndian.Uint64(append([]byte(position), make([]byte, 8)...)))
+		if instance != nil {
+			o.verifyInstance(instance)
+		}
+		return string(binary.BigEndian.AppendUint64(nil, instance.GetKey()+1)), instance != nil
+	}
+	key, reported, found := o.store.Catalog.GetReportedMarkers().Seek(position)
+	switch {
+	case !found:
+	case step == stepMarkers:
+		o.listReportedCopy(reported)
+	default:
+		o.correctOrder(reported)
+		o.store.WriteReportedMarker(&statepb.ReportedMarkerRecord{StoreId: reported.StoreId, CopyId: reported.CopyId})
+	}
+	return key + "\x00", found
+}
+
+// listReportedCopy adds the copy of reported to the instances of its marker. If it is active, those that name another copy are lost.
+func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
+	catalog, marker := &o.store.Catalog, reported.Marker
+	known, source := catalog.GetCopy(reported.CopyId), marker.Volumes[0].Definition.Source
+	if known != nil && (known.StoreId != reported.StoreId || known.Source != source || known.Order.GetDeletes()) {
+		return
+	}
+	if known == nil {
+		o.store.WriteCopy(&statepb.CopyRecord{Id: reported.CopyId, StoreId: reported.StoreId, Source: source})
+	}
+	isNamed := false
+	for range catalog.ListNamingInstances(catalog.GetCopy(reported.CopyId)) {
+		isNamed = true
+		break
+	}
+	isActive, workerName := marker.IsActive && !reported.IsMissing, catalog.GetStore(reported.StoreId).WorkerName
+	for _, marked := range marker.Volumes {
+		// A copy that the backup names needs no further instance, such as one that a later command has numbered.
+		v := o.findMarkedVolume(marked.Definition, reported.CopyId, !isNamed)
+		for _, number := range marked.Numbers[:len(marked.Numbers)*store.CountIf(v != nil)] {
+			o.store.Block.Cost++
+			key := store.MakeUnnumberedKey(v.Id, reported.StoreId)
+			if number != 0 {
+				key = store.MakeInstanceKey(v.Id, number)
+			}
+			switch instance := catalog.GetInstance(key); {
+			case instance == nil && !isNamed && (known == nil || isActive) && catalog.CountInstances() < store.MaxCopies:
+				o.loseRestoredInstance(&statepb.InstanceRecord{Key: key, CopyId: reported.CopyId}, "the backup does not have it, but worker "+workerName+" does")
+			case instance != nil && instance.CopyId != reported.CopyId:
+				o.listOtherCopy(instance, reported.CopyId, isActive, workerName)
+			}
+		}
+	}
+	if catalog.GetCopy(reported.CopyId).InstanceKeys.Len() == 0 {
+		// A quota is reached. The store keeps the marker and the data.
+		o.store.DeleteCopy(reported.CopyId)
+	}
+}
+
+// findMarkedVolume returns the volume that definition, of the marker of the copy with copyID, describes. It is nil if there is
+// none, and mayCreate or the quota forbids a new one.
+func (o objectRules) findMarkedVolume(definition *api.VolumeDefinition, copyID uint64, mayCreate bool) *store.VolumeObject {
+	catalog := &o.store.Catalog
+	v := catalog.FindVolume(definition.Name)
+	if v != nil && (v.Definition.IsShared || v.Definition.Source != definition.Source) {
+		// The name has been used again since the backup.
+		definition = definition.CloneVT()
+		definition.Name, definition.Pattern = definition.Name+"@"+api.FormatCopyID(copyID), ""
+		if v = catalog.FindVolume(definition.Name); v != nil && (v.Definition.IsShared || v.Definition.Source != definition.Source) {
+			return nil
+		}
+	}
+	if v == nil && mayCreate && catalog.CountVolumes() < store.MaxVolumes {
+		return o.store.WriteVolume(&statepb.VolumeRecord{Id: catalog.AllocateVolumeID(), Definition: definition})
+	}
+	return v
+}
+
+// listOtherCopy adds the copy with copyID to instance, which names another one.
+func (o objectRules) listOtherCopy(instance *statepb.InstanceRecord, copyID uint64, isActive bool, workerName string) {
+	next := instance.CloneVT()
+	// An active copy may exceed the limit, up to one for each store, so that no worker can hide that of another.
+	storeID := o.store.Catalog.GetCopy(copyID).StoreId
+	isFirstOfStore := func() bool {
+		o.store.Block.Cost += len(next.OtherCopyIds)
+		return !slices.ContainsFunc(next.OtherCopyIds, func(id uint64) bool { return o.store.Catalog.GetCopy(id).StoreId == storeID })
+	}
+	if !store.ListsCopy(next, copyID) && (len(next.OtherCopyIds) < store.MaxInstanceCopies-1 || isActive && isFirstOfStore()) {
+		next.OtherCopyIds = append(next.OtherCopyIds, copyID)
+	}
+	if isActive && !store.IsLost(instance) {
+		o.loseRestoredInstance(next, "worker "+workerName+" has an active copy that is not the one of the backup")
+	} else if !next.EqualVT(instance) {
+		o.store.WriteInstance(next)
+	}
+}
+
+// verifyInstance makes instance lost, unless its store has reported its copy as active.
+func (o objectRules) verifyInstance(instance *statepb.InstanceRecord) {
+	catalog := &o.store.Catalog
+	named := catalog.GetCopy(instance.CopyId)
+	if named == nil || store.IsLost(instance) {
+		return
+	}
+	vs := catalog.GetStore(named.StoreId)
+	reported, _ := catalog.GetReportedMarkers().Get(store.MakeMarkerKey(vs.Id, named.Id))
+	next, copyName := instance.CloneVT(), "the copy of the backup on worker "+vs.WorkerName
+	switch {
+	case vs.ReportedRestoreId != catalog.GetRestoreID():
+		o.loseRestoredInstance(next, "worker "+vs.WorkerName+" has not reported its store since the restore")
+	case reported == nil && statepb.IsMigratedCopy(named.Id) && named.Order.GetMayAdopt():
+		// The backup precedes the markers of the raise, and no store has one that contradicts it.
+	case reported == nil || reported.IsMissing:
+		o.loseRestoredInstance(next, copyName+" is missing")
+	case !reported.Marker.IsActive:
+		o.loseRestoredInstance(next, copyName+" is not active")
+	case store.IsCreating(instance) || instance.Message != "":
+		next.State, next.Message, next.FailedStoreIds = api.InstanceState_INSTANCE_STATE_READY, "", nil
+		o.store.WriteInstance(next)
+	}
+}
+
+// loseRestoredInstance stores next as lost, and stops its tasks. Its markers stay as they are.
+func (o objectRules) loseRestoredInstance(next *statepb.InstanceRecord, reason string) {
+	next.State, next.Message, next.FailedStoreIds = api.InstanceState_INSTANCE_STATE_LOST, "after the restore, "+reason, nil
+	o.store.WriteInstance(next)
+	named := o.store.Catalog.GetCopy(next.CopyId)
+	o.stopTasksOfCopy(named, next.Key, makeWorkerCause(o.store.Catalog.GetStore(named.StoreId).WorkerName))
+	// An order of the backup could create the copy again. Only a directory of feature level 4 still needs its first marker.
+	if named.Order != nil && !(statepb.IsMigratedCopy(named.Id) && named.Order.MayAdopt) {
+		record := named.CloneRecord()
+		record.Order, record.DeadlineClockMs = nil, 0
+		o.store.WriteCopy(record)
+	}
+}
+
+// correctOrder makes the record of the copy of reported describe its marker. It orders another marker if the names in that differ.
+func (o objectRules) correctOrder(reported *statepb.ReportedMarkerRecord) {
+	catalog := &o.store.Catalog
+	c := catalog.GetCopy(reported.CopyId)
+	if c == nil || c.StoreId != reported.StoreId || c.Order.GetDeletes() {
+		return
+	}
+	isReady := false
+	for instance := range catalog.ListNamingInstances(c) {
+		if o.store.Block.Cost++; !store.IsLost(instance) {
+			isReady = true
+			break
+		}
+	}
+	next := c.CloneRecord()
+	next.Version, next.IsActive, next.IsMissing, next.IsForeign = reported.Marker.Version, reported.Marker.IsActive, reported.IsMissing, false
+	next.Order, next.DeadlineClockMs = nil, 0
+	if next.EqualVT(c.CopyRecord) {
+		return
+	}
+	o.store.WriteCopy(next)
+	if isReady {
+		o.store.OrderMarker(c.Id, false, false)
+	}
+}
