@@ -66,6 +66,8 @@ func (g *historyGenerator) drawRichOperation(service, worker string) *api.Operat
 	case choice == 1:
 		return buildUpdateGrant(service, "volume-driver:nfs", "")
 	case g.state.IsBelowLevel3():
+	case choice >= 20 && choice < 24 && !g.state.IsBelowLevel5():
+		return g.drawVolumeOperation(worker)
 	case choice < 4:
 		move := &api.MoveTask{Service: service, Slot: g.random.Uint32N(4), Worker: drawElement(g.random, "", worker)}
 		return &api.Operation{Kind: &api.Operation_MoveTask{MoveTask: move}}

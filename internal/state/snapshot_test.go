@@ -64,7 +64,13 @@ func TestRestoreStartsANewClusterWithTheSameWorkload(t *testing.T) {
 	c := &cluster{t: t, state: reloadState(t, restored), clockMs: old.clockMs + 24*hourMs}
 	require.Equal(t, trust.ClusterID(), c.state.ClusterID(), "cluster ID")
 	require.Zero(t, c.state.Height(), "height")
-	require.Equal(t, old.state.AssignmentsRoot(), c.state.AssignmentsRoot(), "assignments root")
+	for index := range old.state.Fleet().ListWorkers() {
+		expected, _, _ := old.state.Fleet().GetAssignment(index)
+		actual, _, _ := c.state.Fleet().GetAssignment(index)
+		require.NotZero(t, actual.RestoreId, "restore ID")
+		actual.RestoreId, actual.ChangeCounter = 0, actual.ChangeCounter-1
+		require.Equal(t, api.Encode(expected), api.Encode(actual), "assignment")
+	}
 	require.Zero(t, c.state.sessions.sessions.Len(), "sessions")
 	for keyName, expected := range map[string]bool{"root": false, "token": false, "alice": true, "successor": true} {
 		_, found := c.state.getAccess().findSigner(deriveKey(keyName).Public())

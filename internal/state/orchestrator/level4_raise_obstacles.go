@@ -12,17 +12,18 @@ import (
 // ListRaiseObstacles returns what the raise from feature level 4 to 5 could convert only by a guess, each with its remedy.
 // The store must be at level 4.
 func (o *Orchestrator) ListRaiseObstacles() (obstacles []string) {
+	// The fence of a local volume needs no conversion, because its store is detached.
 	isListed := map[string]bool{}
-	for _, claim := range o.store.ListAllFencedClaims() {
+	for _, claim := range o.store.ListSharedFences() {
 		if isListed[claim.WorkerName] {
 			continue
 		}
 		isListed[claim.WorkerName] = true
 		remedy := "wait until it has had the time to stop them"
 		if claim.FenceClockMs >= store.IndefiniteFenceClockMs {
-			remedy = "start its agent or, if that machine is off, run 'quorate node rm " + claim.WorkerName + "'"
+			remedy = "start the engine and the agent of the worker with that name or, if that machine is off, run 'quorate node rm " + claim.WorkerName + "'"
 		}
-		obstacles = append(obstacles, stable.Sprintf("the tasks of the removed worker %q may still write their volumes: %s", claim.WorkerName, remedy))
+		obstacles = append(obstacles, stable.Sprintf("the tasks of the removed worker %q may still write a shared volume: %s", claim.WorkerName, remedy))
 	}
 	for _, index := range o.store.ServicesByName.All() {
 		s := o.store.Services.Get(index)

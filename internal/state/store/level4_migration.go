@@ -23,8 +23,8 @@ func (st *Store) SeekOwnedSlot(owner Owner, first uint32) uint32 {
 	return 0
 }
 
-// ListAllFencedClaims returns the claims that have a fence.
-func (st *Store) ListAllFencedClaims() []*Claim { return listClaims(&st.Volumes.claims.fenced, "") }
+// ListSharedFences returns the claims on shared volumes that have a fence.
+func (st *Store) ListSharedFences() []*Claim { return listClaims(&st.Volumes.claims.sharedFences, "") }
 
 // ExpandLevel3Claims stores the claims that a raise from feature level 3 has left under an unexpanded name, and that s mounts,
 // under their expanded names.
