@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
@@ -60,14 +62,10 @@ func (r *results) recordJob(finished job, o options, output []byte, err error) {
 	events, outcomes := parseEvents(output)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.printEvents(events, outcomes)
 	lastLogs, isExpectedFailure := map[string]string{}, map[string]bool{}
 	for _, parsed := range events {
-		line := strings.TrimSpace(parsed.Output)
-		isProgress := strings.HasPrefix(line, "=== ") || line == "PASS"
-		if outcome := outcomes[parsed.Test]; r.isVerbose || !isProgress && outcome != "pass" && outcome != "skip" {
-			_, _ = io.WriteString(r.output, parsed.Output)
-		}
-		if line != "" && !isProgress && !strings.HasPrefix(line, "--- ") {
+		if line := strings.TrimSpace(parsed.Output); line != "" && !strings.HasPrefix(line, "--- ") {
 			lastLogs[parsed.Test] = line
 			isExpectedFailure[parsed.Test] = isExpectedFailure[parsed.Test] || strings.Contains(line, ": "+knownissue.SkipPrefix)
 		}
@@ -89,6 +87,22 @@ func (r *results) recordJob(finished job, o options, output []byte, err error) {
 	for _, name := range finished.testNames {
 		if outcomes[name] == "" && err == nil {
 			r.skipReasons[finished.packagePath+" "+name] = "the test did not start"
+		}
+	}
+}
+
+// printEvents prints the output of each test in one piece, because that of parallel tests interleaves, and then the package's.
+func (r *results) printEvents(events []event, outcomes map[string]string) {
+	groups := lo.PartitionBy(events, func(parsed event) string { return parsed.Test })
+	packageGroups, testGroups := lo.FilterReject(groups, func(group []event, _ int) bool { return group[0].Test == "" })
+	for _, group := range append(testGroups, packageGroups...) {
+		if outcome := outcomes[group[0].Test]; !r.isVerbose && (outcome == "pass" || outcome == "skip") {
+			continue
+		}
+		for _, parsed := range group {
+			if !strings.HasPrefix(parsed.Output, "=== PAUSE") && !strings.HasPrefix(parsed.Output, "=== CONT") && parsed.Output != "PASS\n" {
+				_, _ = io.WriteString(r.output, parsed.Output)
+			}
 		}
 	}
 }
