@@ -113,9 +113,9 @@ func TestGateLeavesTheTaskAsTheEngineWouldStartIt(t *testing.T) {
 	f := newFixture(t, 1)
 	f.pushImage("web:1", "1")
 	f.expectSuccess(
-		"service create --detach --name plain --restart-condition none --user 1000 --read-only --env GOMEMLIMIT=1GiB "+
+		"service create --detach --name plain --user 1000 --read-only --env GOMEMLIMIT=1GiB "+
 			"--hostname host.example --host db:192.0.2.7 --dns-search example.test REGISTRY/web:1 print-ids serve=80 "+
-			"read=/etc/hostname read=/etc/hosts read=/etc/resolv.conf print=$GOMEMLIMIT",
+			"read=/etc/hostname read=/etc/hosts read=/etc/resolv.conf print=$GOMEMLIMIT wait",
 		"",
 	)
 	f.waitForOutput(
