@@ -1,0 +1,103 @@
+// The histories are single-threaded and share nothing, so the race detector would take minutes and show little.
+//
+//test:norace
+package oracle
+
+import (
+	"flag"
+	"maps"
+	"regexp"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	historyCount   = flag.Uint64("histories", 2000, "the number of histories of each test")
+	firstSeed      = flag.Uint64("first-seed", 0, "the seed of the first history")
+	shrunkPattern  = flag.String("shrink", "", "a regular expression that selects the violations whose transcripts are printed")
+	maxTranscripts = flag.Int("transcripts", 3, "the number of distinct violations whose shortest transcript is printed")
+)
+
+type finding struct {
+	seed      uint64
+	violation *Violation
+}
+
+// runHistories runs count histories on all cores, and returns their violations by seed.
+func runHistories(mode Mode, count uint64) (findings []finding, statistics *Statistics) {
+	var startedCount atomic.Uint64
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	statistics = NewStatistics()
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for index := startedCount.Add(1) - 1; index < count; index = startedCount.Add(1) - 1 {
+				own := NewStatistics()
+				violation := GenerateHistory(*firstSeed+index, mode).Run(own)
+				mutex.Lock()
+				if statistics.Add(own); violation != nil {
+					findings = append(findings, finding{*firstSeed + index, violation})
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	group.Wait()
+	slices.SortFunc(findings, func(left, right finding) int { return int(left.seed) - int(right.seed) })
+	return findings, statistics
+}
+
+// namePattern matches what distinguishes two violations with one cause: names, numbers and all but the first line.
+var namePattern = regexp.MustCompile(`(?s)\n.*|\[.*?\]|\S*[0-9/"{]\S*|\b[a-dx-z]\b`)
+
+// reportFindings fails the test, with the shortest transcript of each of the most frequent violations.
+func reportFindings(t *testing.T, mode Mode, findings []finding) {
+	t.Helper()
+	const maxShrunkHistories = 3
+	groups := map[string][]finding{}
+	for _, f := range findings {
+		key := namePattern.ReplaceAllString(f.violation.Error(), "")
+		groups[key] = append(groups[key], f)
+	}
+	keys := slices.Sorted(maps.Keys(groups))
+	slices.SortStableFunc(keys, func(left, right string) int { return len(groups[right]) - len(groups[left]) })
+	transcriptCount := 0
+	for _, key := range keys {
+		group := groups[key]
+		seed, transcript := group[0].seed, ""
+		for _, f := range group[:min(len(group), maxShrunkHistories)] {
+			if transcriptCount >= *maxTranscripts || !regexp.MustCompile(*shrunkPattern).MatchString(key) {
+				break
+			}
+			if shrunk := GenerateHistory(f.seed, mode).Shrink(f.violation.Kind).FormatTranscript(); transcript == "" || len(shrunk) < len(transcript) {
+				seed, transcript = f.seed, shrunk
+			}
+		}
+		if transcript != "" {
+			transcriptCount++
+		}
+		t.Errorf("%d histories, such as -first-seed %d -histories 1: %s\n%s", len(group), seed, key, transcript)
+	}
+}
+
+// checkHistories also fails if a kind of step is rarely applied, because the histories then show nothing about it.
+func checkHistories(t *testing.T, mode Mode) {
+	const minHistoryCount, historiesPerAppliedStep = 1000, 50
+	t.Helper()
+	findings, statistics := runHistories(mode, *historyCount)
+	t.Logf("%d histories:\n%v", *historyCount, statistics)
+	reportFindings(t, mode, findings)
+	for _, name := range slices.Sorted(maps.Keys(stepFunctions)) {
+		appliedCount := uint64(statistics.steps[name][outcomeApplied] + statistics.steps[name][outcomeAppliedAfterRemedy])
+		if *historyCount >= minHistoryCount && appliedCount < *historyCount/historiesPerAppliedStep && (name != "raise" || mode == WithRaise) {
+			t.Errorf("step %q was applied %d times in %d histories", name, appliedCount, *historyCount)
+		}
+	}
+}
+
+func TestHistoriesAtLevel5KeepTheirData(t *testing.T) { checkHistories(t, AtLevel5) }
+
+func TestHistoriesWithARaiseKeepTheirData(t *testing.T) { checkHistories(t, WithRaise) }

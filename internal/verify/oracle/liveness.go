@@ -1,0 +1,75 @@
+package oracle
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+)
+
+const (
+	// maxRemedies bounds the messages that the operator follows at the end of a history.
+	maxRemedies = 50
+	// maxWaitRounds exceeds the longest timer of the state machine, which is the grace period after a restore.
+	maxWaitRounds = 400
+)
+
+// checkLiveness ends all faults, and follows messages until every slot of a service with volumes runs.
+func (w *world) checkLiveness() {
+	w.logStep("! all faults end")
+	w.isRepaired = true
+	for _, m := range w.machines {
+		m.isOff, m.isUnreachable, m.failsCreations = false, false, false
+	}
+	w.finishRestore(0)
+	for _, worker := range w.cluster.listWorkers() {
+		if w.findMachineByKey(worker.Spec.Key) == nil {
+			w.submitWorkerRemoval(worker.Spec.Name, false)
+		}
+	}
+	var messages []string
+	for range maxRemedies {
+		w.waitUntilQuiet(maxQuietRounds)
+		if messages = w.listWaitingSlots(); len(messages) == 0 {
+			return
+		}
+		// A slot may wait for another, so one working remedy suffices.
+		if slices.ContainsFunc(messages, func(message string) bool {
+			w.logStep("? %s", message)
+			return w.followMessage(message, nil, 0)
+		}) {
+			w.statistics.countEvent("messages of waiting slots followed")
+		} else if !w.waitForChange(messages) {
+			reportViolation(StuckSlot, "no remedy works for %s", messages[0])
+		}
+	}
+	reportViolation(StuckSlot, "%d remedies have not started %s", maxRemedies, messages[0])
+}
+
+// waitForChange reports whether listWaitingSlots ceases to return messages without the operator.
+func (w *world) waitForChange(messages []string) bool {
+	const roundsPerQuery = 10
+	for range maxWaitRounds / roundsPerQuery {
+		if w.runRounds(roundsPerQuery, fullPace); !slices.Equal(w.listWaitingSlots(), messages) {
+			return true
+		}
+	}
+	return false
+}
+
+// listWaitingSlots describes, for each service with volumes, the first slot that neither runs nor has ended for good.
+func (w *world) listWaitingSlots() (messages []string) {
+	w.refreshServices()
+	for _, service := range w.services {
+		if len(listMounts(service.Spec)) == 0 || service.RunningTasks+service.CompletedTasks+service.FailedTasks >= service.DesiredTasks {
+			continue
+		}
+		tasks := w.cluster.runQuery(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: service.Spec.Name}).Tasks
+		if info := findFirst(tasks, func(info *api.TaskInfo) bool { return info.State == api.TaskState_TASK_STATE_PENDING }); info != nil {
+			messages = append(messages, fmt.Sprintf("%s.%d: %s", info.Service, info.Slot, info.Message))
+		} else {
+			messages = append(messages, fmt.Sprintf("%s: %d of %d tasks run, and none is pending", service.Spec.Name, service.RunningTasks, service.DesiredTasks))
+		}
+	}
+	return messages
+}

@@ -1,0 +1,135 @@
+package oracle
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/quorate/quorate/api"
+)
+
+func (w *world) chooseWorkerName() string {
+	return chooseValue(w.random, w.cluster.listWorkers()...).GetSpec().GetName()
+}
+
+func (w *world) submitAvailability(workerName string, availability api.Availability) *api.Result {
+	return w.submitCommand(&api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{Name: workerName, Availability: &availability}}})
+}
+
+// toggleDrain drains an active worker, or activates a drained one.
+func (w *world) toggleDrain() outcome {
+	worker, availability := chooseValue(w.random, w.cluster.listWorkers()...), api.Availability_AVAILABILITY_ACTIVE
+	if worker == nil {
+		return outcomeSkipped
+	}
+	if worker.Availability == availability {
+		availability = api.Availability_AVAILABILITY_DRAIN
+	}
+	return classifyResult(w.submitAvailability(worker.Spec.Name, availability))
+}
+
+// submitWorkerRemoval removes the worker workerName. Without isForced the operator states that it is off, and so first turns
+// off its machine or, if no worker has that name, all machines that have had it and still run its tasks.
+func (w *world) submitWorkerRemoval(workerName string, isForced bool) *api.Result {
+	if !isForced {
+		spec, _ := w.cluster.state.Fleet().GetWorkerValues(workerName)
+		for _, m := range w.machines {
+			isNamed := slices.ContainsFunc(m.processes, func(t *task) bool { return w.workerNames[string(t.workerKey)] == workerName })
+			if spec != nil && m == w.findMachineByKey(spec.Key) || spec == nil && (isNamed || m.workerName == workerName) {
+				w.logStep("! %v is turned off", m)
+				m.turnOff()
+			}
+		}
+		// The managers mark the worker as down.
+		w.runRounds(2, fullPace)
+	}
+	return w.submitCommand(&api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: workerName, Force: isForced}}})
+}
+
+func (w *world) removeWorker(isForced bool) outcome {
+	name := w.chooseWorkerName()
+	if name == "" {
+		return outcomeSkipped
+	}
+	return classifyResult(w.submitWorkerRemoval(name, isForced))
+}
+
+// findFreeWorkerName returns preferred unless it is empty or a worker has it, and otherwise the lowest free name.
+func (w *world) findFreeWorkerName(preferred string) string {
+	for number, name := 1, preferred; ; number++ {
+		if _, isTaken := w.cluster.state.Fleet().FindWorkerByName(name); !isTaken && name != "" {
+			return name
+		}
+		name = "w" + strconv.Itoa(number)
+	}
+}
+
+// joinMachine gives the agent of m a new identity. The processes of its earlier one continue until it stops them.
+func (w *world) joinMachine(m *machine, workerName string) *api.Result {
+	m.disconnect()
+	w.createIdentity(m, workerName)
+	m.isOff, m.isUnreachable = false, false
+	w.logStep("! %v joins", m)
+	return w.submitCommand(buildAddWorker(m.workerName, m.workerKey))
+}
+
+// joinNewMachine returns nil if there are maxMachines.
+func (w *world) joinNewMachine() *api.Result {
+	if len(w.machines) >= maxMachines {
+		return nil
+	}
+
+	return w.joinMachine(w.addMachine(), w.findFreeWorkerName(""))
+}
+
+func (w *world) listRemovedMachines() []*machine {
+	return filterValues(w.machines, func(m *machine) bool { return !w.isEnrolled(m) })
+}
+
+// joinWorker adds a removed machine or a new one, often under the name of a removed worker.
+func (w *world) joinWorker() outcome {
+	if m := chooseValue(w.random, w.listRemovedMachines()...); m != nil && w.drawEvent(0.7) {
+		return classifyResult(w.joinMachine(m, w.findFreeWorkerName(chooseValue(w.random, m.workerName, m.workerName, ""))))
+	}
+	if len(w.machines) >= maxMachines/3 {
+		return outcomeSkipped
+	}
+	return classifyResult(w.joinNewMachine())
+}
+
+// injectFault applies change to a random machine.
+func (w *world) injectFault(description string, change func(*machine)) outcome {
+	m := chooseValue(w.random, w.machines...)
+	change(m)
+	w.logStep("! %v: %s (off: %t, unreachable: %t, fails creations: %t)", m, description, m.isOff, m.isUnreachable, m.failsCreations)
+	return outcomeApplied
+}
+
+func (m *machine) togglePower() {
+	if m.isOff {
+		m.isOff = false
+	} else {
+		m.turnOff()
+	}
+}
+
+// destroyCopy deletes the data of a copy that no process mounts, and sometimes its marker.
+func (w *world) destroyCopy() outcome {
+	m := chooseValue(w.random, filterValues(w.machines, func(m *machine) bool { return len(m.copies) > 0 })...)
+	if m == nil {
+		return outcomeSkipped
+	}
+	copyID := chooseValue(w.random, m.listCopyIDs()...)
+	d := m.findCopyDirectory(copyID)
+	if d == nil || !isDeletable(m.copies[copyID].inPlaceName) {
+		return outcomeSkipped
+	}
+	if m.isMounted(d) {
+		m.killProcesses()
+	}
+	if m.destroyDirectory(d); w.drawEvent(0.3) {
+		delete(m.copies, copyID)
+		d.hasLostMarker = true
+	}
+	w.logStep("! %v is destroyed (marker remains: %t)", d, m.copies[copyID] != nil)
+	return outcomeApplied
+}
