@@ -173,7 +173,7 @@ func BenchmarkLongestVolumeBlock(b *testing.B) {
 		{"shared volume", 2000, rename(shared)},
 		{"largest command", 2000, commands{{buildMountingDeploy("db", 250_000, perSlotMount)}}},
 		{"largest group", 10, commands{sharers[:1], sharers[1:2], sharers[2:3], sharers[3:]}},
-		{"most mounts and services", 10, commands{manyMounts, {buildMoveVolume("v0", "")}}},
+		{"most mounts and services", 10, commands{manyMounts, manyMounts[:8], {buildMoveVolume("v0", "")}}},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			var longest time.Duration

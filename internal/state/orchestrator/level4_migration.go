@@ -233,7 +233,7 @@ func (m *migration) convertTask(t *store.Task) {
 			m.convertUnusedClaims(s, b, t.Slot)
 		}
 		v := m.ensureVolume(b.MakeDefinition(t.Slot))
-		mount := &statepb.TaskMountRecord{Index: b.Index, InstanceKey: store.MakeInstanceKey(v.Id, b.GetInstanceNumber(t.Slot))}
+		mount := &statepb.TaskMountRecord{Index: b.Index, InstanceKey: store.MakeInstanceKey(v.Id, b.GetInstanceNumber(t.Slot)), IsExempt: !b.IsWriter}
 		if mounts[index] = mount; b.IsShared {
 			continue
 		}

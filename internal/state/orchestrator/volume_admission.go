@@ -26,6 +26,8 @@ const (
 	// admissionCostPerScanCost converts this cost to the scan cost.
 	admissionCostPerScanCost = 64
 
+	// maxImmediateInstances is the number of instances after which a command leaves further ones to the reconciliation.
+	maxImmediateInstances = 256
 	// maxUnforkedMounts is the number of mounts of new slots up to which a scale-up tries to do without a fork.
 	maxUnforkedMounts = 16
 )
@@ -48,6 +50,14 @@ type changedService struct {
 	firstSlot uint32
 }
 
+// storeDemand describes the groups of one service that have no store yet.
+type storeDemand struct {
+	service *store.Service
+	first   *store.VolumeGroup
+	// missingCounts counts, by volume, the instances that need a store of their own.
+	missingCounts map[uint32]int
+}
+
 // volumeAdmission is the check of one command.
 type volumeAdmission struct {
 	objectRules
@@ -63,7 +73,10 @@ type volumeAdmission struct {
 	firstSlots map[uint64]uint32
 	// isGrouped holds the replicas whose group has been checked with that of another replica.
 	isGrouped map[store.GroupMember]bool
-	cost      int
+	// demands holds the services with groups that have no store, and placedCount is the number of instances that the command has created.
+	demands     []storeDemand
+	placedCount int
+	cost        int
 	// hasConvertedClaims is set if the command is the first to mount data of feature level 4.
 	hasConvertedClaims bool
 }
@@ -143,6 +156,11 @@ func (a *volumeAdmission) runChecks() error {
 	}
 	for _, s := range a.services {
 		if err := a.checkPlacement(s); err != nil {
+			return err
+		}
+	}
+	for _, demand := range a.demands {
+		if err := a.checkFreeStores(demand); err != nil {
 			return err
 		}
 	}
@@ -456,9 +474,7 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 		// All slots are in one group.
 		lastSlot = min(lastSlot, s.firstSlot)
 	}
-	// missingCounts counts, by volume, the instances that need a store of their own. first is the first group without a store.
-	missingCounts := map[uint32]int{}
-	var first *store.VolumeGroup
+	demand := storeDemand{service: s.Service, missingCounts: map[uint32]int{}}
 	for slot := s.firstSlot; slot <= lastSlot; slot++ {
 		if err := a.charge(mountCheckCost * len(r.Bindings)); err != nil {
 			return err
@@ -473,19 +489,36 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 		for _, member := range g.Members[1:] {
 			a.isGrouped[member] = true
 		}
-		if anchor, _ := g.FindAnchors(); anchor == nil {
-			first = cmp.Or(first, g)
-			for _, instance := range g.Instances {
-				if instance.Copy == nil && !instance.SharesCopies && (store.GetInstanceNumber(instance.Key) == slot || g == first) {
-					missingCounts[instance.Volume.Id]++
-				}
+		if anchor, _ := g.FindAnchors(); anchor != nil {
+			a.completeGroup(g, anchor)
+			continue
+		}
+		demand.first = cmp.Or(demand.first, g)
+		for _, instance := range g.Instances {
+			if instance.Copy == nil && !instance.SharesCopies && (store.GetInstanceNumber(instance.Key) == slot || g == demand.first) {
+				demand.missingCounts[instance.Volume.Id]++
 			}
 		}
 	}
-	if first == nil {
-		return nil
+	if demand.first != nil {
+		a.demands = append(a.demands, demand)
 	}
-	return a.checkFreeStores(s.Service, first, missingCounts)
+	return nil
+}
+
+// completeGroup creates the missing instances of g beside anchor at once, so that no group with a free choice takes that store first.
+// The reconciliation creates those beyond maxImmediateInstances.
+func (a *volumeAdmission) completeGroup(g *store.VolumeGroup, anchor *store.GroupInstance) {
+	w := a.store.GetCopyWorker(anchor.Copy)
+	if w == nil || !w.CanAct() || !w.HasUsableStore() || store.IsLost(anchor.Record) || a.placedCount >= maxImmediateInstances {
+		return
+	}
+	for _, instance := range g.Instances {
+		if instance.Copy == nil {
+			a.createInstance(&statepb.InstanceRecord{Key: instance.Key}, w, instance.SharesCopies, false, nil)
+			a.placedCount, a.cost = a.placedCount+1, a.cost+4*registrationCost
+		}
+	}
 }
 
 func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) error {
@@ -525,9 +558,10 @@ func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) err
 	return nil
 }
 
-// checkFreeStores rejects the new instances of s if the workers that the constraints of g admit cannot hold them. If the constraints
-// of s admit no worker, its replicas are pending like any others.
-func (a *volumeAdmission) checkFreeStores(s *store.Service, g *store.VolumeGroup, missingCounts map[uint32]int) error {
+// checkFreeStores rejects demand if the workers that the constraints of its first group admit cannot hold the new instances. If the
+// service's own constraints admit no worker, its replicas are pending like any others.
+func (a *volumeAdmission) checkFreeStores(demand storeDemand) error {
+	s, g := demand.service, demand.first
 	var arena bitmap.Arena
 	admitted := a.scheduler.ListAdmittedWorkers(g, &arena)
 	if err := a.charge(len(a.store.WorkerSets.All) * len(g.Members) / store.RowsPerScanCost); err != nil {
@@ -542,7 +576,7 @@ func (a *volumeAdmission) checkFreeStores(s *store.Service, g *store.VolumeGroup
 	}
 	for index := range g.Instances {
 		instance, freeCount := &g.Instances[index], 0
-		neededCount := missingCounts[instance.Volume.Id]
+		neededCount := demand.missingCounts[instance.Volume.Id]
 		for workerIndex := range admitted.All() {
 			if freeCount += store.CountIf(g.FindOccupant(instance, a.store.Workers.Get(workerIndex)) == 0); freeCount >= neededCount {
 				break

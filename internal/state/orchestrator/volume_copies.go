@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -257,7 +258,7 @@ func (o objectRules) recordStoreStatus(w *store.Worker) {
 		next.Id = o.store.Catalog.AllocateStoreID()
 	}
 	o.store.WriteStore(next)
-	o.releaseFences(func(fence *statepb.VolumeFenceRecord) bool { return bytes.Equal(fence.StoreKey, key) })
+	o.releaseFencesOfStore(key)
 }
 
 // detachStore takes its store, if it has one, from w, and stops the tasks that mount a copy.
@@ -300,23 +301,32 @@ func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *ap
 	for _, t := range slices.Clone(w.Tasks) {
 		for _, mount := range t.Volumes.ListMounts() {
 			if mount.CopyId == 0 && t.Writes(mount) && !t.Held {
-				fence.Writers = append(fence.Writers, &statepb.FencedWriter{VolumeId: store.GetVolumeID(mount.InstanceKey), ServiceId: t.Template.ServiceID, Slot: t.Slot})
+				fence.Writers = append(fence.Writers, &statepb.FencedWriter{
+					VolumeId: store.GetVolumeID(mount.InstanceKey), ServiceId: t.Template.ServiceID, Slot: t.Slot, IsExempt: mount.IsExempt,
+				})
 			}
 		}
 		o.tasks.deleteTaskOfRemovedWorker(t, cause)
 	}
 	o.detachStore(w)
-	if !isForced {
-		// The operator's statement also covers an earlier worker with this name.
-		o.releaseRemovedWorker(fence.WorkerName)
-	} else if len(fence.Writers) > 0 {
+	if isForced && len(fence.Writers) > 0 {
 		slices.SortStableFunc(fence.Writers, store.CompareFencedWriters)
 		o.store.WriteFence(fence)
 	}
 }
 
+// releaseRemovedWorker releases at most one fence, because the operator's statement is about one machine.
 func (o objectRules) releaseRemovedWorker(name string) bool {
-	return o.releaseFences(func(fence *statepb.VolumeFenceRecord) bool { return fence.WorkerName == name })
+	var matches []*statepb.VolumeFenceRecord
+	for _, fence := range o.store.Catalog.ListFences() {
+		if o.store.Block.Cost++; fence.WorkerName == name || strings.HasPrefix(name, fence.WorkerName) && store.GetFenceAlias(fence) == name {
+			matches = append(matches, fence)
+		}
+	}
+	if len(matches) == 1 {
+		o.confirmWorkerStop(matches[0].WorkerKey)
+	}
+	return len(matches) == 1
 }
 
 func (o objectRules) confirmWorkerStop(workerKey []byte) {
@@ -325,16 +335,15 @@ func (o objectRules) confirmWorkerStop(workerKey []byte) {
 	}
 }
 
-// releaseFences deletes the fences for which matches holds, and reports whether there were any.
-func (o objectRules) releaseFences(matches func(*statepb.VolumeFenceRecord) bool) bool {
-	var keys [][]byte
+// releaseFencesOfStore deletes the fences of the workers that had the store with key.
+func (o objectRules) releaseFencesOfStore(key []byte) {
+	var workerKeys [][]byte
 	for _, fence := range o.store.Catalog.ListFences() {
-		if o.store.Block.Cost++; matches(fence) {
-			keys = append(keys, fence.WorkerKey)
+		if o.store.Block.Cost++; bytes.Equal(fence.StoreKey, key) {
+			workerKeys = append(workerKeys, fence.WorkerKey)
 		}
 	}
-	for _, key := range keys {
-		o.confirmWorkerStop(key)
+	for _, workerKey := range workerKeys {
+		o.confirmWorkerStop(workerKey)
 	}
-	return len(keys) > 0
 }

@@ -206,7 +206,7 @@ func (o objectRules) prepareTask(t *store.Task, r *store.ParsedRevision) {
 			resolved.Instance = &statepb.InstanceRecord{Key: resolved.Key}
 			o.createInstance(resolved.Instance, o.store.GetWorkerOf(t.ID), false, false, t.Cause)
 		}
-		mount.Index, mount.InstanceKey, mount.CopyId = b.Index, resolved.Key, resolved.Instance.GetCopyId()
+		mount.Index, mount.InstanceKey, mount.CopyId, mount.IsExempt = b.Index, resolved.Key, resolved.Instance.GetCopyId(), !b.IsWriter
 		mounts = append(mounts, mount)
 	}
 	t.Volumes = store.NewTaskVolumes(mounts)

@@ -86,7 +86,9 @@ func (s *simulation) removeNamedWorker(name string, isForced bool) {
 
 func (s *simulation) tryMoveVolume(volume string, number uint32, workerName string, mayAdopt bool) error {
 	operation := &api.MoveVolume{Volume: volume, Instance: number, Worker: workerName, WithoutData: true}
-	return s.runOperation(func(o *Orchestrator) error { return o.MoveVolume(s.nextCommandID(), operation, MoveAuthority{MayAdopt: mayAdopt}) })
+	return s.runOperation(func(o *Orchestrator) error {
+		return o.MoveVolume(s.nextCommandID(), operation, MoveAuthority{MayAdopt: mayAdopt})
+	})
 }
 
 func (s *simulation) trySelectVolume(volume string, number uint32, copyID uint64) error {
@@ -497,7 +499,9 @@ func TestForcedRemovalFencesASharedVolume(t *testing.T) {
 	for name, release := range map[string]func(*simulation){
 		"removal without force": func(s *simulation) { s.removeNamedWorker("worker-0", false) },
 		"confirmed stop": func(s *simulation) {
-			s.runBlock(func(o *Orchestrator) { o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: makeWorkerSpec(0).Key, HasStopped: true}) })
+			s.runBlock(func(o *Orchestrator) {
+				o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: makeWorkerSpec(0).Key, HasStopped: true})
+			})
 		},
 		"same store": func(s *simulation) {
 			s.runBlock(func(o *Orchestrator) { reportStore(o, o.store.Workers.Get(1).Spec, "worker-0") })
@@ -589,4 +593,75 @@ func TestInstancesOfALostSharedCopyMoveOneByOne(t *testing.T) {
 	}
 	s.runUntilSettled()
 	require.Equal(t, s.getCopyOfSlot("db", 1), s.getCopyOfSlot("db", 2))
+}
+
+func TestRemovalOfANamesakeReleasesNoFence(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(makeMountingSpec("db", 1, networkText))
+	s.removeNamedWorker("worker-0", true)
+	addNamesake := func(number int) {
+		s.addWorkers(number, 1, func(_ int, worker *api.WorkerSpec) { worker.Name = "worker-0" })
+	}
+	addNamesake(10)
+	s.removeNamedWorker("worker-0", false)
+	addNamesake(11)
+	s.runUntilSettled()
+	alias := fmt.Sprintf("worker-0@%x", makeWorkerSpec(0).Key[:8])
+	s.requirePendingReason("db", "'quorate node rm "+alias+"' releases it")
+	s.removeNamedWorker(alias, false)
+	s.runUntilSettled()
+	require.True(t, s.getSlotTask("db", 1).IsServing())
+}
+
+func TestNewWriterStopsTheTasksFromBeforeAServiceBecameAJob(t *testing.T) {
+	for _, mount := range []string{namedText + ` instance: 1`, networkText} {
+		s, job := newContainerSimulation(t, 1), makeMountingSpec("old", 2, mount)
+		s.deployTogether(makeMountingSpec("old", 2, mount))
+		writerID := s.getSlotTask("old", 2).ID
+		job.Job, job.Task.Image, job.Restart = true, "hang", &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE}
+		require.NoError(t, s.tryDeploy(job))
+		require.NoError(t, s.tryDeploy(makeMountingSpec("new", 1, mount)))
+		s.runUntil(100, func() bool { return s.getSlotTask("new", 1) != nil })
+		require.Nil(t, s.fleet.store.FindTask(writerID), mount)
+	}
+}
+
+func TestReplicaGetsANewWorkerBeforeAGlobalTaskWithItsSource(t *testing.T) {
+	s, pending := newContainerSimulation(t, 1), constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText+` volume: "other"`))
+	s.deployTogether(convertToGlobal(makeMountingSpec("agent", 0, namedText)), pending)
+	s.addWorkers(1, 1, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
+	s.runUntilSettled()
+	require.NotZero(t, s.getCopyOfSlot("db", 1))
+	s.requirePendingReason("agent", "other/1 is there and has the same source")
+}
+
+func TestGroupWithAStoreGetsItsInstancesBeforeTheOthers(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(constrainToWorker("worker-0", makeMountingSpec("old", 1, `source: "data-2"`)))
+	s.removeNamedService("old")
+	s.runUntilSettled()
+	s.deployTogether(makeMountingSpec("db", 2, perSlotText, `source: "logs"`))
+	require.EqualValues(t, 2, s.getService("db").GetRunningTasks())
+}
+
+func TestEarlierRevisionCreatesNoInstanceThatTheCurrentOneLacks(t *testing.T) {
+	s, update := newContainerSimulation(t, 3), makeMountingSpec("db", 1, namedText+` instance: 1`)
+	s.deployTogether(makeMountingSpec("db", 1, namedText))
+	update.Task.Image = "crash"
+	require.NoError(t, s.tryDeploy(update))
+	s.runUntil(100, func() bool { return s.fleet.store.LookUpService("db").Rollout.IsPaused() })
+	s.scaleService("db", 3)
+	s.runUntil(100, func() bool { return s.getService("db").GetPendingTasks() == 0 })
+	require.Equal(t, 1, s.fleet.store.Catalog.CountInstances())
+}
+
+func TestUpdateSeparatesVolumesThatASelectionHasSeparated(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(makeMountingSpec("db", 1, namedText, `source: "logs"`))
+	copyID := s.getCopyOfSlot("db", 1)
+	require.NoError(t, s.tryMoveVolume("data", 1, "", false))
+	s.runUntilSettled()
+	require.NoError(t, s.trySelectVolume("data", 1, copyID))
+	s.deployTogether(makeMountingSpec("db", 1, namedText, `source: "cache"`))
+	require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
 }

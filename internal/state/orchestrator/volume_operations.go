@@ -240,7 +240,7 @@ func (o objectRules) checkUnused(v *store.VolumeObject, instances []*statepb.Ins
 	}
 	if fence := o.store.Catalog.FindFence(v, &o.store.Block.Cost, func(*statepb.FencedWriter) bool { return true }); fence != nil {
 		return rejectConflict("the removed worker %s may still write volume %s; if that machine is off, 'quorate node rm %s' releases it",
-			fence.WorkerName, spec.Quote(v.GetName()), fence.WorkerName)
+			fence.WorkerName, spec.Quote(v.GetName()), o.store.NameFence(fence))
 	}
 	return nil
 }
@@ -446,6 +446,9 @@ func (o objectRules) selectGroupTarget(g *store.VolumeGroup, workerName string, 
 		return nil, rejectConflict("%s is already on worker %q", name, workerName)
 	}
 	if reason := explainRefusal(w); reason != "" {
+		if blocked, occupant := o.scheduler.FindOccupiedInstance(g, w, needsCopyOn(w)); blocked != nil {
+			reason = o.scheduler.DescribeOccupant(blocked.Volume, occupant)
+		}
 		return nil, rejectConflict("worker %q cannot take %s: %s", workerName, name, cmp.Or(o.explainLingeringTask(g, w), reason))
 	}
 	return w, nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
@@ -17,6 +18,10 @@ const occupiedReason = "another instance with the same source"
 
 // MaxFailedStores is the number of stores on which the creation of an instance is tried.
 const MaxFailedStores = 256
+
+// maxGroupSearchCost is the cost after which the search for one group's store passes over the remaining workers. A group of one replica
+// reaches it only with more workers than a cluster can have.
+const maxGroupSearchCost = 4 * store.MaxWorkers
 
 // PlanPlacement returns the group of the slot with number, whose affinity has NeedsPlacement, and the worker whose store gets the copies
 // that it lacks. The worker is nil if there is none. It invalidates the block's selector.
@@ -76,7 +81,8 @@ func (sc *Scheduler) SelectGroupWorker(g *store.VolumeGroup, accepts func(*store
 			sc.store.Block.SearchCost += len(p.eligible)
 		}
 	}
-	p.root.exhausted, p.accepts = len(p.eligible) == 0, accepts
+	limit := sc.store.Block.SearchCost + maxGroupSearchCost
+	p.root.exhausted, p.accepts = len(p.eligible) == 0, func(w *store.Worker) bool { return sc.store.Block.SearchCost < limit && accepts(w) }
 	if index, found := p.Peek(); found {
 		return sc.store.Workers.Get(index)
 	}
@@ -102,13 +108,32 @@ func (sc *Scheduler) findExcludingMember(g *store.VolumeGroup, w *store.Worker) 
 	return nil
 }
 
-func (sc *Scheduler) isOccupied(g *store.VolumeGroup, w *store.Worker, needsCopy func(*store.GroupInstance) bool) bool {
+// FindOccupiedInstance returns an instance of g that needs a copy, and the key of the instance that keeps it off the store of w.
+// The first result is nil if there is none.
+func (*Scheduler) FindOccupiedInstance(g *store.VolumeGroup, w *store.Worker, needsCopy func(*store.GroupInstance) bool) (*store.GroupInstance, uint64) {
 	for index := range g.Instances {
-		if instance := &g.Instances[index]; needsCopy(instance) && g.FindOccupant(instance, w) != 0 {
-			return true
+		if instance := &g.Instances[index]; needsCopy(instance) {
+			if occupant := g.FindOccupant(instance, w); occupant != 0 {
+				return instance, occupant
+			}
 		}
 	}
-	return false
+	return nil, 0
+}
+
+func (sc *Scheduler) isOccupied(g *store.VolumeGroup, w *store.Worker, needsCopy func(*store.GroupInstance) bool) bool {
+	blocked, _ := sc.FindOccupiedInstance(g, w, needsCopy)
+	return blocked != nil
+}
+
+// DescribeOccupant says that the instance with key keeps v off a worker. It does not name the host path's volume of another stack,
+// which may belong to another team.
+func (sc *Scheduler) DescribeOccupant(v *store.VolumeObject, key uint64) string {
+	name, other := sc.store.Catalog.FormatInstanceName(key), sc.store.Catalog.GetVolume(store.GetVolumeID(key))
+	if other == nil || v.Definition.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH && other.Definition.Stack != v.Definition.Stack {
+		name = "an instance of another stack, which 'quorate volume ps' lists,"
+	}
+	return name + " is there and has the same source; move that with 'quorate volume move', or remove it with 'quorate volume rm'"
 }
 
 // ExplainGroupRefusal says why w cannot get copies of the instances of g for which needsCopy holds, and run all replicas of g.
@@ -139,7 +164,7 @@ func (sc *Scheduler) ExplainGroupRefusal(g *store.VolumeGroup, w *store.Worker, 
 func (sc *Scheduler) findGroupShortage(g *store.VolumeGroup, w *store.Worker) Shortage {
 	var cpuMillis, memoryMiB int64
 	for _, member := range g.Members {
-		isCovered := member.Slot != 0 && slices.Contains(g.Members, store.GroupMember{Service: member.Service, Revision: member.Revision})
+		isCovered := member.Slot != 0 && g.HasMember(store.GroupMember{Service: member.Service, Revision: member.Revision})
 		if !restrictsGroup(g, member) || isCovered {
 			continue
 		}
@@ -187,9 +212,11 @@ func (sc *Scheduler) ExplainGroupConflict(g *store.VolumeGroup) string {
 	case anchor == nil:
 		return ""
 	}
-	if w := sc.store.GetCopyWorker(anchor.Copy); w != nil && sc.isOccupied(g, w, needsCopy) {
-		return fmt.Sprintf("volume %s is on worker %s, which has %s as a volume that is mounted together with it; state that instance, use another source, "+
-			"or remove it with 'quorate volume rm'", c.FormatInstanceName(anchor.Key), w.Spec.GetName(), occupiedReason)
+	if w := sc.store.GetCopyWorker(anchor.Copy); w != nil {
+		if blocked, occupant := sc.FindOccupiedInstance(g, w, needsCopy); blocked != nil {
+			return fmt.Sprintf("volume %s must be on worker %s with %s, but %s; or state 'instance: 1' or 'instance: worker' to share the data",
+				c.FormatInstanceName(blocked.Key), w.Spec.GetName(), c.FormatInstanceName(anchor.Key), sc.DescribeOccupant(blocked.Volume, occupant))
+		}
 	}
 	return ""
 }
@@ -205,8 +232,8 @@ func (sc *Scheduler) ListAdmittedWorkers(g *store.VolumeGroup, arena *bitmap.Are
 	return admitted
 }
 
-// maxExplainedWorkers is the number of workers whose refusals an explanation counts.
-const maxExplainedWorkers = 1024
+// maxExplainedChecks is the number of workers, times the members of a group, whose refusals an explanation counts.
+const maxExplainedChecks = 4096
 
 // explainPlacement says why no store gets the copies that g lacks.
 func (sc *Scheduler) explainPlacement(g *store.VolumeGroup) string {
@@ -217,6 +244,9 @@ func (sc *Scheduler) explainPlacement(g *store.VolumeGroup) string {
 		return sc.describeInstance(anchor.Record)
 	} else if anchor != nil {
 		return "waiting for the scheduler"
+	}
+	if sc.store.Workers.Len() == 0 {
+		return "the cluster has no workers"
 	}
 	var arena bitmap.Arena
 	admitted, explainedCount := sc.ListAdmittedWorkers(g, &arena), 0
@@ -230,7 +260,7 @@ func (sc *Scheduler) explainPlacement(g *store.VolumeGroup) string {
 		if counts[reason]++; counts[reason] == 1 {
 			reasons = append(reasons, reason)
 		}
-		if explainedCount++; explainedCount == maxExplainedWorkers {
+		if explainedCount += len(g.Members); explainedCount >= maxExplainedChecks {
 			break
 		}
 	}
@@ -241,7 +271,8 @@ func (sc *Scheduler) explainPlacement(g *store.VolumeGroup) string {
 		reasons = append(reasons, fmt.Sprintf("constraints not satisfied on %d", excludedCount))
 	}
 	if counts[occupiedReason] > 0 {
-		reasons = append(reasons, "add a worker, state 'instance: 1' or 'instance: worker' to share the data, or use {{.Task.Slot}} in the name")
+		reasons = append(reasons, "add a worker, move or remove an instance that 'quorate volume ps' lists, state 'instance: 1' or 'instance: worker' "+
+			"to share one of this volume, or use another source")
 	}
 	return fmt.Sprintf("no suitable worker among %d for volume %s and all replicas that mount it: %s",
 		sc.store.Workers.Len(), sc.store.Catalog.FormatInstanceName(g.Instances[0].Key), strings.Join(reasons, "; "))

@@ -67,10 +67,14 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 	}
 	for index, mount := range mounts {
 		b := &r.Bindings[index]
-		if mount.Volume == nil || !mount.Volume.HasUser(s.ID, b.GetUserSlot(number)) || b.IsWriter && sc.store.HasLeftVolumeObject(s.ID, mount.Volume, number) {
+		if mount.Volume == nil || !mount.Volume.HasUser(s.ID, b.GetUserSlot(number)) || b.IsWriter && sc.store.HasLeftVolumeObject(s.ID, mount.Volume, number, false) {
 			affinity := delayAffinity("the service is not among the users or writers of volume %s; deploy it again, together with the other writers", b.GetVolumeName(number))
 			affinity.NeedsCurrentRevision = r != s.Config.ParsedRevision
 			return affinity
+		}
+		if mount.Instance == nil && r != s.Config.ParsedRevision && !mountsSameInstance(s.Config.ParsedRevision, b, number) {
+			// No command has checked the instance that the earlier revision would create.
+			return Affinity{IsRestricted: true, NeedsCurrentRevision: true, delayReason: "waiting for the scheduler"}
 		}
 		if store.IsLost(mount.Instance) {
 			return Affinity{IsRestricted: true, delayReason: sc.describeInstance(mount.Instance)}
@@ -80,6 +84,14 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 		return sc.locateGlobalMounts(r, number, mounts)
 	}
 	return sc.locateReplicaMounts(s, r, mounts)
+}
+
+// mountsSameInstance reports whether r mounts, in the slot with number, the instance that b does.
+func mountsSameInstance(r *store.ParsedRevision, b *store.Binding, number uint32) bool {
+	name := b.GetVolumeName(number)
+	return slices.ContainsFunc(r.Bindings, func(other store.Binding) bool {
+		return other.HasName(number, name) && other.GetInstanceNumber(number) == b.GetInstanceNumber(number)
+	})
 }
 
 func (sc objectPlacement) locateReplicaMounts(s *store.Service, r *store.ParsedRevision, mounts []store.ResolvedMount) (affinity Affinity) {
@@ -124,37 +136,74 @@ func (sc objectPlacement) locateGlobalMounts(r *store.ParsedRevision, number uin
 		case store.HasFailedCreation(mount.Instance):
 			return delayAffinity("%s", sc.describeInstance(mount.Instance))
 		case mount.Instance != nil:
-		case sc.awaitsNumberedInstances(mount.Volume):
-			return delayAffinity("the replicated services that mount volume %s are placed first, and one of them is pending", mount.Volume.GetName())
 		default:
-			if sc.store.FindOccupant(mount.Volume, w, nil) != 0 {
-				return delayAffinity("worker %s has %s as volume %s; state that volume in the mount, or remove it with 'quorate volume rm'",
-					w.Spec.GetName(), occupiedReason, mount.Volume.GetName())
+			if occupant := sc.store.FindOccupant(mount.Volume, w, nil); occupant != 0 {
+				return delayAffinity("volume %s needs an instance on worker %s, but %s; or exclude the worker with a constraint",
+					mount.Volume.GetName(), w.Spec.GetName(), sc.DescribeOccupant(mount.Volume, occupant))
+			}
+			if pending := sc.findPendingUser(mount.Volume, w); pending != nil {
+				name := "a service of another stack"
+				if stack := pending.Config.Spec.GetStack(); stack == r.Spec.GetStack() && (stack != "" || r.Bindings[index].Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH) {
+					name = "service " + pending.GetName()
+				}
+				return delayAffinity("replicas are placed before global tasks, and %s still needs a worker for the source of volume %s; 'quorate service ps' says why",
+					name, mount.Volume.GetName())
 			}
 		}
 	}
 	return Affinity{Worker: w}
 }
 
-// awaitsNumberedInstances reports whether the first or the last replica of a service still needs a store for its instance of v.
-func (sc objectPlacement) awaitsNumberedInstances(v *store.VolumeObject) bool {
-	readCount := 0
+// maxSampledWaiters is the number of volumes with one source, and of slots without a task, that findPendingUser reads.
+const maxSampledWaiters = 16
+
+// findPendingUser returns a replicated service that admits w, and still needs a store for an instance with the source of v, or nil.
+func (sc objectPlacement) findPendingUser(v *store.VolumeObject, w *store.Worker) *store.Service {
+	c, readCount := &sc.store.Catalog, 0
 	defer func() { sc.chargeReads(readCount) }()
-	for use := range sc.store.ListUses(v, &readCount) {
-		if use.Service.IsGlobal() || !use.IsCurrent() || !use.HasReplicas() {
-			continue
+	volumes := []*store.VolumeObject{v}
+	addVolume := func(name string) {
+		if other := c.FindVolume(name); other != nil && other.Id != v.Id && other.Definition.Source == v.Definition.Source && !other.Definition.IsShared {
+			volumes = append(volumes, other)
 		}
-		slots := [...]uint32{1, use.Service.Replicas}
-		if use.Slot != 0 {
-			slots = [...]uint32{use.Slot, use.Slot}
+	}
+	addVolume(v.Definition.Source)
+	for name := range c.ListAliases(v.Definition.Source) {
+		if readCount++; readCount > maxSampledWaiters {
+			break
 		}
-		for _, slot := range slots {
-			if instance := sc.store.Catalog.GetInstance(store.MakeInstanceKey(v.Id, use.Binding.GetInstanceNumber(slot))); instance == nil || store.IsCreating(instance) {
-				return true
+		addVolume(name)
+	}
+	for _, volume := range volumes {
+		for use := range sc.store.ListUses(volume, &readCount) {
+			if use.Service.IsGlobal() || !use.IsCurrent() || !use.HasReplicas() || !use.Revision.Placement.Admits(w.Terms) {
+				continue
+			}
+			for _, slot := range listSampledSlots(use) {
+				instance := c.GetInstance(store.MakeInstanceKey(volume.Id, use.Binding.GetInstanceNumber(slot)))
+				if readCount++; instance == nil || store.IsCreating(instance) {
+					return use.Service
+				}
 			}
 		}
 	}
-	return false
+	return nil
+}
+
+// listSampledSlots returns the slots of use that are most likely to lack their instance: the first, the last, and unplaced ones.
+func listSampledSlots(use store.VolumeUse) []uint32 {
+	if use.Slot != 0 {
+		return []uint32{use.Slot}
+	}
+	s := use.Service
+	slots := []uint32{1, s.Replicas}
+	for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseUnplaced)) {
+		if key >= store.MakePhaseKey(store.PhaseVacant+1) || len(slots) == maxSampledWaiters {
+			break
+		}
+		slots = append(slots, min(store.GetSlotNumber(key), s.Replicas))
+	}
+	return slots
 }
 
 // restrictByConflicts makes the slot wait for the tasks of rule 7. A worker starts a task only after the previous one of its
@@ -210,12 +259,12 @@ const maxPreemptedTasks = 64
 
 func (sc objectPlacement) restrictByFences(affinity *Affinity, serviceID uint64, number uint32, v *store.VolumeObject, readCount *int) {
 	fence := sc.store.Catalog.FindFence(v, readCount, func(writer *statepb.FencedWriter) bool {
-		return writer.ServiceId == serviceID && writer.Slot == number || sc.store.HasLeftVolumeObject(writer.ServiceId, v, writer.Slot)
+		return writer.ServiceId == serviceID && writer.Slot == number || sc.store.HasLeftVolumeObject(writer.ServiceId, v, writer.Slot, writer.IsExempt)
 	})
 	if fence != nil {
 		affinity.IsRestricted, affinity.Worker = true, nil
 		affinity.delayReason = fmt.Sprintf("the removed worker %s may still write volume %s; if that machine is off, 'quorate node rm %s' releases it",
-			fence.WorkerName, v.GetName(), fence.WorkerName)
+			fence.WorkerName, v.GetName(), sc.store.NameFence(fence))
 	}
 }
 
@@ -306,9 +355,16 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 // DescribeSeparation says that two instances of one group are on different stores.
 func (sc *Scheduler) DescribeSeparation(first, second *statepb.InstanceRecord) string {
 	c := &sc.store.Catalog
-	getWorkerName := func(instance *statepb.InstanceRecord) string {
-		return c.GetStore(c.GetCopy(instance.CopyId).StoreId).WorkerName
+	getStore := func(instance *statepb.InstanceRecord) *store.VolumeStore {
+		return c.GetStore(c.GetCopy(instance.CopyId).StoreId)
+	}
+	if getStore(first).IsDetached {
+		first, second = second, first
+	}
+	target := getStore(first).WorkerName
+	if getStore(first).IsDetached {
+		target = "WORKER"
 	}
 	return fmt.Sprintf("volumes %s and %s are mounted together, but are on the workers %s and %s; mount them separately, or give up one with 'quorate volume move %s --without-data --to %s'",
-		c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key), getWorkerName(first), getWorkerName(second), c.FormatInstanceName(second.Key), getWorkerName(first))
+		c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key), getStore(first).WorkerName, getStore(second).WorkerName, c.FormatInstanceName(second.Key), target)
 }

@@ -117,6 +117,25 @@ func (b *Binding) GetVolumeName(slot uint32) string {
 	return expandSlot(b.Pattern, slot)
 }
 
+// HasName reports whether GetVolumeName(slot) is name, without building that string.
+func (b *Binding) HasName(slot uint32, name string) bool {
+	pattern := b.Pattern
+	for b.IsPerSlot {
+		text, rest, hasPlaceholder := strings.Cut(pattern, slotPlaceholder)
+		if !hasPlaceholder {
+			break
+		}
+		var buffer [10]byte
+		digits := strconv.AppendUint(buffer[:0], uint64(slot), 10)
+		end := len(text) + len(digits)
+		if len(name) < end || name[:len(text)] != text || name[len(text):end] != string(digits) {
+			return false
+		}
+		pattern, name = rest, name[end:]
+	}
+	return pattern == name
+}
+
 // GetSource returns the source of the volume that slot would create.
 func (b *Binding) GetSource(slot uint32) string {
 	switch {
@@ -155,13 +174,13 @@ func (b *Binding) MakeDefinition(slot uint32) *api.VolumeDefinition {
 	return definition
 }
 
-// BindsEqually reports whether the volume keys of two specs of one service make every slot mount the same instances.
+// BindsEqually reports whether the volume keys of two specs of one service make every slot mount the same instances, under the same writer sets.
 func BindsEqually(a, b *api.ServiceSpec) bool {
 	if !spec.StatesVolumeKeys(a.GetTask()) && !spec.StatesVolumeKeys(b.GetTask()) {
 		return true
 	}
 	return slices.EqualFunc(ListBindings(a), ListBindings(b), func(left, right Binding) bool {
-		return left.Index == right.Index && left.Pattern == right.Pattern && left.Instance == right.Instance
+		return left.Index == right.Index && left.Pattern == right.Pattern && left.Instance == right.Instance && left.IsWriter == right.IsWriter
 	})
 }
 

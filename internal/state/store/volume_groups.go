@@ -11,7 +11,7 @@ import (
 type VolumeGroup struct {
 	Instances []GroupInstance
 	Members   []GroupMember
-	// IsTooLarge is set if the search has ended at MaxGroupInstances or maxGroupReads.
+	// IsTooLarge is set if the search has ended at MaxGroupInstances, at more members than MaxWorkerTasks, or at maxGroupReads.
 	IsTooLarge bool
 	// IsMoving is set by the caller if an operator gives up the data of the group.
 	IsMoving bool
@@ -19,10 +19,20 @@ type VolumeGroup struct {
 	ReadCount int
 
 	store *Store
+	// omitsEarlierRevisions is set if only the first member may have one.
+	omitsEarlierRevisions bool
+	// isMember and instanceIndexes are nil while their lists have at most maxUnindexedEntries.
+	isMember        map[GroupMember]bool
+	instanceIndexes map[uint64]int
 }
 
-// maxGroupReads bounds the mounts that the search of one group reads.
-const maxGroupReads = 1 << 16
+const (
+	// maxGroupReads bounds the mounts that the search of one group reads.
+	maxGroupReads       = 1 << 17
+	maxUnindexedEntries = 8
+	// mountLookupReads is what the lookup of a volume and its instance adds to ReadCount.
+	mountLookupReads = 4
+)
 
 // GroupInstance is an instance of a group.
 type GroupInstance struct {
@@ -44,11 +54,16 @@ type GroupMember struct {
 }
 
 // FindGroup returns the group of the local instances that r mounts in the slot with number of the replicated service s.
-// That replica is the first member.
+// That replica is the first member. Earlier revisions that would join instances of two stores cannot run, and are left out.
 func (st *Store) FindGroup(s *Service, r *ParsedRevision, number uint32) *VolumeGroup {
 	g := &VolumeGroup{store: st}
 	g.addMember(GroupMember{s, r, number})
 	g.expand()
+	if _, other := g.FindAnchors(); other != nil {
+		g = &VolumeGroup{store: st, ReadCount: g.ReadCount, omitsEarlierRevisions: true}
+		g.addMember(GroupMember{s, r, number})
+		g.expand()
+	}
 	return g
 }
 
@@ -70,7 +85,7 @@ func (g *VolumeGroup) expand() {
 				slot = number
 			}
 			isMounted := number != 0 && !use.Service.IsGlobal() && use.Binding.GetInstanceNumber(slot) == number
-			if isMounted && use.Service.Replicas >= max(slot, 1) {
+			if isMounted && use.Service.Replicas >= max(slot, 1) && (use.IsCurrent() || !g.omitsEarlierRevisions) {
 				g.addReplicas(GroupMember{use.Service, use.Revision, slot})
 			}
 		}
@@ -97,15 +112,29 @@ func (g *VolumeGroup) addReplicas(member GroupMember) {
 	g.addMember(member)
 }
 
+// HasMember reports whether g.Members includes member.
+func (g *VolumeGroup) HasMember(member GroupMember) bool {
+	return g.isMember[member] || g.isMember == nil && slices.Contains(g.Members, member)
+}
+
 func (g *VolumeGroup) addMember(member GroupMember) {
-	g.ReadCount += len(g.Members) / RowsPerScanCost
-	if g.IsTooLarge = g.IsTooLarge || g.ReadCount > maxGroupReads; g.IsTooLarge || slices.Contains(g.Members, member) {
+	if g.HasMember(member) {
 		return
 	}
-	g.Members = append(g.Members, member)
+	if g.IsTooLarge = g.IsTooLarge || g.ReadCount > maxGroupReads || len(g.Members) == MaxWorkerTasks; g.IsTooLarge {
+		return
+	}
+	if g.Members = append(g.Members, member); len(g.Members) > maxUnindexedEntries {
+		if g.isMember == nil {
+			g.isMember = map[GroupMember]bool{}
+		}
+		for _, added := range g.Members[len(g.isMember):] {
+			g.isMember[added] = true
+		}
+	}
 	for index := range member.Revision.Bindings {
 		b := &member.Revision.Bindings[index]
-		if g.ReadCount++; b.IsShared {
+		if g.ReadCount += mountLookupReads; b.IsShared {
 			continue
 		}
 		if v := g.store.Catalog.FindVolume(b.GetVolumeName(member.Slot)); v != nil {
@@ -115,7 +144,6 @@ func (g *VolumeGroup) addMember(member GroupMember) {
 }
 
 func (g *VolumeGroup) addInstance(v *VolumeObject, key uint64, sharesCopies bool) {
-	g.ReadCount += len(g.Instances) / RowsPerScanCost
 	if index := g.findInstance(key); index >= 0 {
 		g.Instances[index].SharesCopies = g.Instances[index].SharesCopies || sharesCopies
 		return
@@ -128,10 +156,22 @@ func (g *VolumeGroup) addInstance(v *VolumeObject, key uint64, sharesCopies bool
 	if added.Record != nil {
 		added.Copy = g.store.Catalog.GetCopy(added.Record.CopyId)
 	}
-	g.Instances = append(g.Instances, added)
+	if g.Instances = append(g.Instances, added); len(g.Instances) > maxUnindexedEntries {
+		if g.instanceIndexes == nil {
+			g.instanceIndexes = map[uint64]int{}
+		}
+		for index := len(g.instanceIndexes); index < len(g.Instances); index++ {
+			g.instanceIndexes[g.Instances[index].Key] = index
+		}
+	}
 }
 
 func (g *VolumeGroup) findInstance(key uint64) int {
+	if index, found := g.instanceIndexes[key]; found {
+		return index
+	} else if g.instanceIndexes != nil {
+		return -1
+	}
 	return slices.IndexFunc(g.Instances, func(instance GroupInstance) bool { return instance.Key == key })
 }
 

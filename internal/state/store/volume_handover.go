@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/hex"
 	"iter"
 	"slices"
 
@@ -10,9 +11,19 @@ import (
 
 // This file finds the tasks for whose exit a new writer waits, which is rule 7 of docs/internals/volume-objects.md.
 
-// makeSharedMountKey returns a key of volumeCatalog.sharedMounts. The writers of a volume follow its readers.
-func makeSharedMountKey(volumeID uint32, isWritable bool, serviceIndex, slot uint32) uint64 {
-	return ((uint64(volumeID)<<1|uint64(CountIf(isWritable)))<<ServiceIndexBits+uint64(serviceIndex))<<SlotNumberBits + uint64(slot)
+// mountClass is part of a key of volumeCatalog.sharedMounts.
+type mountClass uint8
+
+const (
+	classReader mountClass = iota
+	classExemptWriter
+	classWriter
+	mountClassBits = 2
+)
+
+// makeSharedMountKey returns a key of volumeCatalog.sharedMounts.
+func makeSharedMountKey(volumeID uint32, class mountClass, serviceIndex, slot uint32) uint64 {
+	return ((uint64(volumeID)<<mountClassBits|uint64(class))<<ServiceIndexBits+uint64(serviceIndex))<<SlotNumberBits + uint64(slot)
 }
 
 func (c *volumeCatalog) indexSharedMounts(t *Task, isPresent bool) {
@@ -21,7 +32,8 @@ func (c *volumeCatalog) indexSharedMounts(t *Task, isPresent bool) {
 	}
 	for _, mount := range t.Volumes.ListMounts() {
 		if mount.CopyId == 0 {
-			key := makeSharedMountKey(GetVolumeID(mount.InstanceKey), t.Writes(mount), GetServiceIndex(t.Template.ServiceID), t.Slot)
+			class := (classWriter - mountClass(CountIf(mount.IsExempt))) * mountClass(CountIf(t.Writes(mount)))
+			key := makeSharedMountKey(GetVolumeID(mount.InstanceKey), class, GetServiceIndex(t.Template.ServiceID), t.Slot)
 			indexID(&c.sharedMounts, key, t.ID, isPresent)
 		}
 	}
@@ -40,22 +52,18 @@ func (st *Store) listSharedMounts(first, end uint64) iter.Seq[*Task] {
 	}
 }
 
-// HasLeftVolumeObject reports whether the service with serviceID may no longer write v: it is removed, has 0 replicas, or is
-// outside the writer set without a mount to which that set does not apply. slot is that of the task in question.
-func (st *Store) HasLeftVolumeObject(serviceID uint64, v *VolumeObject, slot uint32) bool {
+// HasLeftVolumeObject reports whether a task in slot of the service with serviceID may no longer write v: the service is removed,
+// has 0 replicas, or is outside the writer set. That set does not apply if the task's mount isExempt, or if the current spec states
+// "sharing: all", because stating a key restarts nothing.
+func (st *Store) HasLeftVolumeObject(serviceID uint64, v *VolumeObject, slot uint32, isExempt bool) bool {
 	s := st.FindService(serviceID)
 	switch {
 	case v == nil || s == nil || s.Removed || !s.IsGlobal() && s.Replicas == 0:
 		return true
-	case v.HasWriter(serviceID):
+	case isExempt || v.HasWriter(serviceID):
 		return false
 	}
-	for r := range s.Config.ListSlotRevisions() {
-		if slices.ContainsFunc(r.Bindings, func(b Binding) bool { return b.IsWritable && !b.IsWriter && b.GetVolumeName(slot) == v.GetName() }) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(s.Config.Bindings, func(b Binding) bool { return b.IsWritable && b.Mount.GetSharingAll() && b.HasName(slot, v.GetName()) })
 }
 
 // Conflict says why a task keeps another from starting.
@@ -103,7 +111,7 @@ func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, res
 				}
 				conflict = ConflictSibling
 			default:
-				if *readCount++; !st.HasLeftVolumeObject(t.Template.ServiceID, st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)), t.Slot) {
+				if *readCount++; !st.HasLeftVolumeObject(t.Template.ServiceID, st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)), t.Slot, mount.IsExempt) {
 					continue
 				}
 				conflict = ConflictDeparture
@@ -129,7 +137,7 @@ func (st *Store) mayShareInstance(r *ParsedRevision, b *Binding, t *Task, mount 
 	}
 	for _, other := range [...]*ParsedRevision{config.ResolveRevision(t.Revision), config.ParsedRevision} {
 		for index := range other.Bindings {
-			if binding := &other.Bindings[index]; binding.IsWritable && isShareable(other, binding) && binding.GetVolumeName(t.Slot) == name {
+			if binding := &other.Bindings[index]; binding.IsWritable && isShareable(other, binding) && binding.HasName(t.Slot, name) {
 				return isShareable(r, b)
 			}
 		}
@@ -138,21 +146,23 @@ func (st *Store) mayShareInstance(r *ParsedRevision, b *Binding, t *Task, mount 
 }
 
 func (st *Store) listSharedConflicts(serviceID uint64, number uint32, v *VolumeObject, readCount *int, yield func(*Task, Conflict) bool) {
-	own := makeSharedMountKey(v.Id, true, GetServiceIndex(serviceID), number)
-	for t := range st.listSharedMounts(own, own+1) {
-		if !t.Held && !yield(t, ConflictSameSlot) {
-			return
+	for class := classExemptWriter; class <= classWriter; class++ {
+		own := makeSharedMountKey(v.Id, class, GetServiceIndex(serviceID), number)
+		for t := range st.listSharedMounts(own, own+1) {
+			if !t.Held && !yield(t, ConflictSameSlot) {
+				return
+			}
 		}
 	}
-	for first, end := makeSharedMountKey(v.Id, true, 0, 0), makeSharedMountKey(v.Id+1, false, 0, 0); ; {
+	for first, end := makeSharedMountKey(v.Id, classExemptWriter, 0, 0), makeSharedMountKey(v.Id+1, classReader, 0, 0); ; {
 		key, ids, found := st.Catalog.sharedMounts.Seek(first)
 		if !found || key >= end {
 			return
 		}
 		// The tasks of one service follow each other.
 		first = (key>>SlotNumberBits + 1) << SlotNumberBits
-		sample, listedCount := st.FindTask(ids[0]), 0
-		if *readCount++; sample.Template.ServiceID == serviceID || !st.HasLeftVolumeObject(sample.Template.ServiceID, v, sample.Slot) {
+		sample, listedCount, isExempt := st.FindTask(ids[0]), 0, key < makeSharedMountKey(v.Id, classWriter, 0, 0)
+		if *readCount++; sample.Template.ServiceID == serviceID || !st.HasLeftVolumeObject(sample.Template.ServiceID, v, sample.Slot, isExempt) {
 			continue
 		}
 		for t := range st.listSharedMounts(key, first) {
@@ -188,4 +198,22 @@ func (c *volumeCatalog) FindFence(v *VolumeObject, readCount *int, matches func(
 		}
 	}
 	return nil
+}
+
+// GetFenceAlias returns a name of the removed worker of fence that no other worker has or had.
+func GetFenceAlias(fence *statepb.VolumeFenceRecord) string {
+	const keyPrefixBytes = 8
+	return fence.WorkerName + "@" + hex.EncodeToString(fence.WorkerKey[:min(len(fence.WorkerKey), keyPrefixBytes)])
+}
+
+// NameFence returns the argument of "node rm" that releases fence: the worker's name, unless another worker or fence has it too.
+func (st *Store) NameFence(fence *statepb.VolumeFenceRecord) string {
+	isAmbiguous := st.WorkersByName.Has(fence.WorkerName)
+	for _, other := range st.Catalog.fences.All() {
+		isAmbiguous = isAmbiguous || other != fence && other.WorkerName == fence.WorkerName
+	}
+	if isAmbiguous {
+		return GetFenceAlias(fence)
+	}
+	return fence.WorkerName
 }

@@ -20,7 +20,7 @@ const (
 	maxMountCount = 64
 	// storeIDBits and volumeIDBits are the widths of these IDs in the keys of indexes.
 	storeIDBits  = 24
-	volumeIDBits = 26
+	volumeIDBits = 24
 
 	// catalogWriteCost is what the write of a volume, instance, copy or store adds to the cost of a block.
 	catalogWriteCost = 4

@@ -98,7 +98,7 @@ func (b *Binding) GetUserSlot(slot uint32) uint32 { return slot * uint32(CountIf
 
 // Uses reports whether b mounts v for user, which is an entry of v.Users.
 func (b *Binding) Uses(v *VolumeObject, user *statepb.VolumeUser) bool {
-	return b.IsPerSlot == (user.Slot != 0) && b.GetVolumeName(user.Slot) == v.GetName()
+	return b.IsPerSlot == (user.Slot != 0) && b.HasName(user.Slot, v.GetName())
 }
 
 // HasUser reports whether v.Users has the entry with serviceID and userSlot.
@@ -322,7 +322,7 @@ func (st *Store) ListTasksOf(instance *statepb.InstanceRecord) iter.Seq[*Task] {
 	return func(yield func(*Task) bool) {
 		if instance.CopyId == 0 {
 			volumeID := GetVolumeID(instance.Key)
-			st.listSharedMounts(makeSharedMountKey(volumeID, false, 0, 0), makeSharedMountKey(volumeID+1, false, 0, 0))(yield)
+			st.listSharedMounts(makeSharedMountKey(volumeID, classReader, 0, 0), makeSharedMountKey(volumeID+1, classReader, 0, 0))(yield)
 			return
 		}
 		for t := range st.GetCopyWorker(st.Catalog.GetCopy(instance.CopyId)).ListMountsOf(instance.CopyId) {
@@ -333,11 +333,12 @@ func (st *Store) ListTasksOf(instance *statepb.InstanceRecord) iter.Seq[*Task] {
 	}
 }
 
-// HasOutdatedMounts reports whether t, which has the task spec of r, mounts another instance than a new task of r in its slot would.
+// HasOutdatedMounts reports whether t, which has the task spec of r, mounts another instance than a new task of r in its slot
+// would, or has an exemption from the writer set that r has dropped.
 func (st *Store) HasOutdatedMounts(t *Task, r *ParsedRevision) bool {
 	return t.Volumes != nil && !slices.EqualFunc(t.Volumes.mounts, r.Bindings, func(mount *statepb.TaskMountRecord, b Binding) bool {
 		isOnOwnStore := r.Template.Global && !b.IsShared
-		return st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)).GetName() == b.GetVolumeName(t.Slot) &&
+		return b.HasName(t.Slot, st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)).GetName()) && (!mount.IsExempt || !b.IsWriter) &&
 			(isOnOwnStore || GetInstanceNumber(mount.InstanceKey) == b.GetInstanceNumber(t.Slot))
 	})
 }

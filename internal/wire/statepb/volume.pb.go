@@ -743,10 +743,12 @@ func (x *VolumeFenceRecord) GetWriters() []*FencedWriter {
 
 // FencedWriter is a writable mount of a task whose exit is not confirmed.
 type FencedWriter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	ServiceId     uint64                 `protobuf:"varint,2,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	Slot          uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId  uint32                 `protobuf:"varint,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	ServiceId uint64                 `protobuf:"varint,2,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	Slot      uint32                 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	// TaskMountRecord.is_exempt.
+	IsExempt      bool `protobuf:"varint,4,opt,name=is_exempt,json=isExempt,proto3" json:"is_exempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +802,13 @@ func (x *FencedWriter) GetSlot() uint32 {
 		return x.Slot
 	}
 	return 0
+}
+
+func (x *FencedWriter) GetIsExempt() bool {
+	if x != nil {
+		return x.IsExempt
+	}
+	return false
 }
 
 // InstanceRecord is an instance. A record with only a key is a deletion.
@@ -1171,7 +1180,9 @@ type TaskMountRecord struct {
 	// InstanceRecord.key.
 	InstanceKey uint64 `protobuf:"fixed64,2,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
 	// 0 for a shared volume.
-	CopyId        uint64 `protobuf:"fixed64,3,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	CopyId uint64 `protobuf:"fixed64,3,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	// The writer set did not apply to the mount when the task was assigned.
+	IsExempt      bool `protobuf:"varint,4,opt,name=is_exempt,json=isExempt,proto3" json:"is_exempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1236,13 @@ func (x *TaskMountRecord) GetCopyId() uint64 {
 		return x.CopyId
 	}
 	return 0
+}
+
+func (x *TaskMountRecord) GetIsExempt() bool {
+	if x != nil {
+		return x.IsExempt
+	}
+	return false
 }
 
 var File_internal_wire_statepb_volume_proto protoreflect.FileDescriptor
@@ -1297,12 +1315,13 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
 	"workerName\x12\x1b\n" +
 	"\tstore_key\x18\x03 \x01(\fR\bstoreKey\x122\n" +
-	"\awriters\x18\x04 \x03(\v2\x18.quorate.v1.FencedWriterR\awriters\"^\n" +
+	"\awriters\x18\x04 \x03(\v2\x18.quorate.v1.FencedWriterR\awriters\"{\n" +
 	"\fFencedWriter\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\rR\bvolumeId\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x02 \x01(\x04R\tserviceId\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\rR\x04slot\"\xd6\x01\n" +
+	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
+	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\xd6\x01\n" +
 	"\x0eInstanceRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.quorate.v1.InstanceStateR\x05state\x12\x17\n" +
@@ -1338,11 +1357,12 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12.\n" +
 	"\x06marker\x18\x03 \x01(\v2\x16.quorate.v1.CopyMarkerR\x06marker\x12\x1d\n" +
 	"\n" +
-	"is_missing\x18\x04 \x01(\bR\tisMissing\"c\n" +
+	"is_missing\x18\x04 \x01(\bR\tisMissing\"\x80\x01\n" +
 	"\x0fTaskMountRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
 	"\finstance_key\x18\x02 \x01(\x06R\vinstanceKey\x12\x17\n" +
-	"\acopy_id\x18\x03 \x01(\x06R\x06copyId*\x8f\x01\n" +
+	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\x12\x1b\n" +
+	"\tis_exempt\x18\x04 \x01(\bR\bisExempt*\x8f\x01\n" +
 	"\vCopyOutcome\x12\x1c\n" +
 	"\x18COPY_OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COPY_OUTCOME_DONE\x10\x01\x12\x17\n" +

@@ -240,6 +240,7 @@ func (m *FencedWriter) CloneVT() *FencedWriter {
 	r.VolumeId = m.VolumeId
 	r.ServiceId = m.ServiceId
 	r.Slot = m.Slot
+	r.IsExempt = m.IsExempt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -364,6 +365,7 @@ func (m *TaskMountRecord) CloneVT() *TaskMountRecord {
 	r.Index = m.Index
 	r.InstanceKey = m.InstanceKey
 	r.CopyId = m.CopyId
+	r.IsExempt = m.IsExempt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -695,6 +697,9 @@ func (this *FencedWriter) EqualVT(that *FencedWriter) bool {
 	if this.Slot != that.Slot {
 		return false
 	}
+	if this.IsExempt != that.IsExempt {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -869,6 +874,9 @@ func (this *TaskMountRecord) EqualVT(that *TaskMountRecord) bool {
 		return false
 	}
 	if this.CopyId != that.CopyId {
+		return false
+	}
+	if this.IsExempt != that.IsExempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1497,6 +1505,16 @@ func (m *FencedWriter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExempt {
+		i--
+		if m.IsExempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Slot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slot))
 		i--
@@ -1870,6 +1888,16 @@ func (m *TaskMountRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExempt {
+		i--
+		if m.IsExempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.CopyId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CopyId))
@@ -2135,6 +2163,9 @@ func (m *FencedWriter) SizeVT() (n int) {
 	if m.Slot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slot))
 	}
+	if m.IsExempt {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2279,6 +2310,9 @@ func (m *TaskMountRecord) SizeVT() (n int) {
 	}
 	if m.CopyId != 0 {
 		n += 9
+	}
+	if m.IsExempt {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3840,6 +3874,26 @@ func (m *FencedWriter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4771,6 +4825,26 @@ func (m *TaskMountRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CopyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
