@@ -136,15 +136,9 @@ func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
 	if known == nil {
 		o.store.WriteCopy(&statepb.CopyRecord{Id: reported.CopyId, StoreId: reported.StoreId, Source: source})
 	}
-	isNamed := false
-	for range catalog.ListNamingInstances(catalog.GetCopy(reported.CopyId)) {
-		isNamed = true
-		break
-	}
 	isActive, workerName := marker.IsActive && !reported.IsMissing, catalog.GetStore(reported.StoreId).WorkerName
 	for _, marked := range marker.Volumes {
-		// A copy that the backup names needs no further instance, such as one that a later command has numbered.
-		v := o.findMarkedVolume(marked.Definition, reported.CopyId, !isNamed)
+		v := o.findMarkedVolume(marked.Definition, reported.CopyId)
 		for _, number := range marked.Numbers[:len(marked.Numbers)*store.CountIf(v != nil)] {
 			o.store.Block.Cost++
 			key := store.MakeUnnumberedKey(v.Id, reported.StoreId)
@@ -152,7 +146,7 @@ func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
 				key = store.MakeInstanceKey(v.Id, number)
 			}
 			switch instance := catalog.GetInstance(key); {
-			case instance == nil && !isNamed && (known == nil || isActive) && catalog.CountInstances() < store.MaxCopies:
+			case instance == nil && catalog.CountInstances() < store.MaxCopies:
 				o.loseRestoredInstance(&statepb.InstanceRecord{Key: key, CopyId: reported.CopyId}, "the backup does not have it, but worker "+workerName+" does")
 			case instance != nil && instance.CopyId != reported.CopyId:
 				o.listOtherCopy(instance, reported.CopyId, isActive, workerName)
@@ -166,8 +160,8 @@ func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
 }
 
 // findMarkedVolume returns the volume that definition, of the marker of the copy with copyID, describes. It is nil if there is
-// none, and mayCreate or the quota forbids a new one.
-func (o objectRules) findMarkedVolume(definition *api.VolumeDefinition, copyID uint64, mayCreate bool) *store.VolumeObject {
+// none, and the quota forbids a new one.
+func (o objectRules) findMarkedVolume(definition *api.VolumeDefinition, copyID uint64) *store.VolumeObject {
 	catalog := &o.store.Catalog
 	v := catalog.FindVolume(definition.Name)
 	if v != nil && (v.Definition.IsShared || v.Definition.Source != definition.Source) {
@@ -178,7 +172,7 @@ func (o objectRules) findMarkedVolume(definition *api.VolumeDefinition, copyID u
 			return nil
 		}
 	}
-	if v == nil && mayCreate && catalog.CountVolumes() < store.MaxVolumes {
+	if v == nil && catalog.CountVolumes() < store.MaxVolumes {
 		return o.store.WriteVolume(&statepb.VolumeRecord{Id: catalog.AllocateVolumeID(), Definition: definition})
 	}
 	return v
