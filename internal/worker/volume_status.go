@@ -84,8 +84,8 @@ func (a *Agent) listVolumeUpdates() (updates []*statepb.VolumeUpdate) {
 		return pages[a.inventory.pageIndex%len(pages)]
 	}
 	for _, waiting := range a.waitingTasks {
-		// An assignment with the maximum of orders may omit the one that creates the copy.
-		if waiting.missingCopyID != 0 && a.orders.byCopyID[waiting.missingCopyID] == nil && len(a.orders.byCopyID) < workerpb.MaxCopyOrders {
+		// If the assignment has no room for the copy's order, the cluster ignores this update.
+		if waiting.missingCopyID != 0 && a.orders.byCopyID[waiting.missingCopyID] == nil {
 			updates = append(updates, &statepb.VolumeUpdate{
 				CopyId: waiting.missingCopyID, Outcome: statepb.CopyOutcome_COPY_OUTCOME_MISSING, Message: waiting.message,
 			})

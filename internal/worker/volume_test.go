@@ -169,18 +169,6 @@ func TestTaskWithAMissingCopyWaitsAndIsReported(t *testing.T) {
 	})
 }
 
-func TestCopyIsNotMissingWhileItsOrderMayBeUnlisted(t *testing.T) {
-	runWithStore(t, 5, func(_ *testing.T, c *fakeCluster) {
-		var orders []*statepb.CopyOrder
-		for copyID := range uint64(workerpb.MaxCopyOrders) {
-			orders = append(orders, createCopyOrder(copyID+1, 2)...)
-		}
-		c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(1, 1000), CopyOrders: orders})
-		advanceClock(time.Second)
-		require.Len(t, c.getVolumeStatus().Updates, workerpb.MaxCopyOrders)
-	})
-}
-
 func TestFailedOrderIsRetriedAndKeepsItsMessage(t *testing.T) {
 	runWithStore(t, 5, func(t *testing.T, c *fakeCluster) {
 		require.NoError(t, os.WriteFile(c.getCopyPath(7, ""), nil, 0o600))

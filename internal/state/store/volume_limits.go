@@ -13,8 +13,10 @@ const (
 	MaxInstanceCopies = 64
 	// MaxCopyInstances is the number of instances that may come to share one copy.
 	MaxCopyInstances = MaxWorkerTasks
-	// MaxAssignedOrders is the number of orders in one assignment.
-	MaxAssignedOrders = 256
+	// MaxAssignedOrders is the number of orders in one assignment. It gets no further one once they have MaxAssignedOrderBytes, so that
+	// it stays within what a worker accepts.
+	MaxAssignedOrders     = 256
+	MaxAssignedOrderBytes = 128 << 10
 
 	// maxMountCount is the number of mounts that a valid spec may have.
 	maxMountCount = 64

@@ -100,8 +100,10 @@ func (c *volumeCatalog) fillAssignment(assignment *workerpb.Assignment, w *Worke
 	if hasCopies || vs.orders.Len() > 0 {
 		assignment.StoreKey = vs.Key
 	}
+	byteCount := 0
 	for _, order := range vs.orders.All() {
-		if assignment.CopyOrders = append(assignment.CopyOrders, order); len(assignment.CopyOrders) == MaxAssignedOrders {
+		assignment.CopyOrders, byteCount = append(assignment.CopyOrders, order), byteCount+order.SizeVT()
+		if len(assignment.CopyOrders) == MaxAssignedOrders || byteCount >= MaxAssignedOrderBytes {
 			break
 		}
 	}

@@ -2,6 +2,3 @@ package workerpb
 
 // MaxVolumeStatusBytes is the size of the largest VolumeStatus. A manager ends the stream of a worker that sends a larger one.
 const MaxVolumeStatusBytes = 512 << 10
-
-// MaxCopyOrders is the number of orders that an assignment lists. Further ones follow as those are confirmed.
-const MaxCopyOrders = 256

@@ -1,8 +1,9 @@
 package guard
 
 const (
-	// MaxAssignmentBytes is the largest encoded assignment. It holds 4,096 tasks with the longest service names.
-	MaxAssignmentBytes = 1 << 20
-	// MaxAssignmentFields admits 4,096 tasks, with room for further fields of each.
-	MaxAssignmentFields = 1 << 16
+	// MaxAssignmentBytes is the largest encoded assignment. It holds 4,096 tasks with the longest service names and 64 copies each,
+	// and the orders. Together with 12 MiB of specs, it fits into one message.
+	MaxAssignmentBytes = 7 << 19
+	// MaxAssignmentFields admits those tasks and orders.
+	MaxAssignmentFields = 3 << 16
 )
