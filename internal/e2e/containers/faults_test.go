@@ -115,7 +115,8 @@ func TestWorkerReportsWhatItCannotRepair(t *testing.T) {
 	f.waitForOutput("node ls", `worker3 +impaired .* the disk of \S+ is full`)
 	require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH))
 	broken.killAgent()
-	broken.startAgent("--address", "worker3.invalid")
+	broken.address = "worker3.invalid"
+	broken.startAgent()
 	f.waitForOutput("node ls", `worker3 +impaired .* "worker3.invalid" does not resolve`)
 }
 
