@@ -104,8 +104,11 @@ func (s *simulation) checkUnplacedSlots(current *store.Service) {
 	o := s.fleet.Fork()
 	for index, sl := range current.Slots.Ascend(0) {
 		if sl.Phase == store.PhaseUnplaced && !o.store.IsBelowLevel5() {
-			reason := o.scheduler.ExplainSlot(current, index+1)
-			s.require(reason != "waiting for the scheduler" && !o.volumes.canPrepareSlot(current, current.GetSlotRevision(sl), index+1),
+			reason, r := o.scheduler.ExplainSlot(current, index+1), current.GetSlotRevision(sl)
+			if current.IsGlobal() {
+				r = current.GetGlobalSlotRevision(sl, o.store.Workers.Get(index))
+			}
+			s.require(reason != "waiting for the scheduler" && !o.volumes.canPrepareSlot(current, r, index+1),
 				"slot %d of %s could proceed, and its reason is: %s", index+1, current.GetName(), reason)
 		}
 	}

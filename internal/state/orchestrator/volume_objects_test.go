@@ -580,18 +580,19 @@ func TestReplicasOfOneRevisionNeverPreemptEachOther(t *testing.T) {
 	require.Len(t, s.deployTogether(makeMountingSpec("db", 3, namedText+byWorkerText, namedText+` instance: 1`)), 3)
 }
 
-func TestInstancesOfALostSharedCopyMoveOneByOne(t *testing.T) {
+func TestInstancesOfALostSharedCopyGetANewOneTogether(t *testing.T) {
 	s := newContainerSimulation(t, 1)
 	s.deployTogether(makeMountingSpec("db", 2, namedText+byWorkerText))
 	copyID := s.getCopyOfSlot("db", 1)
 	s.runBlock(func(o *Orchestrator) {
 		o.ApplyVolumeUpdate(makeVolumeUpdate(o.store, o.store.Catalog.GetCopy(copyID), statepb.CopyOutcome_COPY_OUTCOME_MISSING))
 	})
-	for number := range uint32(2) {
-		s.runUntilSettled()
-		require.NoError(t, s.tryMoveVolume("data", number+1, "worker-0", false))
-	}
+	s.scaleService("db", 0)
 	s.runUntilSettled()
+	require.NoError(t, s.tryMoveVolume("data", 2, "worker-0", false))
+	s.scaleService("db", 2)
+	s.runUntilSettled()
+	require.NotEqual(t, copyID, s.getCopyOfSlot("db", 1))
 	require.Equal(t, s.getCopyOfSlot("db", 1), s.getCopyOfSlot("db", 2))
 }
 
@@ -664,4 +665,46 @@ func TestUpdateSeparatesVolumesThatASelectionHasSeparated(t *testing.T) {
 	require.NoError(t, s.trySelectVolume("data", 1, copyID))
 	s.deployTogether(makeMountingSpec("db", 1, namedText, `source: "cache"`))
 	require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
+}
+
+func TestServicesWithSeveralReplicasExchangeTheirVolumesAndImages(t *testing.T) {
+	s, first, second := newContainerSimulation(t, 3), `source: "first"`, `source: "second"`
+	s.deployTogether(makeMountingSpec("a", 3, first), makeMountingSpec("b", 3, second))
+	expected, a, b := s.getCopyOfSlot("b", 3), makeMountingSpec("a", 3, second+bySlotText), makeMountingSpec("b", 3, first+bySlotText)
+	a.Task.Image = "v2"
+	s.deployTogether(a, b)
+	require.Equal(t, expected, s.getCopyOfSlot("a", 3))
+	for _, name := range []string{"a", "b"} {
+		require.Equal(t, api.RolloutState_ROLLOUT_STATE_COMPLETED, s.getService(name).GetRolloutState())
+	}
+}
+
+func TestEachReplicaOfABackupReadsItsDatabase(t *testing.T) {
+	s := newContainerSimulation(t, 3)
+	s.deployTogether(makeMountingSpec("backup", 2, readerText, `source: "logs" instance: 1`))
+	copyID, workerName := s.locateSlot("backup", 2)
+	other := map[bool]string{true: "worker-1", false: "worker-0"}[workerName == "worker-0"]
+	s.requireRejection(s.tryDeploy(constrainToWorker(other, makeMountingSpec("db", 1, namedText))), api.ResultCode_RESULT_CODE_CONFLICT, "exclude worker "+workerName)
+	s.deployTogether(makeMountingSpec("db", 1, namedText))
+	require.Equal(t, []uint64{copyID, copyID}, []uint64{s.getCopyOfSlot("db", 1), s.getCopyOfSlot("backup", 1)})
+}
+
+func TestServiceThatRegainsItsMountReturnsToItsCopies(t *testing.T) {
+	s := newContainerSimulation(t, 4)
+	s.deployTogether(makeMountingSpec("db", 2, namedText))
+	expected := s.getCopyOfSlot("db", 1)
+	for _, replicas := range []uint32{2, 4, 1} {
+		s.deployTogether(makeMountingSpec("db", replicas))
+	}
+	s.deployTogether(makeMountingSpec("db", 1, namedText))
+	require.Equal(t, expected, s.getCopyOfSlot("db", 1))
+}
+
+func TestWriterOfOneDeployScalesUpBesideTheOther(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(makeMountingSpec("a", 1, namedText), makeMountingSpec("b", 0, namedText))
+	require.NoError(t, s.tryMoveVolume("data", 1, "", false))
+	s.scaleService("b", 1)
+	s.runUntilSettled()
+	require.Equal(t, s.getCopyOfSlot("a", 1), s.getCopyOfSlot("b", 1))
 }

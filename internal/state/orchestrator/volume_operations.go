@@ -209,6 +209,11 @@ func (o objectRules) deleteInstances(instances []*statepb.InstanceRecord) {
 		ids = slices.AppendSeq(ids, store.ListCopyIDs(instance))
 		o.store.DeleteInstance(instance.Key)
 	}
+	o.releaseCopies(ids)
+}
+
+// releaseCopies is releaseCopy for each distinct element of ids, which it reorders.
+func (o objectRules) releaseCopies(ids []uint64) {
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		o.releaseCopy(id)
@@ -363,7 +368,7 @@ func (objectRules) measureMove(*store.Service, uint32) int { return 0 }
 
 // moveGroup gives a new copy to each instance of g that is not usable on the worker with workerName, or on the best other worker.
 func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup, workerName string, authority MoveAuthority) error {
-	o.store.Block.Cost, g.IsMoving = o.store.Block.Cost+g.ReadCount, true
+	o.store.Block.Cost += g.ReadCount
 	if err := o.checkMovableGroup(g, authority.Scope); err != nil {
 		return err
 	}
@@ -371,9 +376,16 @@ func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup,
 	if err != nil {
 		return err
 	}
+	for index := range g.Instances {
+		for _, sibling := range o.listUnusableSiblings(&g.Instances[index], w) {
+			if !g.Includes(sibling) && !authority.Scope.CoversVolume(o.store.Catalog.GetVolume(store.GetVolumeID(sibling.Key)).GetName()) {
+				return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED, "the move would also affect a volume outside the key's prefix")
+			}
+		}
+	}
 	cause := o.acceptCommand(commandID)
 	for index, instance := range g.Instances {
-		if !needsCopyOn(w)(&g.Instances[index]) {
+		if !needsCopyOn(w)(&g.Instances[index]) || o.store.Catalog.GetInstance(instance.Key) != instance.Record {
 			continue
 		}
 		// An engine volume that a copy covers holds outdated data.
@@ -383,8 +395,35 @@ func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup,
 		}
 		next := &statepb.InstanceRecord{Key: instance.Key, OtherCopyIds: o.listKeptCopies(instance.Record, 0)}
 		o.createInstance(next, o.store.Workers.Get(w.Index), instance.SharesCopies, mayAdopt, cause)
+		o.moveSiblings(o.listUnusableSiblings(&g.Instances[index], w), next)
 	}
 	return nil
+}
+
+// listUnusableSiblings returns the other instances for which instance.SharesUnusableCopy holds.
+func (o objectRules) listUnusableSiblings(instance *store.GroupInstance, w *store.Worker) (siblings []*statepb.InstanceRecord) {
+	if instance.Copy == nil || instance.Copy.StoreId != w.StoreID || o.store.Catalog.GetCopy(instance.Copy.Id) == nil || !needsCopyOn(w)(instance) {
+		return nil
+	}
+	for other := range o.store.Catalog.ListNamingInstances(o.store.Catalog.GetCopy(instance.Copy.Id)) {
+		if o.store.Block.Cost++; other.Key != instance.Key && instance.SharesUnusableCopy(other, w) {
+			siblings = append(siblings, other)
+		}
+	}
+	return siblings
+}
+
+// moveSiblings makes siblings name the new copy of moved. They have no task that is not stopping.
+func (o objectRules) moveSiblings(siblings []*statepb.InstanceRecord, moved *statepb.InstanceRecord) {
+	if len(siblings) == 0 {
+		return
+	}
+	ids := []uint64{moved.CopyId}
+	for _, sibling := range siblings {
+		ids = slices.AppendSeq(ids, store.ListCopyIDs(sibling))
+		o.store.WriteInstance(&statepb.InstanceRecord{Key: sibling.Key, State: moved.State, CopyId: moved.CopyId, OtherCopyIds: o.listKeptCopies(sibling, moved.CopyId)})
+	}
+	o.releaseCopies(ids)
 }
 
 // needsCopyOn returns the test for the instances that get a new copy in a move to w.

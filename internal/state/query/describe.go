@@ -159,6 +159,8 @@ func explainCondition(w *store.Worker) string {
 		return store.MissingEngineMessage
 	case w.Problem != nil:
 		return w.Problem.Message
+	case w.StoreStatus.GetProblem() != "":
+		return "the agent cannot use its volume store: " + w.StoreStatus.Problem
 	case !w.GetCapacity().Covers(w.Reserved):
 		return "the tasks reserve more CPU or memory than the worker now has"
 	}

@@ -12,7 +12,11 @@ import (
 // describeTask is Store.DescribeTask with the reason for which the task stays on a worker that is draining or down.
 func (q *Reader) describeTask(t *store.Task) *api.TaskInfo {
 	info := q.store.DescribeTask(t)
-	info.Message = cmp.Or(info.Message, q.scheduler.ExplainPinnedTask(t))
+	if reason := q.scheduler.ExplainPinnedTask(t); t.Volumes != nil && info.Message != "" && reason != "" {
+		info.Message += "; " + reason
+	} else {
+		info.Message = cmp.Or(info.Message, reason)
+	}
 	for _, mount := range t.Volumes.ListMounts() {
 		// A stopping task can outlast its volume.
 		if q.store.Catalog.GetVolume(store.GetVolumeID(mount.InstanceKey)) != nil {

@@ -11,6 +11,8 @@ import (
 type volumePlacement interface {
 	findVolumeAffinity(r *store.ParsedRevision, number uint32) Affinity
 	findAffinity(r *store.ParsedRevision, number uint32) Affinity
+	// getNextRevision returns the revision whose affinity explains the unplaced slot with number.
+	getNextRevision(s *store.Service, number uint32) *store.ParsedRevision
 	// explainAffinity says why its data keeps the slot with number unplaced.
 	explainAffinity(s *store.Service, number uint32) string
 	explainPinnedTask(t *store.Task) string

@@ -93,7 +93,7 @@ func (sc *Scheduler) explainUnplaced(s *store.Service, number uint32) string {
 		return sc.getVolumePlacement().explainAffinity(s, number)
 	}
 	w := sc.store.Workers.Get(number - 1)
-	if sc.FindAffinity(s.GetSlotRevision(s.GetSlot(number)), number).AwaitsOthers() {
+	if sc.FindAffinity(sc.getVolumePlacement().getNextRevision(s, number), number).AwaitsOthers() {
 		return sc.getVolumePlacement().explainAffinity(s, number)
 	}
 	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(s.GetSlot(number), w), number); kind != ShortageNone {

@@ -246,3 +246,7 @@ func (sc level4Placement) explainPinnedTask(t *store.Task) string {
 	return fmt.Sprintf("stays on worker %s, which has its volume %s; %s",
 		w.Spec.GetName(), volumeName, formatMoveHint(t.Template, t.Slot))
 }
+
+func (level4Placement) getNextRevision(s *store.Service, number uint32) *store.ParsedRevision {
+	return s.GetSlotRevision(s.GetSlot(number))
+}

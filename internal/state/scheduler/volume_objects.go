@@ -268,8 +268,15 @@ func (sc objectPlacement) restrictByFences(affinity *Affinity, serviceID uint64,
 	}
 }
 
+func (sc objectPlacement) getNextRevision(s *store.Service, number uint32) *store.ParsedRevision {
+	if s.IsGlobal() {
+		return s.GetGlobalSlotRevision(s.GetSlot(number), sc.store.Workers.Get(number-1))
+	}
+	return s.GetSlotRevision(s.GetSlot(number))
+}
+
 func (sc objectPlacement) explainAffinity(s *store.Service, number uint32) string {
-	r := s.GetSlotRevision(s.GetSlot(number))
+	r := sc.getNextRevision(s, number)
 	switch a := sc.findAffinity(r, number); {
 	case a.delayReason != "":
 		return a.delayReason
@@ -303,6 +310,9 @@ func (sc objectPlacement) explainPinnedTask(t *store.Task) string {
 	w, isPinned := sc.store.GetWorkerOf(t.ID), sc.IsPinnedTask(t)
 	if isPinned && w.Down && sc.store.ClassifyData(t.Template).WritesShared {
 		return sc.explainWriter(t)
+	}
+	if problem := w.StoreStatus.GetProblem(); problem != "" && t.Volumes != nil && (!t.IsReady() || t.IsStopping()) {
+		return fmt.Sprintf("worker %s cannot start the task or confirm its exit without its store: %s", w.Spec.GetName(), problem)
 	}
 	for _, mount := range t.Volumes.ListMounts() {
 		switch instance := sc.store.Catalog.GetInstance(mount.InstanceKey); {

@@ -13,8 +13,6 @@ type VolumeGroup struct {
 	Members   []GroupMember
 	// IsTooLarge is set if the search has ended at MaxGroupInstances, at more members than MaxWorkerTasks, or at maxGroupReads.
 	IsTooLarge bool
-	// IsMoving is set by the caller if an operator gives up the data of the group.
-	IsMoving bool
 	// ReadCount is the work of the search.
 	ReadCount int
 
@@ -221,14 +219,18 @@ func (g *VolumeGroup) FindSourceClash(needsCopy func(*GroupInstance) bool) (firs
 	return nil, nil
 }
 
+// SharesUnusableCopy reports whether other names the copy of instance on the store of w, and cannot use it. A move of instance to
+// w gives both the new copy.
+func (instance *GroupInstance) SharesUnusableCopy(other *statepb.InstanceRecord, w *Worker) bool {
+	return instance.Copy != nil && instance.Copy.StoreId == w.StoreID && other.CopyId == instance.Copy.Id && (IsLost(other) || HasFailedCreation(other))
+}
+
 // FindOccupant returns the key of an instance outside g that keeps instance from getting a copy on the store of w, or 0.
 func (g *VolumeGroup) FindOccupant(instance *GroupInstance, w *Worker) (key uint64) {
 	if instance.SharesCopies && g.store.Catalog.FindJoinableCopy(instance.Volume, w.StoreID) != nil {
 		return 0
 	}
 	return g.store.FindOccupant(instance.Volume, w, func(other *statepb.InstanceRecord) bool {
-		// The instances that have shared an unusable copy get their new one by one move each.
-		isUnusableSibling := instance.SharesCopies && GetVolumeID(other.Key) == instance.Volume.Id && (IsLost(other) || HasFailedCreation(other))
-		return g.Includes(other) || g.IsMoving && isUnusableSibling
+		return g.Includes(other) || instance.SharesUnusableCopy(other, w)
 	})
 }

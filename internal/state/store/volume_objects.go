@@ -68,7 +68,8 @@ func (st objectModel) noteConfigWrite(s *Service, previous *ServiceConfig) {
 }
 
 func (st objectModel) noteUseChange(s *Service) {
-	st.Block.HasAffinityChange = st.Block.HasAffinityChange || st.MountsVolumes(s)
+	// The stopping tasks of a service with 0 replicas may have mounts that its revisions have dropped.
+	st.Block.HasAffinityChange = st.Block.HasAffinityChange || s.Replicas == 0 && st.Catalog.CountVolumes() > 0 || st.MountsVolumes(s)
 }
 
 func (st objectModel) hasUsers() bool { return st.Catalog.userCount > 0 }
