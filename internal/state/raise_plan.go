@@ -25,13 +25,14 @@ func (s *State) PlanRaise() *api.RaisePlan {
 	if !s.IsBelowLevel5() {
 		return plan
 	}
+	absentWorker := s.findWorkerWithoutTasks()
 	for _, index := range s.getStore().ServicesByName.All() {
 		service := s.getStore().Services.Get(index)
 		describe := func(problem string) []string {
 			return []string{stable.Sprintf("service %q %s", service.GetName(), problem)}[:store.CountIf(problem != "")]
 		}
 		plan.Losses = append(plan.Losses, describe(s.findRaiseLoss(service))...)
-		plan.Warnings = append(plan.Warnings, describe(s.findRaiseWarning(service))...)
+		plan.Warnings = append(plan.Warnings, describe(s.findRaiseWarning(service, absentWorker))...)
 	}
 	trial := s.forkAtLevel4(&request{})
 	if s.IsBelowLevel4() {
@@ -63,7 +64,7 @@ func (s *State) findRaiseLoss(service *store.Service) string {
 	hasVolumes, hasStopped := service.HasVolumes() && !service.IsGlobal(), len(service.Stopped.List()) > 0
 	switch level := s.membership.FeatureLevel; {
 	case level == 1 && service.PhaseCounts[store.PhaseFinished] > level1ExitCount:
-		return stable.Sprintf("has more than %d finished replicas, and level 1 has not kept which of them failed, so completed ones can run again: "+
+		return stable.Sprintf("has more than %d finished replicas, and level 1 has not kept which of them failed, so their outcomes can change: "+
 			"remove it before the raise", level1ExitCount)
 	case level == 2 && hasVolumes && len(service.Stopped.List()) >= store.MaxStoppedTasks:
 		return stable.Sprintf("has volumes, and level 2 has kept the workers of only %d of its stopped tasks, so replicas that were scaled down can start empty: "+
@@ -77,9 +78,27 @@ func (s *State) findRaiseLoss(service *store.Service) string {
 	return ""
 }
 
-// findRaiseWarning returns why a replica of service may have to wait for an operator after the raise, or "".
-func (s *State) findRaiseWarning(service *store.Service) string {
+// findWorkerWithoutTasks returns the name of a container worker that is down or drained, or "".
+func (s *State) findWorkerWithoutTasks() string {
+	for _, worker := range s.getStore().Workers.Ascend(0) {
+		if worker.Spec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER && !worker.KeepsTasks() {
+			return worker.Spec.GetName()
+		}
+	}
+	return ""
+}
+
+// findRaiseWarning returns why a task of service may have to wait for an operator after the raise, or "". absentWorker is a
+// result of findWorkerWithoutTasks.
+func (s *State) findRaiseWarning(service *store.Service, absentWorker string) string {
 	config := service.Config
+	// Feature level 4 keeps no record of a volume that a stopped task has only read.
+	if absentWorker != "" && service.IsGlobal() && slices.ContainsFunc(config.Bindings, func(b store.Binding) bool {
+		return !b.IsWriter && !b.IsShared && b.Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH && !b.Mount.GetExternal()
+	}) {
+		return stable.Sprintf("only reads a volume, which the raise cannot find on a worker that is down or drained, such as %q; "+
+			"activate those first, or adopt the volume there later with 'quorate volume move --without-data'", absentWorker)
+	}
 	mayBeOlderThanVolumes := config.Revisions[0].Revision > 1 || len(config.ListRevisionsBeforeMounts()) > 0
 	hasHigherSlot := slices.ContainsFunc(service.Stopped.List(), func(task store.StoppedTask) bool { return service.GetSlot(task.Slot) == nil })
 	if s.IsBelowLevel4() && config.Template.Data.IsPinned() && !service.IsGlobal() && mayBeOlderThanVolumes && hasHigherSlot {

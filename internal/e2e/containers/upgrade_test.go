@@ -22,8 +22,8 @@ import (
 	"github.com/quorate/quorate/internal/verify/release"
 )
 
-// startPreviousNetwork runs managers of this release on a cluster that the executable of the previous one has created.
-func startPreviousNetwork(t *testing.T, previousExecutable string) *network {
+// startPreviousNetwork runs managers of managerExecutable, from firstPort on, in a cluster that previousExecutable has created.
+func startPreviousNetwork(t *testing.T, previousExecutable, managerExecutable string, firstPort int) (*network, *launcher.Launcher) {
 	directory := t.TempDir()
 	getPath := func(kind string, index int) string { return filepath.Join(directory, fmt.Sprint(kind, index)) }
 	runPrevious := func(arguments ...string) []byte {
@@ -33,7 +33,7 @@ func startPreviousNetwork(t *testing.T, previousExecutable string) *network {
 	for index := range certificate.ManagerCount {
 		addresses, identityPaths = append(
 			addresses,
-			fmt.Sprint("127.0.0.1:", 7500+index),
+			fmt.Sprint("127.0.0.1:", firstPort+index),
 		), append(
 			identityPaths,
 			getPath("identity", index),
@@ -64,19 +64,19 @@ func startPreviousNetwork(t *testing.T, previousExecutable string) *network {
 			getPath("data", index),
 		}
 		runPrevious(append([]string{"manager", "init", filepath.Join(clusterDirectory, "cluster.trust")}, flags...)...)
-		require.NoError(t, managers.StartProgram(name, executablePath, append([]string{"manager"}, flags...)...))
+		require.NoError(t, managers.StartProgram(name, managerExecutable, append([]string{"manager"}, flags...)...))
 		t.Cleanup(func() { child.Kill(managers.GetProcess(name)) })
 	}
 	n := newNetwork(t, filepath.Join(clusterDirectory, "admin.yaml"), addresses)
 	n.waitForOutput("feature-level", "Feature level: 4")
-	return n
+	return n, managers
 }
 
 func TestUpgradedWorkersKeepTheirContainersRunningAndReachable(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	t.Parallel()
 	previousExecutable := release.BuildProgram(t, release.ExtractCommit(t, release.Level4Commit), "./cmd/quorate")
-	n := startPreviousNetwork(t, previousExecutable)
+	n, _ := startPreviousNetwork(t, previousExecutable, executablePath, 7500)
 	machines, outside := n.addMachines(2, previousExecutable), n.getOutsideAddress()
 	serveInNamespace(t, outsideNamespace, outside+":9000", func(net.Conn) {})
 	n.pushImage("web:1", "1")
