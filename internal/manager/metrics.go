@@ -79,6 +79,13 @@ func newMetrics(manager *Manager) *metrics {
 	addFleetGauge("degraded_services", "Services with fewer running and completed tasks than desired ones.", (*api.FleetSummary).GetDegradedServices)
 	addFleetGauge("paused_rollouts", "Services whose update or rollback is paused.", (*api.FleetSummary).GetPausedRollouts)
 	addFleetGauge("tasks_awaiting_data", "Tasks that wait for the worker that has their volumes.", (*api.FleetSummary).GetTasksAwaitingData)
+	addFleetGauge("lost_volume_instances", "Instances of volumes that have no current copy.", (*api.FleetSummary).GetLostVolumeInstances)
+	m.addGauge("restore_unfinished", "1 if the cluster has been restored, and starts no task with volumes until `quorate restore finish`.", func() float64 {
+		if committed := manager.states.GetLatest(); committed != nil && committed.State.Fleet().DescribeVolumeCluster().GetIsRestoring() {
+			return 1
+		}
+		return 0
+	})
 	return m
 }
 

@@ -20,14 +20,21 @@ type Worker struct {
 // AddWorker generates a key for spec, enrols the worker and starts it.
 func (c *Cluster) AddWorker(spec *api.WorkerSpec) *Worker {
 	c.t.Helper()
+	return c.addWorker(spec, func(w *Worker) {
+		if c.options.ProcessDriver {
+			w.Driver = c.openProcessDriver(w)
+		}
+	})
+}
+
+func (c *Cluster) addWorker(spec *api.WorkerSpec, setDriver func(*Worker)) *Worker {
+	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
 	defer cancel()
 	enrolled, err := c.nodes.EnrolWorker(ctx, c.Client, spec)
 	require.NoError(c.t, err)
 	w := &Worker{Worker: enrolled, cluster: c}
-	if c.options.ProcessDriver {
-		w.Driver = c.openProcessDriver(w)
-	}
+	setDriver(w)
 	c.Workers = append(c.Workers, w)
 	c.t.Cleanup(w.Stop)
 	w.Start()

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+)
+
+// startVolumeCluster returns a function that runs a command line in a cluster with the container workers east and west.
+func startVolumeCluster(t *testing.T) func(expectedCode int, line string) string {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for _, name := range []string{"east", "west"} {
+		cluster.AddContainerWorker(name)
+	}
+	return func(expectedCode int, line string) string {
+		t.Helper()
+		return runCommand(t, cluster, expectedCode, strings.Fields(line)...)
+	}
+}
+
+func TestVolumeOfAHostPathIsListedMovedAndRemoved(t *testing.T) {
+	run := startVolumeCluster(t)
+	run(0, "grant add db bind:/disk/1")
+	run(0, "service create --no-resolve-image --name db --mount type=bind,src=/disk/1,dst=/data --constraint node.hostname==east db")
+	require.Regexp(t, `db:/disk/1 +host path +ready +1 +east +db\n`, run(0, "volume ls --service db"))
+	require.Regexp(t, `east +running .* db:/disk/1/1`, run(0, "service ps db"))
+	require.Regexp(t, `Volumes: +1\n`, run(0, "status"))
+	firstCopy := strings.TrimSpace(run(0, "volume inspect db:/disk/1 -f {{range.instances}}{{.copy_id}}{{end}}"))
+
+	run(app.ExitUsage, "volume move db:/disk/1/1 --to west")
+	run(app.ExitRejected, "volume move db:/disk/1/1 --to west --without-data")
+	run(0, "service update --constraint-rm node.hostname==east db")
+	run(0, "service move db.1 --to west --without-data")
+	require.Regexp(t, `db:/disk/1/1 +ready +west +\w{16} +`+firstCopy+` on east +db\.1`, run(0, "volume ps"))
+	run(0, "volume select db:/disk/1/1 --copy "+firstCopy)
+	require.Regexp(t, `east +running +running`, run(0, "service ps --history 0 db"))
+
+	run(app.ExitRejected, "volume rm db:/disk/1")
+	run(0, "service rm db")
+	run(0, "volume rm db:/disk/1")
+	require.Empty(t, run(0, "volume ls -q"))
+	run(app.ExitRejected, "restore finish")
+}
+
+func TestManagersDecideARenameAtLevel5(t *testing.T) {
+	run := startVolumeCluster(t)
+	path := filepath.Join(t.TempDir(), "stack.yml")
+	deploy := func(expectedCode int, flags, services string) {
+		t.Helper()
+		require.NoError(t, os.WriteFile(path, []byte("services: "+services), 0o600))
+		run(expectedCode, "stack deploy --no-resolve-image -c "+path+" "+flags+" shop")
+	}
+	run(0, "grant add shop_php bind:/srv/www")
+	run(0, "grant add shop_app bind:/srv/www")
+	deploy(0, "", "{php: {image: php, volumes: ['/srv/www:/www']}}")
+	instances := run(0, "volume ps")
+	// The CLI's own check of level 4 would exit with ExitFailure.
+	deploy(app.ExitRejected, "", "{app: {image: other, volumes: ['/srv/www:/www']}}")
+	deploy(0, "--prune", "{app: {image: other, volumes: ['/srv/www:/www']}}")
+	require.Equal(t, strings.Replace(instances, "shop_php", "shop_app", 1), run(0, "volume ps"))
+}
