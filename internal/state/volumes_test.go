@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,6 +140,15 @@ func TestVolumeHasALimitOfServices(t *testing.T) {
 	}
 	c.expectResult("root", codeQuota, "is mounted by 64 services", buildMountingDeploy("last", 0, reader))
 	c.applyOperations(buildMountingDeploy("last", 0, reader), buildRemoveService("s0"))
+}
+
+func TestNewVolumeHasALimitOfOptions(t *testing.T) {
+	c, mount := newStoreCluster(t, 1), &api.Mount{Source: "data"}
+	for index := range 5 {
+		mount.VolumeOptions = append(mount.VolumeOptions, &api.Label{Key: fmt.Sprint("o", index), Value: strings.Repeat("x", 4000)})
+	}
+	c.applyOperations(buildUpdateGrant("db", "volume-driver:local", ""))
+	c.expectResult("root", codeInvalid, "the limit is 16384", buildMountingDeploy("db", 1, mount))
 }
 
 var perSlotMount = &api.Mount{Source: "{{.Service.Name}}-{{.Task.Slot}}"}

@@ -376,6 +376,10 @@ func (a *volumeAdmission) createVolume(s *store.Service, b *store.Binding, slot 
 	record := &statepb.VolumeRecord{
 		Id: a.store.Catalog.AllocateVolumeID(), Definition: b.MakeDefinition(slot), Users: []*statepb.VolumeUser{{ServiceId: s.ID, Slot: b.GetUserSlot(slot)}},
 	}
+	if size := (&api.VolumeDefinition{Options: record.Definition.Options}).SizeVT(); size > store.MaxVolumeOptionBytes {
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "service %q: the driver options of the mount at %s have %d bytes, and the limit is %d",
+			s.GetName(), spec.Quote(b.Mount.GetTarget()), size, store.MaxVolumeOptionBytes)
+	}
 	if b.IsWriter {
 		record.WriterServiceIds = []uint64{s.ID}
 	}

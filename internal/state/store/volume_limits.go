@@ -13,6 +13,8 @@ const (
 	MaxInstanceCopies = 64
 	// MaxCopyInstances is the number of instances that may come to share one copy.
 	MaxCopyInstances = MaxWorkerTasks
+	// MaxVolumeOptionBytes bounds the driver options of a new volume, so that its marker fits in a report.
+	MaxVolumeOptionBytes = 16 << 10
 	// MaxAssignedOrders is the number of orders in one assignment. It gets no further one once they have MaxAssignedOrderBytes, so that
 	// it stays within what a worker accepts.
 	MaxAssignedOrders     = 256

@@ -59,7 +59,12 @@ func (c *volumeCatalog) countUser(t *Task, delta int) {
 	}
 }
 
-func (objectModel) noteSlotWrite(*Service, uint32, *Slot, *Slot) {}
+func (st objectModel) noteSlotWrite(s *Service, _ uint32, previous, next *Slot) {
+	// The slot's earlier revision may have joined instances to a group that waits for a store.
+	if len(s.Config.Retained) > 0 && previous != nil && (next == nil || next.Revision != previous.Revision) && st.Volumes.hasWaiters(NoWorker) {
+		st.Block.HasAffinityChange = true
+	}
+}
 
 func (st objectModel) noteConfigWrite(s *Service, previous *ServiceConfig) {
 	for _, config := range [...]*ServiceConfig{previous, s.Config} {
