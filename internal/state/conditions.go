@@ -25,8 +25,11 @@ func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition)
 				LacksEngine: condition.LacksEngine, Tunnel: copyTunnel(condition.Tunnel), Problem: spec.NormalizeProblem(condition.Problem),
 				HasStopped: condition.HasStopped && !c.IsBelowLevel4(),
 			})
-			if condition.VolumeStore != nil && !c.IsBelowLevel5() {
-				copies[len(copies)-1].VolumeStore = spec.NormalizeStoreStatus(condition.VolumeStore)
+			if copied := copies[len(copies)-1]; !c.IsBelowLevel5() {
+				copied.Architecture = condition.Architecture
+				if condition.VolumeStore != nil {
+					copied.VolumeStore = spec.NormalizeStoreStatus(condition.VolumeStore)
+				}
 			}
 		}
 	}

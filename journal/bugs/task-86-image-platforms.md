@@ -12,3 +12,7 @@ constraints, which need no new kind of filter, and admit a worker whose agent ha
 stated the architecture only in the worker's condition, and a deploy right after a join overtook that. The join now states it too.
 
 **Tests.** `TestPlacementHonorsArchitectures` and `TestPlatformsOfAnImageAreRecorded`.
+
+**A gap in the fix.** A second tester upgraded a cluster from 0.4.0, and its workers never got an architecture: the state machine's copy of a condition dropped the field.
+New clusters hid that, because the join states it too. The managers also repeated those conditions in every report, which has room for 16.
+`TestCopyOfAConditionKeepsEveryField` now covers later fields as well.
