@@ -1506,6 +1506,8 @@ type ServiceInfo struct {
 	Id uint64 `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
 	// How often a replica has lost its worker before its task completed. Only a global service has it, from feature level 4.
 	InterruptedReplicas *uint32 `protobuf:"varint,70,opt,name=interrupted_replicas,json=interruptedReplicas,proto3,oneof" json:"interrupted_replicas,omitempty"`
+	// A pending task lacks only CPU or memory that stopping tasks will free. From feature level 5.
+	AwaitsStoppingTasks bool `protobuf:"varint,80,opt,name=awaits_stopping_tasks,json=awaitsStoppingTasks,proto3" json:"awaits_stopping_tasks,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1699,6 +1701,13 @@ func (x *ServiceInfo) GetInterruptedReplicas() uint32 {
 		return *x.InterruptedReplicas
 	}
 	return 0
+}
+
+func (x *ServiceInfo) GetAwaitsStoppingTasks() bool {
+	if x != nil {
+		return x.AwaitsStoppingTasks
+	}
+	return false
 }
 
 // Revision is an earlier spec of a service.
@@ -3263,7 +3272,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\x99\a\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xcd\a\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3289,7 +3298,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"lost_tasks\x18\" \x01(\rR\tlostTasks\x12\x0e\n" +
 	"\x02id\x18< \x01(\x04R\x02id\x126\n" +
-	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01B\x17\n" +
+	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01\x122\n" +
+	"\x15awaits_stopping_tasks\x18P \x01(\bR\x13awaitsStoppingTasksB\x17\n" +
 	"\x15_interrupted_replicas\"\xe0\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +

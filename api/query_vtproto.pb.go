@@ -331,6 +331,7 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 	r.StartingTasks = m.StartingTasks
 	r.LostTasks = m.LostTasks
 	r.Id = m.Id
+	r.AwaitsStoppingTasks = m.AwaitsStoppingTasks
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -1419,6 +1420,9 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 		return false
 	}
 	if p, q := this.InterruptedReplicas, that.InterruptedReplicas; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.AwaitsStoppingTasks != that.AwaitsStoppingTasks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3042,6 +3046,18 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsStoppingTasks {
+		i--
+		if m.AwaitsStoppingTasks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.InterruptedReplicas != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InterruptedReplicas))
@@ -4937,6 +4953,9 @@ func (m *ServiceInfo) SizeVT() (n int) {
 	}
 	if m.InterruptedReplicas != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InterruptedReplicas))
+	}
+	if m.AwaitsStoppingTasks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8630,6 +8649,26 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InterruptedReplicas = &v
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsStoppingTasks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsStoppingTasks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

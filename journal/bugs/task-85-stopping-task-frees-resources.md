@@ -10,3 +10,7 @@ Found by an independent tester (a model), in release 0.4.0.
 in place still needs no spare capacity and no further consensus round. The raise reserves for the tasks that are stopping.
 
 **Tests.** `reservation_test.go` in `internal/state/orchestrator`, and the check of every block that assigns a task in `checkWorker`.
+
+**A regression of the fix.** A second tester found that `service scale b=4 a=0` on a full worker exited with 6 after 5 s, because the CLI took every pending task for
+blocked. `ServiceInfo.awaits_stopping_tasks` now says that the exits will make room, and the wait continues (`TestPendingServiceSaysWhetherStoppingTasksMakeRoom`).
+The check in `checkWorker` also applied to no block at first, because it took the sequence number from a task ID with the wide layout's shift.

@@ -121,3 +121,24 @@ func TestTwoWokenGlobalSlotsDoNotReserveTheSameResources(t *testing.T) {
 	s.requireAssignedCount("logs", 1)
 	s.requireAssignedCount("metrics", 0)
 }
+
+func TestPendingServiceSaysWhetherStoppingTasksMakeRoom(t *testing.T) {
+	s, global, large := newRegionalSimulation(t, 1), makeQuarterSpec("logs", 0), makeQuarterSpec("large", 1)
+	global.Global, global.Replicas = true, nil
+	large.Task.MemoryMib *= 3
+	s.deployService(makeQuarterSpec("old", 4))
+	s.runUntilSettled()
+	for _, service := range []*api.ServiceSpec{makeQuarterSpec("small", 1), global, large} {
+		s.deployService(service)
+		s.require(!s.getService(service.Name).GetAwaitsStoppingTasks(), "%s awaits stopping tasks, and none stops", service.Name)
+	}
+	s.scaleService("old", 2)
+	for name, expected := range map[string]bool{"small": true, "logs": true, "large": false, "old": false} {
+		s.require(s.getService(name).GetAwaitsStoppingTasks() == expected, "awaits_stopping_tasks of %s is not %t", name, expected)
+	}
+	restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
+	s.requireNoError(err)
+	s.require(restored.store.WorkerSets.Releasing.Has(0), "the restored state lacks the worker with stopping tasks")
+	s.runUntilSettled()
+	s.require(len(s.fleet.store.WorkerSets.Releasing) == 0, "a worker without stopping tasks is still indexed")
+}

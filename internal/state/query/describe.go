@@ -19,7 +19,7 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 		RunningTasks: uint32(s.Tasks.Running), UpdatedTasks: s.GetUpdatedCount(), StartingTasks: uint32(s.Tasks.Starting),
 		StoppingTasks: q.getStoppingCount(s.Tasks), LostTasks: uint32(s.Tasks.Lost), RestartingTasks: s.PhaseCounts[store.PhaseDelayed],
 		CompletedTasks: s.GetCompletedCount(), FailedTasks: s.FailedCount, LastFailure: q.getUnresolvedFailure(s),
-		Rebalancing: !s.IsGlobal() && s.Scan.Cause != nil,
+		Rebalancing: !s.IsGlobal() && s.Scan.Cause != nil, AwaitsStoppingTasks: q.scheduler.AwaitsStoppingTasks(s),
 	}
 	if !s.IsGlobal() {
 		info.Spec.Replicas = new(s.Replicas)

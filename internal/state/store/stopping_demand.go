@@ -60,6 +60,15 @@ func (st *Store) replaceStoppingDemand(w *Worker, previous, next Resources) {
 	w.Reserved.subtract(previous, 1)
 	w.ReserveResources(next, 1)
 	st.WorkerSets.PublishLoad(w)
+	st.WorkerSets.Releasing = st.WorkerSets.updateSet(st.WorkerSets.Releasing, w.Index, w.stoppingDemand != Resources{})
+}
+
+// CopyWithoutStoppingDemand returns w with the free resources that it has once its stopping tasks have exited.
+func (w *Worker) CopyWithoutStoppingDemand() *Worker {
+	remaining := *w
+	remaining.ReserveResources(w.stoppingDemand, -1)
+	remaining.stoppingDemand = Resources{}
+	return &remaining
 }
 
 // GetFreeForSlot returns the resources that a new task of a slot may use on w. They include those of the slot's stopping tasks,

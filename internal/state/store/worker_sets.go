@@ -40,6 +40,8 @@ type workerSets struct {
 	All, Schedulable bitmap.Set
 	// Suspected holds the workers whose problem has IsSuspected.
 	Suspected bitmap.Set
+	// Releasing holds the workers on which stopping tasks reserve CPU or memory.
+	Releasing bitmap.Set
 	// Unreconciled holds the workers that have a ReconcileCause.
 	Unreconciled bitmap.Set
 	// ByTerm holds the workers that have each spec.Term: an attribute, an attribute's value, or a reserved host port.

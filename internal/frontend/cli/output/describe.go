@@ -31,6 +31,9 @@ const NoEligibleWorkerMessage = "no worker is eligible"
 
 // DescribePending says how many tasks of service are pending, and why.
 func DescribePending(service *api.ServiceInfo) string {
+	if service.AwaitsStoppingTasks {
+		return fmt.Sprintf("%d pending until stopping tasks have exited: %s", service.PendingTasks, service.PendingReason)
+	}
 	return fmt.Sprintf("%d pending: %s", service.PendingTasks, service.PendingReason)
 }
 

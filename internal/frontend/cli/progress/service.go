@@ -161,7 +161,7 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	case service.StoppingTasks > 0:
 		// A task that stops frees capacity, so nothing is blocked yet.
 	case service.PendingTasks > 0:
-		current.cause, current.isBlocked = output.DescribePending(service), true
+		current.cause, current.isBlocked = output.DescribePending(service), !service.AwaitsStoppingTasks
 	case service.Spec.GetGlobal() && desired == 0:
 		current.warning = fmt.Sprintf("service %s has no task, because %s", service.Spec.Name, output.NoEligibleWorkerMessage)
 	case running < desired && service.LostTasks > 0 && service.RestartingTasks+service.FailedTasks == 0:

@@ -46,3 +46,10 @@ func TestWaitWarnsOfTasksOnDownWorkers(t *testing.T) {
 	service.Spec.Global = true
 	require.Regexp(t, "has no task.*; "+expected, describeProgress(service, goalDeploy, 0, "").warning)
 }
+
+func TestPendingTaskIsNotBlockedWhileStoppingTasksMakeRoom(t *testing.T) {
+	service := &api.ServiceInfo{Spec: &api.ServiceSpec{Name: "web"}, DesiredTasks: 1, PendingTasks: 1}
+	require.True(t, describeProgress(service, goalScale, 0, "").isBlocked)
+	service.AwaitsStoppingTasks = true
+	require.False(t, describeProgress(service, goalScale, 0, "").isBlocked)
+}
