@@ -13,7 +13,7 @@ it acts there (`TestBehaviorIsInactiveWithoutItsOwnAction`). That adds about thr
 **The slow-link test** committed its spec before it limited the links. `TestLargeDeployOnSlowLinksLosesNoLeaseAndMovesNoTask` now runs both orders.
 
 **The floods' limits** grew with the delay of timers, which a flood can cause itself, since all run in one process. A run that needed the higher limit was
-first passed, and later skipped as inconclusive. Each honest operation must now succeed within 2 s, and the floods run alone in the last
+first passed, and later skipped as inconclusive. Each honest operation must now succeed within 2 s (4 s on two cores, where one took 2.1 s), and the floods run alone in the last
 [stage](../test-stages.md). The price is that they fail if other programs take nearly all of the machine's CPU time.
 
 **The viewer test** runs on virtual time, so it cannot see CPU cost. `TestConflictingCommandsOfViewersCannotDelayHonestTraffic` now sends the same commands on

@@ -139,7 +139,8 @@ func TestUpdatePullsBeforeItStopsTheOldContainer(t *testing.T) {
 	blockedPull, releasePull := context.WithCancel(t.Context())
 	defer releasePull()
 	f.registry.BeforeRequest.Store(new(func(request *http.Request) {
-		if strings.Contains(request.URL.Path, digest) {
+		// The CLI reads the same manifest, for the volumes of the image.
+		if strings.Contains(request.URL.Path, digest) && strings.HasPrefix(request.UserAgent(), "docker/") {
 			isPulling.Store(true)
 			<-blockedPull.Done()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
@@ -20,9 +21,9 @@ import (
 )
 
 const (
-	// latencyLimit bounds each honest operation. It does not follow the delay of timers, because a flood that exhausts the
-	// CPU time of the process delays them too.
-	latencyLimit = 2 * time.Second
+	// baseLatencyLimit applies on referenceCoreCount cores or more, which is one for each manager.
+	baseLatencyLimit   = 2 * time.Second
+	referenceCoreCount = certificate.ManagerCount
 	// operationTimeout ends an operation that gets no response.
 	operationTimeout = 30 * time.Second
 	probeInterval    = 20 * time.Millisecond
@@ -31,6 +32,10 @@ const (
 	// maxLiveHeapBytes is for the four managers and the floods together.
 	maxLiveHeapBytes = 3 << 30
 )
+
+// latencyLimit bounds each honest operation. It is longer on a machine with fewer than referenceCoreCount cores, but never
+// follows the delay of timers, because a flood that exhausts the CPU time of the process delays them too.
+var latencyLimit = baseLatencyLimit * referenceCoreCount / time.Duration(min(runtime.GOMAXPROCS(0), referenceCoreCount))
 
 // observer runs the honest traffic, and fails the test if that suffers.
 type observer struct {
