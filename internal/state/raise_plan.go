@@ -146,6 +146,11 @@ func (s *State) raiseToLevel5(request *request) error {
 
 // awaitsMigration reports whether operation must wait until the raise has converted the volumes.
 func (s *State) awaitsMigration(operation *api.Operation) bool {
+	if scale := operation.GetScaleService(); scale != nil {
+		// The conversion reads the replica count in several blocks.
+		service := s.getStore().LookUpService(scale.GetName())
+		return service != nil && len(service.Config.Bindings) > 0
+	}
 	return s.needsVolumeAdmission(operation) || operation.GetRemoveWorker() != nil || operation.GetMoveTask() != nil || operation.GetFinishRestore() != nil ||
 		operation.GetSelectVolume() != nil || operation.GetMoveVolume() != nil || operation.GetRemoveVolume() != nil
 }
