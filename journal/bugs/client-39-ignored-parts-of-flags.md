@@ -7,6 +7,7 @@
 **Cause.** The removal compared only the target and the protocol. pflag overwrites a flag's value.
 
 **Fix.** A removal matches all that it states. Before any command runs, two different values of a flag that takes one are a usage error. `--config`, `--format`, `--timeout` and `--log-level`
-are exempt, because wrappers give them to every command, as this project's own tests do.
+are exempt, because wrappers give them to every command, as this project's own tests do. The first version broke the packaged units, whose environment
+file overrides `--metrics-address`, so `manager` and `worker` are exempt too.
 
 **Test.** `TestPublishRemovalMatchesAllThatItStates`, `TestRepeatedFlagWithAnotherValueIsAUsageError`.

@@ -44,3 +44,13 @@ func TestRepeatedFlagWithAnotherValueIsAUsageError(t *testing.T) {
 		require.Contains(t, stderr.String(), "twice", line)
 	}
 }
+
+func TestOptionsOfAServerOverrideThoseOfItsUnit(t *testing.T) {
+	for _, line := range []string{"manager --key-dir " + t.TempDir(), "worker --driver memory"} {
+		var stderr strings.Builder
+		line += " --data-dir " + t.TempDir() + " --metrics-address 127.0.0.1:1 --metrics-address 127.0.0.1:0"
+		// The directory is empty, so the server does not start.
+		Run(t.Context(), strings.Fields(line), nil, io.Discard, &stderr)
+		require.NotContains(t, stderr.String(), "twice", line)
+	}
+}

@@ -37,9 +37,12 @@ func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
 // overridableFlags are those that a wrapper or a shell alias gives every command. A later occurrence overrides the earlier one.
 var overridableFlags = []string{"config", "format", "timeout", "log-level"}
 
+// serverCommands take their flags from a systemd unit, followed by the options of an environment file, which override those.
+var serverCommands = []string{"quorate manager", "quorate worker"}
+
 // rejectRepeatedFlags fails if a flag that takes one value has two different ones, of which pflag would keep the last.
 func (a *App) rejectRepeatedFlags(command *cobra.Command) error {
-	if command.DisableFlagParsing {
+	if command.DisableFlagParsing || slices.Contains(serverCommands, command.CommandPath()) {
 		return nil
 	}
 	_, arguments, _ := command.Root().Find(a.Arguments)

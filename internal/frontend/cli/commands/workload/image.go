@@ -60,7 +60,7 @@ func applyImageOptions(
 	task, secretName := spec.Task, options.registrySecret
 	if !task.UnresolvedImage {
 		if err := options.pinner.PinImage(ctx, task, current); err != nil {
-			return nil, newRegistryError(spec, err)
+			return nil, newRegistryError(spec, err, "NAME@sha256:DIGEST or --no-resolve-image")
 		}
 	}
 	if options.withRegistryAuth {
@@ -108,7 +108,7 @@ func protectImageVolumes(
 		return nil, fmt.Errorf("service %q: %w", spec.Name, err)
 	}
 	if err != nil {
-		return nil, newRegistryError(spec, err)
+		return nil, newRegistryError(spec, err, "--no-resolve-image, and mount each VOLUME path of the image")
 	}
 	if cluster.GetFeatureLevel() >= 5 {
 		notices = append(notices, options.pinner.RecordPlatforms(ctx, spec, current.GetSpec())...)
@@ -120,11 +120,11 @@ func protectImageVolumes(
 }
 
 // newRegistryError does not wrap cause, because a registry's timeout must not be reported as one of the managers.
-func newRegistryError(spec *api.ServiceSpec, cause error) error {
+func newRegistryError(spec *api.ServiceSpec, cause error, remedy string) error {
 	if images.IsRateLimited(cause) {
 		return fmt.Errorf("service %q: %s; `docker login` raises the pull limit of most registries", spec.Name, cause.Error())
 	}
-	return fmt.Errorf("service %q: %s; to deploy without the registry, give NAME@sha256:DIGEST or --no-resolve-image", spec.Name, cause.Error())
+	return fmt.Errorf("service %q: %s; to deploy without the registry, give %s", spec.Name, cause.Error(), remedy)
 }
 
 // applyImageOptionsToStack also adds the secrets with registry credentials to the stack. current holds the cluster, its services and its secrets.
