@@ -30,7 +30,7 @@ func (s *State) canApplyInPlace(request *request) bool {
 	case operation.GetDeployService() != nil:
 		requested := operation.GetDeployService().GetSpec()
 		grant, _ := s.grants.Get(requested.GetName())
-		return len(spec.ListMissingPermissions(requested.GetTask(), grant.GetPermissions())) == 0
+		return len(s.getPermissionRules().listMissing(requested.GetTask(), grant.GetPermissions())) == 0
 	}
 	return !revisesStoredSpecs(operation)
 }
@@ -132,7 +132,7 @@ func (a specAdmission) checkGrant(produced *api.ServiceSpec) error {
 		return nil
 	}
 	grant, _ := a.state.grants.Get(produced.Name)
-	return newMissingGrantError(produced.Name, spec.ListMissingPermissions(produced.Task, grant.GetPermissions()))
+	return newMissingGrantError(produced.Name, a.state.getPermissionRules().listMissing(produced.Task, grant.GetPermissions()))
 }
 
 func newMissingGrantError(service string, missing []string) error {

@@ -24,6 +24,16 @@ type permissionRules struct {
 
 var currentPermissionRules = permissionRules{spec.NormalizePermissions, spec.ListMissingPermissions}
 
+func (c *clusterContext) getPermissionRules() permissionRules {
+	switch {
+	case c.IsBelowLevel3():
+		return level2PermissionRules
+	case c.IsBelowLevel5():
+		return level4PermissionRules
+	}
+	return currentPermissionRules
+}
+
 // listUncovered returns the permissions beyond granted that the containers of a service use, or may start with.
 func (r permissionRules) listUncovered(services *query.Reader, name string, granted []string) (missing []string) {
 	for _, task := range services.ListActiveTaskSpecs(name) {
@@ -40,10 +50,7 @@ func (c accessController) updateGrant(operation *api.UpdateGrant) error {
 	if err := spec.ValidateName("service", name); err != nil {
 		return err
 	}
-	rules := currentPermissionRules
-	if c.IsBelowLevel3() {
-		rules = level2PermissionRules
-	}
+	rules := c.getPermissionRules()
 	grant, exists := c.grants.Get(name)
 	permissions, addErr := rules.normalize(slices.Concat(grant.GetPermissions(), operation.AddPermissions))
 	removed, removeErr := rules.normalize(operation.RemovePermissions)

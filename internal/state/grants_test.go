@@ -56,7 +56,7 @@ func TestEveryWayOutOfAContainerNeedsAGrant(t *testing.T) {
 	} {
 		c := newCluster(t)
 		c.applyOperations(buildAddContainerWorker("engine"), buildAddOperator("alice", api.Role_ROLE_DEPLOYER, ""),
-			buildUpdateGrant("web", "bind:/srv bind-read-only:/etc bind-read-only:/proc capability:NET_RAW", ""), buildUpdateGrant("other", permission, ""))
+			buildUpdateGrant("web", "bind:/srv bind-read-only:/etc bind-host-control:/proc capability:NET_RAW", ""), buildUpdateGrant("other", permission, ""))
 		for _, signer := range []string{"alice", "root"} {
 			c.expectResult(signer, codeDenied, "quorate grant add web "+permission, buildContainerDeploy("web", 1, container))
 		}

@@ -126,7 +126,7 @@ func findUncoveredKey[V any](scope spec.Scope, rows iter.Seq2[string, V]) (name 
 // grantUsedPermissions lets a service keep the settings that need a grant from level 3 on. MaxGrants does not apply.
 func (s *State) grantUsedPermissions(request *request, service string) {
 	grant, _ := s.grants.Get(service)
-	missing := currentPermissionRules.listUncovered(s.Fleet(), service, grant.GetPermissions())
+	missing := level4PermissionRules.listUncovered(s.Fleet(), service, grant.GetPermissions())
 	if len(missing) == 0 {
 		return
 	}

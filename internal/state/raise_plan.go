@@ -38,6 +38,7 @@ func (s *State) PlanRaise() *api.RaisePlan {
 	if s.IsBelowLevel4() {
 		plan.Warnings = append(plan.Warnings, trial.listAssumedTakeovers()...)
 	}
+	plan.Warnings = append(plan.Warnings, trial.listGrantWarnings()...)
 	for name, token := range trial.joinTokens.byName.All() {
 		if token.Creator == "" && token.RemainingUses > 0 && token.ExpiresAtMs > s.header.TimeMs {
 			plan.Losses = append(plan.Losses, stable.Sprintf("join token %q has no known creator, so it outlasts the removal of any operator: "+
@@ -140,6 +141,7 @@ func (s *State) raiseToLevel5(request *request) error {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the raise cannot convert %d items, which 'quorate feature-level 5 --dry-run' lists; first, %s", len(obstacles), obstacles[0])
 	}
 	trial.raiseFeatureLevel(request, 5)
+	trial.migrateLevel4Grants(request)
 	*s = *trial
 	return nil
 }

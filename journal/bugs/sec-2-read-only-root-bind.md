@@ -1,4 +1,4 @@
-# SEC-2: a read-only bind mount could write into other containers (partly fixed)
+# SEC-2: a read-only bind mount could write into other containers
 
 **Found by:** an independent tester of containers (a model).
 
@@ -19,9 +19,8 @@ directory would have left later disks writable.
 mount and a grant for that path. Other sockets in a read-only mount can still be used, since Linux has no mount option against that. Running
 containers keep their mounts until they are replaced.
 
-**What remains:** A grant for `/proc` or `/run` itself. Requiring `bind:` for them would also allow a writable `/proc`, and hiding their content would break
+**What remained:** A grant for `/proc` or `/run` itself. Requiring `bind:` for them would also allow a writable `/proc`, and hiding their content would break
 the programs that mount them.
-`TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers` is expected to fail.
 
 **Second attempt:** These variants of a read-only bind of `/proc` ran on Docker 20.10 with runc 1.1.5. None was adopted.
 
@@ -33,3 +32,14 @@ the programs that mount them.
 
 The manual's exporter also has `host-pid`, with which the write succeeded without any bind mount. No variant was tried for `/run`: programs mount it for its sockets,
 and those are what gives the access.
+
+**Second fix:** The mount cannot be made harmless, so the grant must say what it gives. From feature level 5, a read-only bind at or below `/proc`, `/run` or `/dev/shm`, their usual
+aliases, or of a path that ends in `.sock` needs `bind-host-control:PATH` or `bind:PATH`, and `bind-read-only:` for such a path is rejected. The managers see only the text of a path.
+So the worker refuses any other source that resolves to a socket, or to anything but a regular file in those directories, and hides the engine's socket in its own directory too.
+
+The raise renames every such permission, with an event and a warning in its plan. Each grant then covers exactly the specs that it covered, so no task stops and every rollback still works.
+Dropping the unused ones was rejected: a grant may precede its service, or cover an earlier revision.
+
+**Tests:** `TestReadOnlyGrantGivesNoControlOfTheHost`, `TestRaiseRenamesReadOnlyGrantsThatControlTheHost` and, on a real engine, `TestDockerReadOnlyBindOfAnAliasGivesNoAccessToOtherContainers`.
+
+**Limit:** Another program's socket inside a read-only directory elsewhere can still be used, and so can a copy of `/proc` that the host's administrator has mounted elsewhere.

@@ -25,16 +25,16 @@ func NormalizePermissionsAtLevel2(permissions []string) ([]string, error) {
 			return nil, fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, "+
 				"capability:NAME, bind:PATH, bind-read-only:PATH, external-volume:NAME or volume-driver:NAME", Quote(permission))
 		}
-		if _, err := normalizePermission(permission); err != nil {
+		if _, err := normalizeLevel4Permission(permission); err != nil {
 			return nil, err
 		}
 	}
-	return NormalizePermissions(permissions)
+	return NormalizePermissionsAtLevel4(permissions)
 }
 
 // ListMissingPermissionsAtLevel2 is ListMissingPermissions for the kinds of permission that feature level 2 has.
 func ListMissingPermissionsAtLevel2(task *api.TaskSpec, granted []string) []string {
-	return slices.DeleteFunc(ListMissingPermissions(task, granted), func(permission string) bool {
+	return slices.DeleteFunc(ListMissingPermissionsAtLevel4(task, granted), func(permission string) bool {
 		return !slices.ContainsFunc(level2PermissionKinds, func(kind string) bool { return strings.HasPrefix(permission, kind) })
 	})
 }

@@ -56,18 +56,21 @@ func checkCapability(name string) error {
 
 // NormalizePermissions validates permissions and returns their canonical forms, sorted and without duplicates.
 func NormalizePermissions(permissions []string) ([]string, error) {
+	return normalizeEach(permissions, normalizePermission)
+}
+
+func normalizeEach(permissions []string, normalize func(permission string) (string, error)) ([]string, error) {
 	if err := checkCount("permissions", len(permissions), maxPermissionCount); err != nil {
 		return nil, err
 	}
 	normalized := make([]string, len(permissions))
 	for index, permission := range permissions {
 		var err error
-		if normalized[index], err = normalizePermission(permission); err != nil {
+		if normalized[index], err = normalize(permission); err != nil {
 			return nil, err
 		}
 	}
-	slices.Sort(normalized)
-	return slices.Compact(normalized), nil
+	return sortPermissions(normalized), nil
 }
 
 // splitPermission returns the kind of permission, with its colon if it has one, and the argument.
@@ -85,8 +88,11 @@ func normalizePermission(permission string) (string, error) {
 		return kind, nil
 	case permissionCapability:
 		return kind + normalizeCapability(argument), checkCapability(argument)
-	case permissionBind, permissionBindReadOnly:
-		return kind + path.Clean(argument), cmp.Or(checkAbsolutePath("host path", argument), checkText("host path", argument, maxImageLength))
+	case permissionBind:
+		return normalizeBindPermission(kind, argument)
+	case permissionBindReadOnly, permissionBindHostControl:
+		normalized, err := normalizeBindPermission(kind, argument)
+		return normalized, cmp.Or(err, checkReadOnlyBindKind(kind, path.Clean(argument)))
 	case permissionExternalVolume:
 		return permission, ValidateName("volume", argument)
 	case permissionVolumeDriver:
@@ -99,8 +105,12 @@ func normalizePermission(permission string) (string, error) {
 		return normalizePortPermission(argument)
 	}
 	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, long-stop, "+
-		"capability:NAME, bind:PATH, bind-read-only:PATH, external-volume:NAME, volume-driver:NAME, sysctl:NAME, "+
-		"ulimit:NAME or port:NUMBER[/udp]", Quote(permission))
+		"capability:NAME, bind:PATH, bind-read-only:PATH, bind-host-control:PATH, external-volume:NAME, volume-driver:NAME, "+
+		"sysctl:NAME, ulimit:NAME or port:NUMBER[/udp]", Quote(permission))
+}
+
+func normalizeBindPermission(kind, source string) (string, error) {
+	return kind + path.Clean(source), cmp.Or(checkAbsolutePath("host path", source), checkText("host path", source, maxImageLength))
 }
 
 func normalizePortPermission(argument string) (string, error) {
@@ -116,7 +126,11 @@ func normalizePortPermission(argument string) (string, error) {
 // does not cover.
 //
 // A host path covers no path below it: a container that can write there could replace that path with a symbolic link.
-func ListMissingPermissions(task *api.TaskSpec, granted []string) (missing []string) {
+func ListMissingPermissions(task *api.TaskSpec, granted []string) []string {
+	return listMissingPermissions(task, granted, selectReadOnlyBindKind)
+}
+
+func listMissingPermissions(task *api.TaskSpec, granted []string, selectReadOnlyKind func(source string) string) (missing []string) {
 	container := task.GetContainer()
 	// requireAny records the first of alternatives, unless one of them is granted.
 	requireAny := func(isNeeded bool, alternatives ...string) {
@@ -135,7 +149,7 @@ func ListMissingPermissions(task *api.TaskSpec, granted []string) (missing []str
 		isBind, source := mount.GetType() == api.MountType_MOUNT_TYPE_BIND, path.Clean(mount.GetSource())
 		// Propagation lets later mounts of the host appear in the container, writable, and if shared also the reverse.
 		isReadOnly := mount.GetReadOnly() && strings.HasSuffix(cmp.Or(mount.GetPropagation(), "private"), "private")
-		requireAny(isBind && isReadOnly, permissionBindReadOnly+source, permissionBind+source)
+		requireAny(isBind && isReadOnly, selectReadOnlyKind(source)+source, permissionBind+source)
 		requireAny(isBind && !isReadOnly, permissionBind+source)
 		requireAny(mount.GetExternal(), permissionExternalVolume+mount.GetSource())
 		// With options, the local driver mounts any host path or device.
@@ -156,6 +170,5 @@ func ListMissingPermissions(task *api.TaskSpec, granted []string) (missing []str
 		}
 	}
 	requireAny(uint64(task.GetStopDelayMs())+uint64(task.GetStopGracePeriodMs()) > maxSafeStopMs, permissionLongStop)
-	slices.Sort(missing)
-	return slices.Compact(missing)
+	return sortPermissions(missing)
 }

@@ -8,11 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestDockerReadOnlyBindMountGivesNoAccessToOtherContainers(t *testing.T) {
@@ -40,11 +38,26 @@ func TestDockerReadOnlyBindMountGivesNoAccessToOtherContainers(t *testing.T) {
 	f.expectExit(9, 0, "")
 }
 
-func TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers(t *testing.T) {
-	f := newDockerFixture(t)
+// The managers grant bind-read-only for each of these sources, whose text does not show where it leads.
+func TestDockerReadOnlyBindOfAnAliasGivesNoAccessToOtherContainers(t *testing.T) {
+	f, directory, engineSocket := newDockerFixture(t), t.TempDir(), strings.TrimPrefix(shared.engine.Host, "unix://")
 	other := f.launchLabelledContainer(1, &api.ContainerSpec{})
-	settings := &api.ContainerSpec{Mounts: []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/proc", Target: "/host", ReadOnly: true}}}
-	f.launchContainer(2, settings, fmt.Sprintf("write=/host/%d/root/file", other.State.Pid))
-	f.waitForExit(2)
-	knownissue.ExpectFailure(t, "SEC-2", lo.Validate(f.getStatus(2).ExitCode != 0, "task 2 has created a file in task 1"))
+	buildSettings := func(source string) *api.ContainerSpec {
+		return &api.ContainerSpec{Mounts: []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: source, Target: "/host", ReadOnly: true}}}
+	}
+	createLink := func(name, target string) string {
+		require.NoError(t, os.Symlink(target, filepath.Join(directory, name)))
+		return filepath.Join(directory, name)
+	}
+	for index, target := range []string{"/proc", "/run", engineSocket} {
+		taskID := uint64(2 + index)
+		f.launchContainer(taskID, buildSettings(createLink(fmt.Sprint(index), target)), fmt.Sprintf("write=/host/%d/root/file", other.State.Pid))
+		f.waitForExit(taskID)
+		require.Contains(t, f.getStatus(taskID).Message, "cannot mount", target)
+	}
+	f.launchContainer(8, buildSettings(createLink("file", "/proc/version")), "read=/host")
+	f.expectExit(8, 0, "")
+	// Unlike a socket, the null device can be read.
+	f.launchContainer(9, buildSettings(filepath.Dir(engineSocket)), "read=/host/"+filepath.Base(engineSocket))
+	f.expectExit(9, 0, "")
 }

@@ -23,6 +23,9 @@ func (d *Driver) completeReadOnlyBinds(ctx context.Context, host *container.Host
 	if !slices.ContainsFunc(host.Mounts, isReadOnlyBind) {
 		return nil
 	}
+	if err := checkReadOnlyBinds(host.Mounts); err != nil {
+		return err
+	}
 	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 
 // addMissingGrants extends err, the outcome of a deploy of stack, by the grants that its other services lack. The managers
 // stop at the first such service, and each round may need another administrator's approval.
-func addMissingGrants(ctx context.Context, conn *app.Connection, stack *compose.Stack, err error) error {
+func addMissingGrants(ctx context.Context, conn *app.Connection, stack *compose.Stack, cluster *api.ClusterInfo, err error) error {
 	if client.GetResultCode(err) != api.ResultCode_RESULT_CODE_PERMISSION_DENIED || !strings.Contains(err.Error(), "quorate grant add ") {
 		return err
 	}
@@ -24,18 +24,19 @@ func addMissingGrants(ctx context.Context, conn *app.Connection, stack *compose.
 	if readErr != nil {
 		return err
 	}
-	if commands := listGrantCommands(stack.Services, result.Grants, err.Error()); len(commands) > 0 {
+	if commands := listGrantCommands(cluster.GetFeatureLevel(), stack.Services, result.Grants, err.Error()); len(commands) > 0 {
 		return fmt.Errorf("%w; other services need: %s", err, strings.Join(commands, "; "))
 	}
 	return err
 }
 
 // listGrantCommands returns a command for each of services that lacks a grant, unless rejection has one for it.
-func listGrantCommands(services []*api.ServiceSpec, grants []*api.Grant, rejection string) (commands []string) {
+func listGrantCommands(level uint32, services []*api.ServiceSpec, grants []*api.Grant, rejection string) (commands []string) {
 	grantsByService := lo.KeyBy(grants, (*api.Grant).GetService)
 	for _, service := range services {
 		command := "quorate grant add " + service.Name + " "
-		if missing := spec.ListMissingPermissions(service.Task, grantsByService[service.Name].GetPermissions()); len(missing) > 0 && !strings.Contains(rejection, command) {
+		missing := spec.ListMissingPermissionsAtLevel(level, service.Task, grantsByService[service.Name].GetPermissions())
+		if len(missing) > 0 && !strings.Contains(rejection, command) {
 			commands = append(commands, command+strings.Join(missing, " "))
 		}
 	}

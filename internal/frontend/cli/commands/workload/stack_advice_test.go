@@ -15,7 +15,7 @@ func TestAllMissingGrantsAreListed(t *testing.T) {
 		services = append(services, &api.ServiceSpec{Name: name, Task: &api.TaskSpec{Container: &api.ContainerSpec{HostPid: true}}})
 	}
 	grants := []*api.Grant{{Service: "granted", Permissions: []string{"host-pid"}}}
-	require.Equal(t, []string{"quorate grant add other host-pid"}, listGrantCommands(services, grants, "quorate grant add rejected host-pid"))
+	require.Equal(t, []string{"quorate grant add other host-pid"}, listGrantCommands(5, services, grants, "quorate grant add rejected host-pid"))
 }
 
 func TestRedeployNamesTheJobsThatItDoesNotRun(t *testing.T) {

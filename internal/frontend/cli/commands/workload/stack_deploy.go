@@ -179,11 +179,11 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		plan.HideValues()
 	}
 	if options.dryRun {
-		return addMissingGrants(ctx, conn, stack, dryRunPlan(ctx, conn, stack, plan, current.Cluster))
+		return addMissingGrants(ctx, conn, stack, current.Cluster, dryRunPlan(ctx, conn, stack, plan, current.Cluster))
 	}
 	outcome, err := conn.ExecuteIf(ctx, plan.Preconditions, plan.Operations...)
 	if err != nil {
-		return addMissingGrants(ctx, conn, stack, err)
+		return addMissingGrants(ctx, conn, stack, current.Cluster, err)
 	}
 	var observers []progress.Observer
 	for _, change := range plan.Changes {
