@@ -1489,7 +1489,7 @@ type Grant struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Sorted. Each is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH,
 	// external-volume:NAME or volume-driver:NAME, or from feature level 3 sysctl:NAME, ulimit:NAME, port:NUMBER/PROTOCOL
-	// or long-stop.
+	// or long-stop, or from feature level 5 bind-host-control:PATH.
 	Permissions   []string `protobuf:"bytes,2,rep,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
