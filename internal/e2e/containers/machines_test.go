@@ -109,8 +109,7 @@ func (n *network) addMachine(executable string) *machine {
 	}
 	m.engine = dockertest.StartEngine(t, dockertest.EngineOptions{NetworkNamespace: m.namespace, Arguments: n.engineArguments})
 	m.nodes = launcher.New(launcher.Config{Directory: n.directory, Environment: []string{client.EnvOverrideHost + "=" + m.engine.Host}})
-	token := lo.Must(exec.Command(executablePath, "--config", n.configPath, "join-token", "create", m.name).Output())
-	m.startAgent("--join", strings.TrimSpace(string(token)))
+	m.joinCluster()
 	t.Cleanup(func() {
 		m.killAgent()
 		if t.Failed() {
@@ -203,6 +202,12 @@ func (m *machine) startAgent(arguments ...string) {
 		"--net=" + m.namespace, m.executable, "worker", "--driver", "docker", "--name", m.name, "--address", m.address,
 		"--data-dir", m.nodes.GetPath(m.name),
 	}, arguments...)...))
+}
+
+// joinCluster starts the agent with a new join token.
+func (m *machine) joinCluster() {
+	token := lo.Must(exec.Command(executablePath, "--config", m.configPath, "join-token", "create").Output())
+	m.startAgent("--join", strings.TrimSpace(string(token)))
 }
 
 func (m *machine) killAgent() { child.Kill(m.nodes.GetProcess(m.name)) }

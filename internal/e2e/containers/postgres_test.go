@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,12 +17,14 @@ import (
 	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/verify/release"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
@@ -68,10 +69,8 @@ func buildPostgresImage(binaryDirectory string) (v1.Image, error) {
 	})
 }
 
-// postgresStack asks for the order that would run two servers at once.
-const postgresStack = `
-services:
-  db:
+// postgresService asks for the order that would run two servers at once.
+const postgresService = `
     image: REGISTRY/postgres:1
     network_mode: host
     volumes: ["data:/data"]
@@ -79,16 +78,15 @@ services:
     deploy:
       update_config: {order: start-first, monitor: 1ms}
       restart_policy: {delay: 100ms}
-volumes:
-  data: %s
 `
 
-// database is the service ledger_db on two machines. A client inserts rows through the address of each machine all the
+// database is a server on one of two machines. A client inserts rows through the address of each machine all the
 // time, so that any server that runs gets writes, whether or not the managers know of it.
 type database struct {
-	*fixture
+	*network
+	// service is the current name of the server's service.
+	service         string
 	machines        []*machine
-	managerPorts    []string
 	binaryDirectory string
 	stopWriters     func()
 
@@ -98,19 +96,20 @@ type database struct {
 	current *machine
 }
 
-func startDatabase(t *testing.T, volume string) *database {
-	d := &database{binaryDirectory: findPostgres(t)}
-	var cluster *testcluster.Cluster
-	d.fixture, cluster, d.machines = startMachines(t, 2, testcluster.Options{})
-	for _, manager := range cluster.Managers {
-		_, port := lo.Must2(net.SplitHostPort(manager.Identity.Address))
-		d.managerPorts = append(d.managerPorts, port)
-	}
+// formatPostgresStack returns a stack file with the server under the name db, and with volume as the definition of its volume.
+func formatPostgresStack(volume string) string {
+	return "services:\n  db:" + postgresService + "volumes:\n  data: " + volume + "\n"
+}
+
+// startDatabase deploys stackFile as the stack ledger, on two machines of n whose workers run executable.
+func startDatabase(t *testing.T, n *network, executable, stackFile string) *database {
+	d := &database{network: n, service: "ledger_db", binaryDirectory: findPostgres(t), machines: n.addMachines(2, executable)}
 	lo.Must(d.registry.PushImage("postgres:1", lo.Must(buildPostgresImage(d.binaryDirectory))))
-	d.writeFile("stack.yml", fmt.Sprintf(postgresStack, volume))
+	d.pushImage("tool:1", "1")
+	d.writeFile("stack.yml", stackFile)
 	d.expectSuccess("grant add ledger_db host-network volume-driver:local", "")
 	d.expectSuccess("stack deploy -c stack.yml ledger", "")
-	d.current = d.machines[0]
+	d.current, _ = lo.Find(d.machines, func(m *machine) bool { return len(m.listContainers(d.service)) > 0 })
 	_, err := d.runStatement(d.current, "create table entries (id int primary key)")
 	require.NoError(t, err)
 
@@ -165,18 +164,23 @@ func (d *database) waitForWrites(step string) (current *machine) {
 		rowCount, current = d.getProgress()
 		return rowCount >= initialCount+5
 	})
-	d.waitForOutput("service ls", ` 1/1 `)
+	d.waitForOutput("service ls", d.service+` .* 1/1 `)
 	return current
 }
 
-// injectFaults restarts the server, its agent and its engine, and cuts its machine off from the managers.
-func (d *database) injectFaults() {
+// listContainers returns the running containers of service on the machine.
+func (m *machine) listContainers(service string) []container.Summary {
+	options := client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service="+service)}
+	return lo.Must(m.engine.ContainerList(m.t.Context(), options)).Items
+}
+
+// injectFaults restarts the server, its agent and its engine, and cuts its machine off from the managers. taskCount tasks have
+// the volume.
+func (d *database) injectFaults(taskCount int) {
 	d.expectSuccess("service update --env-add REVISION=2 ledger_db", "")
 	m := d.waitForWrites("the update")
 
-	running := lo.Must(m.engine.ContainerList(d.t.Context(),
-		client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service=ledger_db")}))
-	lo.Must(m.engine.ContainerKill(d.t.Context(), running.Items[0].ID, client.ContainerKillOptions{}))
+	lo.Must(m.engine.ContainerKill(d.t.Context(), m.listContainers(d.service)[0].ID, client.ContainerKillOptions{}))
 	m = d.waitForWrites("the kill")
 
 	require.NoError(d.t, m.engine.Stop())
@@ -191,12 +195,13 @@ func (d *database) injectFaults() {
 		output, err := exec.Command("nsenter", "--net="+m.namespace, "nft", rules).CombinedOutput()
 		require.NoError(d.t, err, "%s", output)
 	}
+	managerPorts := lo.Map(d.managerAddresses, func(address string, _ int) string { return address[strings.LastIndex(address, ":")+1:] })
 	runRules("table inet partition { chain output { type filter hook output priority 0; tcp dport {" +
-		strings.Join(d.managerPorts, ",") + "} drop; }; }")
+		strings.Join(managerPorts, ",") + "} drop; }; }")
 	d.waitForOutput("events", `worker.evicted `+m.name)
 	d.waitForOutput("service ps ledger_db", `running +lost .* worker `+m.name)
-	d.expectSuccess("status", "1 waiting for the worker that has their data")
-	d.expectFailure("node drain "+m.name, "1 tasks wait for it because of their volumes")
+	d.expectSuccess("status", fmt.Sprint(taskCount, " waiting for the worker that has their data"))
+	d.expectFailure("node drain "+m.name, fmt.Sprint(taskCount, " tasks wait for it because of their volumes"))
 	d.expectSuccess("node activate "+m.name, "")
 	runRules("delete table inet partition")
 	require.Equal(d.t, m.name, d.waitForWrites("the partition").name)
@@ -212,11 +217,18 @@ func (d *database) verifyRows() {
 	require.Empty(d.t, lostIDs)
 }
 
-func TestPostgresOnALocalVolumeLosesNoAcknowledgedRow(t *testing.T) {
+// startLevel4Network returns a network whose cluster is at feature level 4, and the executable of the release of that level.
+func startLevel4Network(t *testing.T) (_ *network, previousExecutable string) {
+	previousExecutable = release.BuildProgram(t, release.ExtractCommit(t, release.Level4Commit), "./cmd/quorate")
+	return startPreviousNetwork(t, previousExecutable), previousExecutable
+}
+
+func TestPostgresOnALocalVolumeLosesNoAcknowledgedRowAtLevel4(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	t.Parallel()
-	d := startDatabase(t, "{}")
-	d.injectFaults()
+	n, _ := startLevel4Network(t)
+	d := startDatabase(t, n, executablePath, formatPostgresStack("{}"))
+	d.injectFaults(1)
 
 	d.expectFailure("node drain --progress-timeout 4s worker1",
 		"ledger_db.1: stays on worker worker1, which has its volume ledger_data")
@@ -236,11 +248,24 @@ func TestPostgresOnALocalVolumeLosesNoAcknowledgedRow(t *testing.T) {
 func TestPostgresOnASharedVolumeLosesNoAcknowledgedRow(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	t.Parallel()
+	t.Run("level 4", func(t *testing.T) {
+		t.Parallel()
+		n, _ := startLevel4Network(t)
+		checkSharedVolume(t, n)
+	})
+	t.Run("level 5", func(t *testing.T) {
+		t.Parallel()
+		n, _ := startNetwork(t, testcluster.Options{})
+		checkSharedVolume(t, n)
+	})
+}
+
+func checkSharedVolume(t *testing.T, n *network) {
 	// Both machines mount one directory, as they would an NFS export.
 	directory := t.TempDir()
 	require.NoError(t, os.Chmod(directory, 0o777))
-	d := startDatabase(t, "{driver_opts: {type: none, o: bind, device: "+directory+"}, x-quorate: {scope: shared}}")
-	d.injectFaults()
+	d := startDatabase(t, n, executablePath, formatPostgresStack("{driver_opts: {type: none, o: bind, device: "+directory+"}, x-quorate: {scope: shared}}"))
+	d.injectFaults(1)
 
 	drained := d.waitForWrites("the faults")
 	d.expectSuccess("node drain "+drained.name, "")
@@ -250,7 +275,7 @@ func TestPostgresOnASharedVolumeLosesNoAcknowledgedRow(t *testing.T) {
 
 	lost.killAgent()
 	require.NoError(t, lost.engine.Stop())
-	d.waitForOutput("service ps ledger_db", "if that machine is off, 'node rm "+lost.name+"' releases them")
+	d.waitForOutput("service ps ledger_db", "if that machine is off, '(quorate )?node rm "+lost.name+"' releases them")
 	d.expectSuccess("node rm "+lost.name, "")
 	require.Equal(t, drained.name, d.waitForWrites("the loss of a machine").name)
 	d.verifyRows()
