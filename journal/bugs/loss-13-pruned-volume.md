@@ -30,6 +30,9 @@ return to 0.3.0 until level 4 is active. Heartbeat replies now carry the level, 
 **Tried and rejected:** On Docker 20.10, a created container that holds the volume protects it from `docker volume prune`, but not from `docker system prune --volumes`.
 A running one protects it from both. Either makes `docker volume rm` fail, and the agent never learns when a volume is no longer needed.
 
+**Third fix,** from level 5: a new volume's data is in the worker's [store](../volume-store.md), which neither a prune nor `docker volume rm` reaches
+(`TestDockerCopyOutlastsAPruneAndTheRemovalOfItsVolume`, on Docker 20.10 and 29).
+
 **What remains:** The engine cannot add an option to an existing volume. Creating it again around its data would need writes in the engine's own directory,
-where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, those created by hand, but the task does not start
-empty. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.
+where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, and those created by hand. The task does not start
+empty: its instance is lost. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.

@@ -24,6 +24,9 @@ without a certificate, and a copy on the same machine would stop the original's 
 their assignment, or all four refuse it (`TestDisplacedAgentWaitsForAThirdManagerBeforeItExits`). The final stops also ignored the stop delay, and waited without a limit. They now follow the
 delay, and the wait ends 5 minutes after the grace period (`TestFinalStopsFollowTheStopDelay`, `TestFinalStopsTimeOutAfterTheGracePeriod`).
 
+**Fourth fix,** from level 5: Volumes are in a [store](../volume-store.md) outside the data directory. An agent without it starts no task with a local volume, and the managers accept no exit of a task with volumes
+from it. A copy of the directory therefore causes no second writer (`TestAgentWithoutTheStoreConfirmsNoExit`). A clone of the whole machine has the store's key too, and nothing that it can sign differs.
+
 **What remains:** The managers cannot tell a copy from a move, and a worker stops nothing without a certificate. The original's tasks thus run beside their replacements until 15 s
 after it reaches three managers again. If a task is still assigned then, or the managers are of 0.3.0 and send no assignment, the agent exits and that task runs on.
 `TestAgentThatACopyHasDisplacedLeavesNoTaskRunning` is expected to fail.

@@ -35,7 +35,9 @@ a job from a service. A fix needs the managers to pin the slot.
 Two more ideas were rejected without a prototype. The client could read the paths from its own machine's engine, but an unresolved tag may name another image on the workers, whose files
 the mount would hide. The managers could pin every slot with an unresolved image, but stateless services would then block drains and not fail over.
 
-**What remains:** Without a generated mount, the next task still starts empty.
-A deploy that does not ask the registry cannot know the paths. Only a worker could report them, and a faulty one could then pin any
-slot. An existing service gets its volume with its next image, because adding a mount replaces the task, and would itself lose the data.
-`TestVolumesOfAnUnresolvedImageAreProtected` is expected to fail.
+**Fifth fix,** from level 5: the worker fails a task of a new revision whose image declares such a path without a mount, before it has written anything. The message names the
+remedies. A worker thus needs to report no path, and a faulty one can pin no slot (`TestDockerFailsACheckedTaskWithAnUnprotectedVolumePath`,
+`TestTaskWithAnUnprotectedVolumePathFailsBeforeItRuns`).
+
+**What remains:** A revision from before level 5 keeps running without the mount, and its next task starts empty. Failing it would stop the service, and adding a mount
+would replace the task, and itself lose the data. `TestVolumesOfAnUnresolvedImageAreProtected` is expected to fail.

@@ -1,4 +1,4 @@
-# TASK-76: a second worker refuses a plugin's new shared volume (open)
+# TASK-76: a second worker refuses a plugin's new shared volume
 
 Found by an independent tester of containers (a model), in two forms.
 
@@ -10,8 +10,7 @@ never runs (4 of 4 runs). Or the task that creates the volume cannot start, as w
 **Failed attempt.** Setting the bit for any claim on a shared volume, confirmed or not, made the script of the first form pass. It also disabled the ownership check: with a volume that was created by hand
 and two replicas, the second replica ran on it because of the first one's claim. The unchanged code refused both. The attempt was discarded.
 
-**Not tried.** The worker could report that it has created the volume, and the managers could hold the other tasks until then. That changes the protocol and the state.
+**Fix,** from level 5. Each task adopts a shared volume that has a plugin or a device, whatever its labels. The check of the label protected nothing there: such a mount needs the grant of
+its driver with any options, and so can already reach any data of that driver. A plain local volume with the scope shared keeps the check. Below level 5, run one task with the volume first.
 
-**Workaround.** Run one task with the volume first, as the tester's control does.
-
-**Test.** `TestSecondWorkerAcceptsANewSharedVolume` is expected to fail. It shows the driver's side only, so a fix in the managers must replace it.
+**Test.** `TestSecondWorkerAcceptsANewSharedVolume`.

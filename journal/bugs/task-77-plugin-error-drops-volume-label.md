@@ -1,4 +1,4 @@
-# TASK-77: a worker refuses its own volume after one error of the plugin (open)
+# TASK-77: a worker refuses its own volume after one error of the plugin
 
 Found by an independent tester of containers (a model), in 3 of 3 runs with Docker 20.10.24.
 
@@ -11,8 +11,8 @@ Found by an independent tester of containers (a model), in 3 of 3 runs with Dock
 **Failed attempt.** Accepting a plugin's volume without the label if the assignment has its required bit made the tester's script pass. But when the volume was deleted and created again by hand,
 the database started and lacked 10 of 10 records. The unchanged code refused that volume. The attempt was discarded, because it replaces an outage with an empty start.
 
-**Not tried.** The worker could record the volume's creation time, but the tester's plugin reports none.
+**Fix,** from level 5. The [store](../volume-store.md) has a marker for the volume, so its labels do not matter. A failed lookup fails the task, and never makes the instance lost or
+creates the volume. Someone who deletes the volume and creates it again by hand has replaced its data, as for an external volume: the plugin gives a worker nothing by which to tell.
+Below level 5, an administrator checks the data, and runs `service move SERVICE.SLOT --without-data --to` the same worker.
 
-**Workaround.** An administrator checks that the volume has its data, and runs `service move SERVICE.SLOT --without-data --to` the same worker. In one run the task then started with 10 of 10 records.
-
-**Test.** `TestPluginVolumeOutlastsAFailedLookup` is expected to fail.
+**Tests.** `TestPluginVolumeOutlastsAFailedLookup`, `TestFailedLookupIsNoMissingCopy` and `TestOrderFindsOrRefusesExistingData`.

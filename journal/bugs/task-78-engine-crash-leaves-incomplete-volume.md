@@ -1,4 +1,4 @@
-# TASK-78: a crash of the engine during the creation of a volume blocks its slot (open)
+# TASK-78: a crash of the engine during the creation of a volume blocks its slot (partly fixed)
 
 Found by an independent tester of containers (a model), in 3 of 3 runs with Docker 20.10.24.
 
@@ -14,4 +14,10 @@ in 4 of 4 runs. Workers must remove no named volume, which matters more than thi
 
 **Rejected.** Using the volume without its label would need a permanent record, and could mount one that someone else has created since.
 
-**Test.** `TestIncompleteVolumeIsUsableAfterAnEngineCrash` is expected to fail.
+**Fix,** from level 5. The engine's volume for a copy has a name that only the cluster uses, and holds no data. The driver defines it again if it is empty and has no options or labels, and likewise
+a shared volume with a device. The creation of a plugin's volume follows a marker that records the intent.
+
+**What remains.** A named volume with the scope disposable has no marker, and the objection above still holds for it.
+
+**Tests.** `TestIncompleteVolumeOfACopyIsUsableAfterAnEngineCrash`, `TestDockerReplacesAWrongDefinitionOfACopy` and `TestInterruptedCreationOfAPluginVolumeIsNotForeign`.
+`TestIncompleteVolumeIsUsableAfterAnEngineCrash` is expected to fail.
