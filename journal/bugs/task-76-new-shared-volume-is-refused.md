@@ -10,7 +10,7 @@ never runs (4 of 4 runs). Or the task that creates the volume cannot start, as w
 **Failed attempt.** Setting the bit for any claim on a shared volume, confirmed or not, made the script of the first form pass. It also disabled the ownership check: with a volume that was created by hand
 and two replicas, the second replica ran on it because of the first one's claim. The unchanged code refused both. The attempt was discarded.
 
-**Fix,** from level 5. Each task adopts a shared volume that has a plugin or a device, whatever its labels. The check of the label protected nothing there: such a mount needs the grant of
-its driver with any options, and so can already reach any data of that driver. A plain local volume with the scope shared keeps the check. Below level 5, run one task with the volume first.
+**Fix,** from level 5. Each task adopts a shared volume that has a plugin or a device, whatever its labels. The cost is that of the failed attempt: a service with the grant of
+that driver, which permits any options, can use a volume of that name that was created by hand, without declaring it external. A plain local volume with the scope shared keeps the check. Below level 5, run one task with the volume first.
 
 **Test.** `TestSecondWorkerAcceptsANewSharedVolume`.

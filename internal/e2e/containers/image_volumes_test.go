@@ -34,5 +34,5 @@ func TestTaskWithAnUnprotectedVolumePathFailsBeforeItRuns(t *testing.T) {
 	f.waitForOutput("service ps db", `the image declares VOLUME "/data"`)
 	require.Empty(t, f.listContainerIDs())
 	f.expectSuccess("service update --no-resolve-image --mount-add src=db_data,dst=/data db", "")
-	f.expectSuccess("job run --no-resolve-image --name once REGISTRY/db:1 exit=0", "")
+	f.expectSuccess("service create --mode replicated-job --no-resolve-image --name once REGISTRY/db:1 exit=0", "")
 }
