@@ -29,9 +29,11 @@ func TestDataAtAVolumePathOfTheImageOutlastsItsTask(t *testing.T) {
 
 func TestTaskWithAnUnprotectedVolumePathFailsBeforeItRuns(t *testing.T) {
 	f := newFixture(t, 1)
-	lo.Must(f.registry.PushProgram("db:1", v1.Config{Volumes: map[string]struct{}{"/data": {}}, Labels: map[string]string{"test": f.directory}}))
-	f.expectSuccess("service create --detach --no-resolve-image --name db REGISTRY/db:1 wait", "")
-	f.waitForOutput("service ps db", `the image declares VOLUME "/data"`)
+	pinned := lo.Must(f.registry.PushProgram("db:1", v1.Config{Volumes: map[string]struct{}{"/data": {}}, Labels: map[string]string{"test": f.directory}}))
+	for name, image := range map[string]string{"db": "REGISTRY/db:1", "pinned": pinned} {
+		f.expectSuccess("service create --detach --no-resolve-image --name "+name+" "+image+" wait", "")
+		f.waitForOutput("service ps "+name, `the image declares VOLUME "/data"`)
+	}
 	require.Empty(t, f.listContainerIDs())
 	f.expectSuccess("service update --no-resolve-image --mount-add src=db_data,dst=/data db", "")
 	f.expectSuccess("service create --mode replicated-job --no-resolve-image --name once REGISTRY/db:1 exit=0", "")

@@ -22,6 +22,7 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/release"
@@ -217,10 +218,15 @@ func (d *database) verifyRows() {
 	require.Empty(d.t, lostIDs)
 }
 
+// level4NetworkCount gives each such cluster its own ports, so that tests can run in parallel.
+var level4NetworkCount atomic.Int32
+
 // startLevel4Network returns a network whose cluster is at feature level 4, and the executable of the release of that level.
 func startLevel4Network(t *testing.T) (_ *network, previousExecutable string) {
 	previousExecutable = release.BuildProgram(t, release.ExtractCommit(t, release.Level4Commit), "./cmd/quorate")
-	return startPreviousNetwork(t, previousExecutable), previousExecutable
+	firstPort := 7600 + certificate.ManagerCount*int(level4NetworkCount.Add(1))
+	n, _ := startPreviousNetwork(t, previousExecutable, executablePath, firstPort)
+	return n, previousExecutable
 }
 
 func TestPostgresOnALocalVolumeLosesNoAcknowledgedRowAtLevel4(t *testing.T) {

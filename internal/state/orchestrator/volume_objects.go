@@ -222,12 +222,13 @@ func (objectRules) recordExit(*store.Task) {}
 // checksImageVolumes returns api.Revision.ChecksImageVolumes for the spec next that follows config, which may be nil. A rollback
 // or a new secret version keeps the value of the revision that it repeats, so it fails no task that has run before the raise.
 func checksImageVolumes(st *store.Store, config *store.ServiceConfig, next *api.ServiceSpec) bool {
-	if st.IsBelowLevel5() || !next.GetTask().GetUnresolvedImage() {
+	if st.IsBelowLevel5() || next.GetJob() || !next.GetTask().IsContainer() {
 		return false
 	}
 	if config != nil {
 		for _, earlier := range slices.Backward(append([]*api.Revision{config.Fallback}, config.Revisions...)) {
-			if earlier != nil && spec.EqualsExceptSecretVersions(spec.ClearVolumeKeys(earlier.Spec.GetTask()), spec.ClearVolumeKeys(next.GetTask())) {
+			if earlier != nil && !earlier.Spec.GetJob() &&
+				spec.EqualsExceptSecretVersions(spec.ClearVolumeKeys(earlier.Spec.GetTask()), spec.ClearVolumeKeys(next.GetTask())) {
 				return earlier.ChecksImageVolumes
 			}
 		}

@@ -149,7 +149,7 @@ type AssignedTask struct {
 	// zeros are omitted. The masks above then apply only to mounts without a copy. The raise adds the IDs to running tasks,
 	// which does not restart them. From feature level 5.
 	CopyIds []uint64 `protobuf:"fixed64,100,rep,packed,name=copy_ids,json=copyIds,proto3" json:"copy_ids,omitempty"`
-	// The task fails if its spec has unresolved_image, and the image declares a VOLUME path that no mount covers and for which
+	// The task fails if its image declares a VOLUME path that no mount covers and for which
 	// a deploy would have added one. From feature level 5.
 	ChecksImageVolumes bool `protobuf:"varint,101,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
 	// The restart condition was not "any" at the task's creation, so the exit code decides what happens next. From feature level 5.
