@@ -28,3 +28,7 @@ such commands out of blocks: a leader of an earlier release still proposes them,
 `TestReplayAtLevel2FindsTheChargeOfEachBlock` cover the counts and the replay, and `TestLiveBlockAtLevel2HasTheStateHashOfTheOtherManagers` the live blocks.
 
 **Cost.** The log is replayed once more for each such block of 0.3.0 in it. A malformed command is decoded once more for each earlier level.
+
+**Again, before release 0.5.0.** The comparison with 0.4.0 found a command at level 4 with a malformed field of level 5. The charge for its scan cost was decided on a decoding
+with all fields, which had lost its preconditions, so the two releases differed by one byte. It now uses the fields of the cluster's level
+(`TestLaterFieldDoesNotChangeTheChargeForScanCost`).

@@ -1,4 +1,4 @@
-# LOSS-57: a drain gives a replica an empty network volume that is named after the worker (partly fixed)
+# LOSS-57: a drain gives a replica an empty network volume that is named after the worker (open below level 5)
 
 **Found by** an independent tester of the core (a model), in 3 of 3 runs. 0.3.0 has it too.
 
@@ -26,3 +26,6 @@ An independent tester of claims (a model) showed that it can thus stop the only 
 
 **Tests.** `TestSharedVolumeThatIsNamedAfterItsWorkerNeedsAScope`, `TestDrainKeepsASharedVolumeOfLevel3ThatIsNamedAfterItsWorker` and `TestScopeReleasesAVolumeOfLevel3ThatIsNamedAfterItsWorker`
 fail without the fixes. `TestStoppedReplicaOfLevel3ReturnsToTheVolumeOfItsWorker` is expected to fail.
+
+**Release 0.5.0.** The state of level 3 does not say which worker a stopped replica had, so no raise can find it. The client lists such a service and refuses the raise
+(`TestRaisePlanListsWhatEarlierLevelsHaveNotKept`). The cluster rejects the raise to level 5 while a replicated service has this mount without a scope.

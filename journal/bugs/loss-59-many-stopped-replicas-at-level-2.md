@@ -1,4 +1,4 @@
-# LOSS-59: over 32 replicas that were stopped at level 2 do not all find their volumes (partly fixed)
+# LOSS-59: over 32 replicas that were stopped at level 2 do not all find their volumes (open below level 5)
 
 **Found by** an independent tester of the upgrade (a model). The raise to level 3 in 0.3.0 has it too.
 
@@ -22,3 +22,6 @@ A fix needs the age of each slot for the order of a scale-down.
 
 **Tests.** `TestRaiseFromLevel2LocatesVolumesByTheEventsOfTheLastScaleDown` fails without the fix. `TestRaiseFromLevel2KeepsTheVolumesOfManyStoppedReplicas` has no events, and is expected to fail.
 So is `TestRaiseFromLevel2KeepsTheVolumesBelowARemainingSlot`.
+
+**Release 0.5.0.** The locations are not in the state, so no raise can find them. The client lists each service that has 32 stopped tasks or a gap in its slots at level 2,
+and refuses the raise (`TestRaisePlanListsWhatEarlierLevelsHaveNotKept`).

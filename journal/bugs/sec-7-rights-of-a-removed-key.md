@@ -28,3 +28,6 @@ push a list that has shrunk.
 valid, because an upgrade would otherwise stop enrolments: `TestJoinTokenEndsWithACreatorThatLevel3HasRemoved` is expected to fail.
 The state holds no grants, so a manager that restarts forgets those below its
 snapshot. If two honest managers do, a faulty one can relay such a grant for the rest of its 10 minutes.
+
+**Release 0.5.0.** The client lists each usable token without a known creator, which includes those of a creator that was removed before level 4, and refuses the raise
+(`TestRaisePlanListsWhatEarlierLevelsHaveNotKept`).

@@ -1,4 +1,4 @@
-# TASK-69: a stopped service that shared a volume waits after the raise (open)
+# TASK-69: a stopped service that shared a volume waits after the raise (open below level 5)
 
 **Found by** an independent tester of the volumes (a model), in 2 of 2 runs.
 
@@ -10,3 +10,5 @@ scale-up stayed pending. Neither 0.3.0 nor a new cluster waits.
 **Not fixed.** At level 3, a switch from one service to the other leaves the same state. Starting both would then give two writers, so the replica waits and says why.
 
 **Test.** `TestServiceThatSharedAVolumeScalesUpAfterTheRaise` is expected to fail.
+
+**Release 0.5.0.** The plan of a raise names such a service (`TestRaisePlanWarnsOfTasksThatCanWaitForAnOperator`).

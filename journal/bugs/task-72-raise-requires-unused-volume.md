@@ -1,4 +1,4 @@
-# TASK-72: after the raise, a replica requires a volume that never existed (partly fixed)
+# TASK-72: after the raise, a replica requires a volume that never existed (open below level 5)
 
 **Found by** an independent tester of volumes (a model).
 
@@ -23,3 +23,5 @@ without the event or the revisions. A slot among the last 32 stopped tasks still
 **Tests.** `TestRaiseRequiresNoVolumeThatWasAddedAfterAScaleDown` and `TestRaisePinsNoSlotByAnEventThatPrecedesItsVolume` fail without the fix, and the former also with the undone parts,
 as does `TestRaiseRequiresTheVolumeOfASlotThatAPausedUpdateHasReverted`.
 `TestTwoRaisesRequireNoVolumeThatWasAddedAfterAScaleDown` and `TestRaiseWithAnIncompleteHistoryRequiresNoUnusedVolume` are expected to fail.
+
+**Release 0.5.0.** The plan of a raise from level 2 or 3 names each service to which this may apply (`TestRaisePlanWarnsOfTasksThatCanWaitForAnOperator`).

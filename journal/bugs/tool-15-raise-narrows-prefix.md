@@ -1,4 +1,4 @@
-# TOOL-15: the raise narrowed a prefix without an event (partly fixed)
+# TOOL-15: the raise narrowed a prefix without an event (open below level 5)
 
 Found by an independent tester of operations (a model). The raise from level 2 took a volume and a network out of a key's prefix. No event said so, and the
 key's next deploy was denied.
@@ -9,5 +9,7 @@ key's next deploy was denied.
 in the state hash, and cannot change. `quorate feature-level` therefore refuses it if a deployer's prefix ends inside a part of a name. The operation
 itself, from another client, still applies.
 
-**Test.** `TestRaiseReportsANetworkThatLeavesAPrefix`, `TestRaiseThatCanNarrowAPrefixMustSkipLevel3`.
+**Test.** `TestRaiseReportsANetworkThatLeavesAPrefix`.
 `TestRaiseToLevel3ReportsANetworkThatLeavesAPrefix` is expected to fail.
+
+**Release 0.5.0.** The refusal has moved to the Go client, and its test is `TestRaiseIsSentOnlyIfItConvertsNothingByAGuess`. Only a raw operation or an earlier release still sends that raise.

@@ -1,4 +1,4 @@
-# TOOL-8: the raise from level 1 marked completed replicas as failed (partly fixed)
+# TOOL-8: the raise from level 1 marked completed replicas as failed (open below level 5)
 
 Found by an independent tester of operations (a model). One replica of 20 had needed a retry. After the raise, 10 counted as failed, and ran again at
 the next secret update.
@@ -13,6 +13,9 @@ and cannot change, so `quorate feature-level` refuses them. The operation itself
 so after a higher `max-attempts`, 10 of 20 failed replicas counted as completed. Checking the policies of all kept revisions was tried, and changed nothing.
 The record of such a slot equals that of one that completed at its last attempt. `TestRaiseFromLevel1KeepsTheFailuresBeforeAChangeOfPolicy` is expected to fail.
 
-**Test.** `TestRaiseFromLevel1KeepsCompletedReplicasComplete`, `TestRaiseFromLevel1MustSkipTheLevelsThatLoseCompletions`.
+**Test.** `TestRaiseFromLevel1KeepsCompletedReplicasComplete`.
 
 **Cost.** None.
+
+**Release 0.5.0.** The Go client refuses the raises to levels 2 and 3 too, and any raise from level 1 while a service has over 10 finished replicas, unless the operator accepts
+the loss (`TestRaisePlanListsWhatEarlierLevelsHaveNotKept`, `TestRaiseIsSentOnlyIfItConvertsNothingByAGuess`).

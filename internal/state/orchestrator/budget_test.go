@@ -1,7 +1,6 @@
 package orchestrator
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 
@@ -152,14 +151,16 @@ func TestFreedCapacityWakesOnlyTheServicesThatItCanHold(t *testing.T) {
 
 func TestRestoreKeepsAssignmentsAndSkipsTaskIDs(t *testing.T) {
 	s, _ := newRolloutSimulation(t, 4, nil)
-	_, before, _ := newReader(s.fleet).GetAssignment(0)
+	before, _, _ := newReader(s.fleet).GetAssignment(0)
 	newestID := s.listTasks("web")[3].GetId()
 	restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
 	s.requireNoError(err)
 	s.fleet, s.height = restored, 0
 	s.requireChanges(s.runBlock((*Orchestrator).PrepareRestore).TaskChanges, 0, 0, byCommand)
-	_, after, _ := newReader(s.fleet).GetAssignment(0)
-	s.require(bytes.Equal(before, after), "the restore changed an assignment")
+	after, _, _ := newReader(s.fleet).GetAssignment(0)
+	s.require(after.RestoreId != 0, "the assignment does not ask for the markers")
+	after.RestoreId, after.ChangeCounter = 0, after.ChangeCounter-1
+	s.require(before.EqualVT(after), "the restore changed more than the restore ID of an assignment")
 	s.require(s.scaleService("web", 5).TaskChanges[0].TaskID > newestID+s.fleet.store.MakeTaskID(restoreSequenceStep, 0), "a task ID of the old cluster may be reused")
 }
 
