@@ -158,13 +158,14 @@ func (a *Agent) prepareTask(assignment *workerpb.Assignment, t *task, request dr
 			a.mutex.Lock()
 			defer a.mutex.Unlock()
 			// A cancelled task has not failed. It is omitted or the agent has stopped, so it is never started either.
-			if t.phase = phasePrepared; ctx.Err() != nil {
+			switch t.phase = phasePrepared; {
+			case ctx.Err() != nil:
 				t.releaseRequest()
-			} else if a.recordMountResult(t, err, finishedOrderCount) {
+			case a.recordMountResult(t, err, finishedOrderCount):
 				t.abandonLaunch()
-			} else if err != nil {
+			case err != nil:
 				a.failLaunch(t, err)
-			} else {
+			default:
 				t.request, t.WritableSources = &resolved, driver.ListWritableSources(resolved.Spec)
 			}
 			a.requestReconcile()

@@ -42,10 +42,10 @@ func runWithStore(t *testing.T, featureLevel uint32, test func(*testing.T, *fake
 	})
 }
 
-// createVolumeTask returns a task in slot 1 that mounts the copy with copyID.
-func createVolumeTask(taskID, copyID uint64) []*workerpb.AssignedTask {
+// createVolumeTask returns a task in slot 1 that mounts copy 7.
+func createVolumeTask(taskID uint64) []*workerpb.AssignedTask {
 	specHash := certificate.HashTaskSpec(volumeSpec)
-	return []*workerpb.AssignedTask{{Id: taskID, Service: "db", Slot: 1, SpecHash: specHash[:], CopyIds: []uint64{copyID}}}
+	return []*workerpb.AssignedTask{{Id: taskID, Service: "db", Slot: 1, SpecHash: specHash[:], CopyIds: []uint64{7}}}
 }
 
 // createCopyOrder returns the order that creates the copy with copyID if version is 1, and otherwise activates it.
@@ -78,12 +78,12 @@ func (c *fakeCluster) commitAssignment(assignment *workerpb.Assignment) {
 
 // startVolumeTask creates and activates copy 7, and runs task 1 with it.
 func (c *fakeCluster) startVolumeTask() {
-	c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(1, 7), CopyOrders: createCopyOrder(7, 1)})
+	c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(1), CopyOrders: createCopyOrder(7, 1)})
 	c.expectVolumeUpdates(&statepb.VolumeUpdate{CopyId: 7, MarkerVersion: 1, Outcome: statepb.CopyOutcome_COPY_OUTCOME_DONE})
 	c.expectRunning()
-	c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(1, 7), CopyOrders: createCopyOrder(7, 2)})
+	c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(1), CopyOrders: createCopyOrder(7, 2)})
 	c.expectRunning(1)
-	c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(1, 7)})
+	c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(1)})
 	c.expectVolumeUpdates()
 }
 
@@ -137,7 +137,7 @@ func TestOrderNeedsACertificateALeaseAndItsOwnStore(t *testing.T) {
 		require.DirExists(t, c.getCopyPath(7, "data"))
 
 		otherKey := otherWorkerKey.Public()
-		c.commitAssignment(&workerpb.Assignment{StoreKey: otherKey[:], CopyOrders: deletion, Tasks: createVolumeTask(2, 7)})
+		c.commitAssignment(&workerpb.Assignment{StoreKey: otherKey[:], CopyOrders: deletion, Tasks: createVolumeTask(2)})
 		c.expectRunning()
 		c.expectVolumeUpdates()
 
@@ -156,7 +156,7 @@ func TestTaskWithAMissingCopyWaitsAndIsReported(t *testing.T) {
 	runWithStore(t, 5, func(t *testing.T, c *fakeCluster) {
 		c.startVolumeTask()
 		require.NoError(t, os.Remove(c.getCopyPath(7, "data")))
-		c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(2, 7)})
+		c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(2)})
 		advanceClock(time.Minute)
 		c.expectRunning()
 		require.Nil(t, c.getStatusUpdate(0, 2))
@@ -194,7 +194,7 @@ func TestTaskWaitsForAnUnmountedDisk(t *testing.T) {
 			if restartsAgent {
 				c.startAgent()
 			}
-			c.commitAssignment(&workerpb.Assignment{StoreKey: key, Tasks: createVolumeTask(2, 7)})
+			c.commitAssignment(&workerpb.Assignment{StoreKey: key, Tasks: createVolumeTask(2)})
 			advanceClock(time.Minute)
 			c.expectRunning()
 			require.Nil(t, c.getStatusUpdate(0, 2))
@@ -232,7 +232,7 @@ func TestInventoryFollowsTheExitOfUnassignedTasks(t *testing.T) {
 	runWithStore(t, 5, func(t *testing.T, c *fakeCluster) {
 		c.startVolumeTask()
 		c.driver.ignoresStop = true
-		c.commitAssignment(&workerpb.Assignment{RestoreId: 9, Tasks: createVolumeTask(2, 7), CopyOrders: createCopyOrder(8, 1)})
+		c.commitAssignment(&workerpb.Assignment{RestoreId: 9, Tasks: createVolumeTask(2), CopyOrders: createCopyOrder(8, 1)})
 		advanceClock(time.Minute)
 		c.expectVolumeUpdates()
 		c.driver.ExitTask(1, 0, "")
@@ -243,7 +243,7 @@ func TestInventoryFollowsTheExitOfUnassignedTasks(t *testing.T) {
 		c.expectRunning()
 		require.NoDirExists(t, c.getCopyPath(8, ""))
 
-		c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(2, 7)})
+		c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(2)})
 		c.expectRunning(2)
 		c.expectVolumeUpdates()
 	})

@@ -1,4 +1,4 @@
-# LOSS-53: a join under a removed worker's name started a second writer
+# LOSS-53: a join under a removed worker's name started a second writer (open below level 5)
 
 **Found by** a developer (a model), who reproduced the limit that [the fix of LOSS-47](loss-47-forced-removal-without-a-stop.md) had left.
 
@@ -16,6 +16,7 @@ has its engine, and has no process of a task that the state has deleted. `node r
 **Cost.** The replacement starts later by the time that the stop takes.
 
 **Not fixed at level 4.** The name is all that identifies the machine. Another machine that joins under it has no old process, and so confirms the stop at once.
+`TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop` is expected to fail.
 
 **A failed attempt.** A manager accepted the confirmation only after the new agent had reported a process of a deleted task. That test passed, as did the other tests of a manager's fences.
 But the same machine after a reboot, or after a stop that precedes the manager's scan, sends exactly the status of that test. Its replacement would wait until the operator removed the new worker too,
@@ -26,5 +27,5 @@ in the documented recovery of a lost directory, so the attempt was dropped. A fi
 which key followed which, until it restarts (`TestFenceEndsWhenTheRejoinedWorkerConfirmsTheStopAfterItsOwnRemoval`).
 
 **Second fix,** from level 5. The key of the worker's [store](../volume-store.md) is that identity. A fence ends only when the removed worker confirms its stop with that key, or another worker states
-the store, which an agent does only after the earlier writers have exited. `TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop`, `TestRemovedWorkerConfirmsItsStopOnlyWithItsStore` and
+the store, which an agent does only after the earlier writers have exited. `TestOnlyAWorkerWithTheStoreOfARemovedOneConfirmsItsStop`, `TestRemovedWorkerConfirmsItsStopOnlyWithItsStore` and
 `TestNewWorkerStatesAStoreOnlyAfterTheExitOfItsEarlierWriters` show it.

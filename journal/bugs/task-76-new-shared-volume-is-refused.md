@@ -1,4 +1,4 @@
-# TASK-76: a second worker refuses a plugin's new shared volume
+# TASK-76: a second worker refuses a plugin's new shared volume (open below level 5)
 
 Found by an independent tester of containers (a model), in two forms.
 
@@ -13,4 +13,4 @@ and two replicas, the second replica ran on it because of the first one's claim.
 **Fix,** from level 5. Each task adopts a shared volume that has a plugin or a device, whatever its labels. The cost is that of the failed attempt: a service with the grant of
 that driver, which permits any options, can use a volume of that name that was created by hand, without declaring it external. A plain local volume with the scope shared keeps the check. Below level 5, run one task with the volume first.
 
-**Test.** `TestSecondWorkerAcceptsANewSharedVolume`.
+**Test.** `TestSecondWorkerAcceptsANewSharedVolume` passes for level 5, and is expected to fail for level 4.

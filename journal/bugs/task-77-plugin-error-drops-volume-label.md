@@ -1,4 +1,4 @@
-# TASK-77: a worker refuses its own volume after one error of the plugin
+# TASK-77: a worker refuses its own volume after one error of the plugin (open below level 5)
 
 Found by an independent tester of containers (a model), in 3 of 3 runs with Docker 20.10.24.
 
@@ -15,4 +15,4 @@ the database started and lacked 10 of 10 records. The unchanged code refused tha
 creates the volume. Someone who deletes the volume and creates it again by hand has replaced its data, as for an external volume: the plugin gives a worker nothing by which to tell.
 Below level 5, an administrator checks the data, and runs `service move SERVICE.SLOT --without-data --to` the same worker.
 
-**Tests.** `TestPluginVolumeOutlastsAFailedLookup`, `TestFailedLookupIsNoMissingCopy` and `TestOrderFindsOrRefusesExistingData`.
+**Tests.** `TestFailedLookupIsNoMissingCopy` and `TestOrderFindsOrRefusesExistingData`. `TestPluginVolumeOutlastsAFailedLookup` passes for level 5, and is expected to fail for level 4.

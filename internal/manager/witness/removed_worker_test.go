@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -95,4 +97,15 @@ func TestFenceEndsWhenTheRejoinedWorkerConfirmsTheStopAfterItsOwnRemoval(t *test
 	f.executeReports(2, scanStops())
 	require.Empty(t, f.chain.State.Fleet().GetFencedWorkerKeys())
 	require.Empty(t, scanStops())
+}
+
+func TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop(t *testing.T) {
+	f := newRejoinedFleet(t)
+	require.NoError(t, f.RecordStatus(f.keys[0], &workerpb.WorkerStatus{Complete: true}))
+	f.executeReports(2, f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{} }).Conditions)
+	var violation error
+	if len(f.chain.State.Fleet().GetFencedWorkerKeys()) == 0 {
+		violation = errors.New("an agent that has never seen task 1 has confirmed its stop")
+	}
+	knownissue.ExpectFailure(t, "LOSS-53", violation)
 }

@@ -302,7 +302,7 @@ func TestRemovedWorkerConfirmsItsStopOnlyWithItsStore(t *testing.T) {
 	f.expectFenceCount(0)
 }
 
-func TestAnotherMachineUnderTheNameOfARemovedWorkerConfirmsNoStop(t *testing.T) {
+func TestOnlyAWorkerWithTheStoreOfARemovedOneConfirmsItsStop(t *testing.T) {
 	f := newFencedStoreFleet(t)
 	f.joinWorker("north-0", createStoreKey())
 	f.expectFenceCount(1)

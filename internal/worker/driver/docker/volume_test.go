@@ -98,6 +98,8 @@ func TestPluginVolumeOutlastsAFailedLookup(t *testing.T) {
 	// From feature level 5, the store adopts each volume for which it has a marker.
 	request.ID, request.RequiredVolumeMask, request.AdoptedVolumeMask = 2, 1, 1
 	e.prepareTask(request)
+	request.ID, request.AdoptedVolumeMask = 3, 0
+	knownissue.ExpectFailure(t, "TASK-77", e.Prepare(t.Context(), request))
 }
 
 func TestSecondWorkerAcceptsANewSharedVolume(t *testing.T) {
@@ -108,6 +110,8 @@ func TestSecondWorkerAcceptsANewSharedVolume(t *testing.T) {
 	request := createTask(2, mount)
 	request.AdoptedVolumeMask = 1
 	second.prepareTask(request)
+	// At level 4, task 3 has no AdoptedVolumeMask, because no task has run.
+	knownissue.ExpectFailure(t, "TASK-76", second.Prepare(t.Context(), createTask(3, mount)))
 }
 
 func TestSubstituteOfARemovedVolumeIsNotAdopted(t *testing.T) {
