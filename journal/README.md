@@ -63,6 +63,8 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [feature-level-2](feature-level-2.md): keeping level 1 exact, and every level deterministic.
 - [event-history](event-history.md): an event history that a stolen key cannot flush.
 - [task-history](task-history.md): recording why each task ended.
+- [job-moves](job-moves.md): moves of jobs.
+- [volume-raise](volume-raise.md): converting claims to volume objects.
 
 ## The manager
 
@@ -96,6 +98,8 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [service-data-path](service-data-path.md): an overlay network, or translation to host ports.
 - [task-network](task-network.md): a router, a gate and WireGuard in place of the engine's bridge.
 - [endpoint-distribution](endpoint-distribution.md): certified endpoints that do not slow assignment updates.
+- [gate-as-init](gate-as-init.md): the gate as a container's init.
+- [volume-store](volume-store.md): the worker's store of volumes.
 
 ## Clients and tools
 
@@ -109,6 +113,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [gateway](gateway.md): the HTTP gateway.
 - [dashboard](dashboard.md): where the dashboard runs, and what it shows.
 - [alerts-and-packaging](alerts-and-packaging.md): alerts on metrics that one manager may falsify, and the package.
+- [volume-commands](volume-commands.md): how clients name volumes.
 
 ## Verification
 
@@ -123,6 +128,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [process-histories](process-histories.md): random histories on real processes.
 - [regression-tests](regression-tests.md): whether the tests of the first release's faults fail on that release.
 - [rare-failures](rare-failures.md): four failures that were each seen once or twice.
+- [test-stages](test-stages.md): three stages of tests.
 
 ## Performance and measurements
 

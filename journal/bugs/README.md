@@ -6,32 +6,36 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 ## Open
 
 - [CLIENT-13: a command applied after an outage, past its deadline](client-13-late-command.md)
-- [CLIENT-21: an outcome can be `applied` without a receipt](client-21-applied-without-receipt.md)
 - [HALT-36: catch-up fetches a short gap from several peers](halt-36-duplicate-catch-up-blocks.md)
-- [NET-19: a blocked tunnel does not impair one of two workers](net-19-blocked-tunnel-of-two.md)
 - [SEC-14: a deployer can flush three event streams](sec-14-streams-without-budget.md)
 - [SEC-15: orders of a replaced manager set stay valid for one lease](sec-15-orders-of-a-replaced-set.md)
 - [TASK-25: a worker without a lease gets tasks while a manager is down](task-25-worker-without-lease.md)
 - [TASK-55: a rollback selects registry credentials that cannot pull](task-55-rollback-selects-unusable-credentials.md)
-- [TASK-56: a rename waits because of a removed sibling](task-56-rename-beside-removed-sibling.md)
-- [TASK-62: an update that adopts the host path of a removed canary waits](task-62-update-adopts-host-path-of-canary.md)
-- [TASK-69: a stopped service that shared a volume waits after the raise](task-69-stopped-sibling-waits-after-raise.md)
-- [TASK-71: the second replica of a backup service reads an empty volume](task-71-further-reader-misses-data.md)
-- [TASK-76: a second worker refuses a plugin's new shared volume](task-76-new-shared-volume-is-refused.md)
-- [TASK-77: a worker refuses its own volume after one error of the plugin](task-77-plugin-error-drops-volume-label.md)
-- [TASK-78: a crash of the engine during the creation of a volume blocks its slot](task-78-engine-crash-leaves-incomplete-volume.md)
 - [TEST-5: short stalls depose honest leaders](test-5-stalls-depose-leaders.md)
 
 ## Partly fixed
 
 - [CLIENT-19: `events verify` accepted moved events](client-19-moved-events.md)
-- [CLIENT-34: the check for renames refuses an unrelated service](client-34-second-stack-file-refused.md)
-- [CLIENT-36: a wait succeeded on a status from before an outage](client-36-wait-succeeds-on-stale-status.md)
+- [HALT-9: one equivocation during one rejoin stopped the cluster for good](halt-9-rejoin-tie.md)
+- [HALT-10: a manager with a rolled-back disk signed conflicting votes](halt-10-rolled-back-image.md)
 - [HALT-14: raised limits sheltered a slow leader](halt-14-raised-limits.md)
 - [HALT-17: commits stall on very slow or lossy links](halt-17-slow-and-lossy-links.md)
 - [HALT-23: gaps in the judgment of a leader](halt-23-leader-policy-gaps.md)
 - [LOSS-13: a prune in the restart delay deleted a volume](loss-13-pruned-volume.md)
 - [LOSS-21: a copied directory displaced the real agent](loss-21-copy-displaces-agent.md)
+- [NET-3: an outdated endpoint led to another tenant's task](net-3-outdated-endpoints.md)
+- [NET-32: undoing a change of the tunnel interrupts traffic](net-32-undone-tunnel-change.md)
+- [NET-39: names resolve differently than in Docker, and the engine shows no traffic](net-39-names-differ-from-docker.md)
+- [SEC-7: rights outlasted a removed key](sec-7-rights-of-a-removed-key.md)
+- [TASK-7: workers that had long returned were evicted after an outage](task-7-eviction-after-outage.md)
+- [TASK-78: a crash of the engine during the creation of a volume blocks its slot](task-78-engine-crash-leaves-incomplete-volume.md)
+- [TASK-79: a power loss after the creation of a volume keeps the engine from starting](task-79-unsynced-volume-options.md)
+
+## Open below feature level 5
+
+- [CLIENT-34: the check for renames refuses an unrelated service](client-34-second-stack-file-refused.md)
+- [HALT-7: No manager could restart from its snapshot after the raise to level 3](halt-7-snapshot-after-raise.md)
+- [HALT-38: volume checks that no budget counted stopped all commits](halt-38-volume-checks-stop-commits.md)
 - [LOSS-25: a rename without `--prune` can start on an empty volume](loss-25-rename-without-prune.md)
 - [LOSS-27: the data in an image's `VOLUME` path is removed with its task](loss-27-anonymous-volumes.md)
 - [LOSS-31: nine gaps in the volume claims gave an empty volume or two writers](loss-31-gaps-in-volume-claims.md)
@@ -42,28 +46,21 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [LOSS-62: an update that receives an idle host path starts on an empty one](loss-62-update-receives-idle-host-path.md)
 - [LOSS-64: a database that was starting at the backup restarted empty after the restore](loss-64-restore-withdraws-claim.md)
 - [LOSS-66: a replica whose slot number has changed returns to an outdated copy](loss-66-scale-up-returns-to-outdated-copy.md)
-- [NET-32: undoing a change of the tunnel interrupts traffic](net-32-undone-tunnel-change.md)
 - [SEC-2: a read-only bind mount could write into other containers](sec-2-read-only-root-bind.md)
-- [SEC-7: rights outlasted a removed key](sec-7-rights-of-a-removed-key.md)
-- [TASK-7: workers that had long returned were evicted after an outage](task-7-eviction-after-outage.md)
 - [TASK-15: a job that completed while the agent was down ran again](task-15-completed-job-reruns.md)
-- [TASK-23: a task that never ran failed](task-23-interrupted-start.md)
 - [TASK-37: an exchange of volumes stalls with several replicas each](task-37-exchange-with-replicas.md)
 - [TASK-42: the rules of volume transfers blocked services that share a volume on purpose](task-42-transfer-rules-block-sharing.md)
-- [TASK-58: a job that `docker stop` interrupts counts as complete](task-58-stopped-job-counts-as-complete.md)
-- [TASK-64: a pending request of an earlier agent fails a task](task-64-pending-creation-of-an-earlier-agent.md)
-- [TASK-66: a worker whose containerd is stopped gets tasks](task-66-stopped-containerd-holds-tasks.md)
-- [TASK-67: a job that completes during an outage of containerd runs again](task-67-containerd-outage-repeats-job.md)
-- [TASK-68: a dead task stays running after a restart of its agent](task-68-adopted-dead-task-stays-running.md)
+- [TASK-56: a rename waits because of a removed sibling](task-56-rename-beside-removed-sibling.md)
+- [TASK-62: an update that adopts the host path of a removed canary waits](task-62-update-adopts-host-path-of-canary.md)
+- [TASK-69: a stopped service that shared a volume waits after the raise](task-69-stopped-sibling-waits-after-raise.md)
 - [TASK-70: a move beside a paused update counts as a takeover](task-70-move-counts-as-takeover.md)
+- [TASK-71: the second replica of a backup service reads an empty volume](task-71-further-reader-misses-data.md)
 - [TASK-72: after the raise, a replica requires a volume that never existed](task-72-raise-requires-unused-volume.md)
-- [TASK-75: a job that fails during a restart of the engine counts as complete](task-75-engine-restart-loses-exit-code.md)
-- [TASK-79: a power loss after the creation of a volume keeps the engine from starting](task-79-unsynced-volume-options.md)
-- [TEST-6: some checks can pass without testing](test-6-vacuous-checks.md)
+- [TASK-76: a second worker refuses a plugin's new shared volume](task-76-new-shared-volume-is-refused.md)
+- [TASK-77: a worker refuses its own volume after one error of the plugin](task-77-plugin-error-drops-volume-label.md)
 - [TOOL-8: the raise from level 1 marked completed replicas as failed](tool-8-level-1-completions.md)
 - [TOOL-9: two restores of one backup used the same task IDs](tool-9-restored-task-ids.md)
 - [TOOL-15: the raise narrowed a prefix without an event](tool-15-raise-narrows-prefix.md)
-- [TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0](tool-25-return-to-the-third-release.md)
 - [TOOL-27: a delayed `manager replace` began to replace the wrong manager](tool-27-delayed-replacement.md)
 
 ## Fixed
@@ -87,6 +84,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [CLIENT-17: eight small faults of the interfaces](client-17-small-faults.md)
 - [CLIENT-18: one manager made a log follower lose lines, and one worker withheld the others' logs](client-18-slow-log-relay-or-worker.md)
 - [CLIENT-20: `DryRun` and `Execute` disagreed](client-20-dry-run.md)
+- [CLIENT-21: an outcome can be `applied` without a receipt](client-21-applied-without-receipt.md)
 - [CLIENT-22: `service rm` waited for whichever service had the name](client-22-removal-waits-by-name.md)
 - [CLIENT-25: `environment: !override` keeps the variables of an earlier `env_file`, as it should](client-25-override-keeps-env-file.md)
 - [CLIENT-26: simultaneous commands exhausted their attempts](client-26-preconditions-under-contention.md)
@@ -98,8 +96,15 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [CLIENT-32: a global job's wait misses a drain](client-32-global-job-wait-misses-exchange.md)
 - [CLIENT-33: `!reset` did not remove a key from a list](client-33-reset-in-a-list.md)
 - [CLIENT-35: `stack config --skip-interpolation` did not name a port that it could not parse](client-35-port-variable-without-interpolation.md)
+- [CLIENT-36: a wait succeeded on a status from before an outage](client-36-wait-succeeds-on-stale-status.md)
 - [CLIENT-37: only removals and drains warned of tasks on down workers](client-37-no-warning-of-down-workers.md)
 - [CLIENT-38: a client closed connections that it should have kept through a replacement](client-38-kept-connection-closed.md)
+- [CLIENT-39: `--publish-rm` ignored the published port, and a repeated flag kept its last value](client-39-ignored-parts-of-flags.md)
+- [CLIENT-40: stack files were misread silently](client-40-misread-stack-files.md)
+- [CLIENT-41: valid stack files were refused without a cause](client-41-valid-stack-values-refused.md)
+- [CLIENT-42: deploys failed where `docker pull` works](client-42-on-premises-registries.md)
+- [CLIENT-43: messages, labels and an alert misled](client-43-misleading-text.md)
+- [CLIENT-44: one faulty manager could delay the refusal of a read for 5 minutes](client-44-slow-sender-delays-refusal.md)
 - [`include` replaced volumes, networks and secrets](client-include-declarations.md)
 - [`service update` flags dropped restrictions](client-restated-network.md)
 - [Prometheus kept the targets of a removed service](client-targets-of-removed-service.md)
@@ -109,10 +114,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [HALT-4: a replacement inherited the throttle of the faulty manager](halt-4-inherited-throttle.md)
 - [HALT-5: Dry runs of one deployer stopped all commits](halt-5-dry-runs-stall-commits.md)
 - [HALT-6: a scale with many host ports stopped all commands](halt-6-host-ports.md)
-- [HALT-7: No manager could restart from its snapshot after the raise to level 3](halt-7-snapshot-after-raise.md)
 - [HALT-8: Nothing connected by name while the first name server was down](halt-8-first-name-server-down.md)
-- [HALT-9: one equivocation during one rejoin stopped the cluster for good](halt-9-rejoin-tie.md)
-- [HALT-10: a manager with a rolled-back disk signed conflicting votes](halt-10-rolled-back-image.md)
 - [HALT-11: a manager behind a slow link filled it with duplicates](halt-11-slow-link.md)
 - [HALT-12: two clocks that were ahead stop the cluster](halt-12-clocks-ahead.md)
 - [HALT-13: offered keys that were enrolled as workers blocked replacements](halt-13-offered-keys.md)
@@ -135,6 +137,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [HALT-33: a faulty manager kept a lagging survivor from catching up](halt-33-false-second-source.md)
 - [HALT-34: one command that added many deployers executed for 54 s](halt-34-scans-for-new-deployers.md)
 - [HALT-35: catch-up paused for up to 30 s after a discarded response](halt-35-discarded-catch-up-response.md)
+- [HALT-37: two cut links stopped all commits](halt-37-two-cut-links.md)
 - [LOSS-1: A rename loses its volume beside another user](loss-1-rename-beside-another-user.md)
 - [LOSS-2: A rename starts empty if the replica was not in slot 1](loss-2-rename-from-another-slot.md)
 - [LOSS-3: A rename to an earlier name returns to outdated data](loss-3-rename-to-earlier-name.md)
@@ -189,9 +192,11 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [LOSS-63: a scale-up forgot the slot that was pending for an inherited volume](loss-63-scale-up-forgets-pending-slot.md)
 - [LOSS-65: a rename ignored the higher slot that had taken over the volume](loss-65-rename-ignores-higher-slot.md)
 - [LOSS-67: one manager that omitted a start made a database restart empty](loss-67-manager-omits-start.md)
+- [LOSS-68: a slow registry left an image's `VOLUME` unprotected](loss-68-slow-registry-drops-image-volume.md)
+- [LOSS-69: of two mounts with one target, the first was dropped](loss-69-duplicate-target.md)
+- [LOSS-70: `service logs` loses the end of a long line](loss-70-long-log-line.md)
 - [NET-1: an automatic rollback took the ingress port of another service](net-1-rollback-takes-port.md)
 - [NET-2: an ingress port captured the host port of a service without a task](net-2-host-port-without-task.md)
-- [NET-3: an outdated endpoint led to another tenant's task](net-3-outdated-endpoints.md)
 - [NET-4: a partition erased the endpoints of the kernel's WireGuard](net-4-kernel-wireguard-endpoints.md)
 - [NET-5: a scale-up beyond 64 tasks refused connections](net-5-unready-tasks-displace-ready-ones.md)
 - [NET-6: a change of networks or ports applies to the old tasks at once](net-6-old-tasks-get-new-networks.md)
@@ -207,6 +212,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [NET-16: a change of the address range is incomplete](net-16-address-range-change.md)
 - [NET-17: a VXLAN device keeps an old source address](net-17-vxlan-source-address.md)
 - [NET-18: a removed service's virtual address is reused at once](net-18-virtual-address-reuse.md)
+- [NET-19: a blocked tunnel does not impair one of two workers](net-19-blocked-tunnel-of-two.md)
 - [NET-20: VXLAN between two workers of one machine carried no traffic](net-20-vxlan-on-one-machine.md)
 - [NET-21: the runtime copy of the endpoints outlives a downgrade](net-21-runtime-copy-after-downgrade.md)
 - [NET-22: a TTL in the range of the tags is refused during an upgrade](net-22-ttl-during-upgrade.md)
@@ -220,6 +226,10 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [NET-31: tasks in a new address range cannot reach those of a stopped agent](net-31-new-range-and-stopped-agent.md)
 - [NET-33: helpers in an earlier mount namespace kept the tunnel down](net-33-helpers-in-earlier-mount-namespace.md)
 - [NET-34: the engine's closed listener held a host port](net-34-engine-listener-holds-host-port.md)
+- [NET-35: an update truncates a finished response](net-35-unsent-data-of-exited-task.md)
+- [NET-36: a connection to a task that is gone gets no reset](net-36-connection-to-removed-task.md)
+- [NET-37: a service without tasks stays in a shared alias](net-37-shared-alias.md)
+- [NET-38: the machine's `ndots` hides a service's name](net-38-inherited-resolver-options.md)
 - [Secrets of a process that never started stayed in memory](process-orphaned-secrets.md)
 - [A pull in the engine's queue timed out](pull-queue-message-lost.md)
 - [SEC-1: a join token cut a worker off from its networks](sec-1-key-prefix.md)
@@ -235,6 +245,8 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [SEC-13: an administrator without event budget could not approve a removal](sec-13-removal-needs-budget.md)
 - [SEC-16: a change of the update policy took second tasks out of the quota](sec-16-policy-change-escapes-quota.md)
 - [SEC-17: a paused update named a service outside the reader's prefix](sec-17-paused-update-names-another-service.md)
+- [SEC-18: a dry run printed the values of environment variables](sec-18-dry-run-prints-values.md)
+- [SEC-19: a cancelled replacement left its keys in use](sec-19-keys-of-a-cancelled-replacement.md)
 - [TASK-1: an update deployed a secret version that was rolled back](task-1-rolled-back-secret.md)
 - [TASK-2: replicas that a deploy added ran the old spec](task-2-added-replicas.md)
 - [TASK-3: a reboot made an interrupted task complete](task-3-interrupted-task-completes.md)
@@ -254,6 +266,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TASK-19: a blocked mount blocked the whole worker](task-19-blocked-mount.md)
 - [TASK-20: a worker with a read-only disk attracted tasks](task-20-read-only-disk.md)
 - [TASK-22: a restarted agent forgot that a task was healthy](task-22-health-after-agent-restart.md)
+- [TASK-23: a task that never ran failed](task-23-interrupted-start.md)
 - [TASK-24: A pinned task loses its reservation in the restart delay](task-24-reservation-in-restart-delay.md)
 - [TASK-26: the task history named a false cause](task-26-false-causes.md)
 - [TASK-27: a hung disk of a process worker hid a task's exit](task-27-hung-disk-hides-exit.md)
@@ -283,28 +296,49 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TASK-53: the wait after a restore named an end that never came](task-53-restore-grace-message.md)
 - [TASK-54: five plain uses of a common volume stayed pending](task-54-stalls-of-sharing-services.md)
 - [TASK-57: a stopping task blocked other writers after a restart](task-57-stopping-task-blocks-after-restart.md)
+- [TASK-58: a job that `docker stop` interrupts counts as complete](task-58-stopped-job-counts-as-complete.md)
 - [TASK-59: a new driver for a generated volume stopped the service](task-59-driver-change-of-generated-volume.md)
 - [TASK-60: host-network tasks fail in an agent's own mount namespace](task-60-gate-in-own-mount-namespace.md)
 - [TASK-61: after the raise, a service waited for another one of its own deploy](task-61-siblings-wait-after-raise.md)
 - [TASK-63: the gate refused a script without `#!` below `--init`](task-63-gate-refuses-script-below-init.md)
+- [TASK-64: a pending request of an earlier agent fails a task](task-64-pending-creation-of-an-earlier-agent.md)
 - [TASK-65: the rollback of a stack deploy restored an expired registry token](task-65-rollback-restores-expired-token.md)
+- [TASK-66: a worker whose containerd is stopped gets tasks](task-66-stopped-containerd-holds-tasks.md)
+- [TASK-67: a job that completes during an outage of containerd runs again](task-67-containerd-outage-repeats-job.md)
+- [TASK-68: a dead task stays running after a restart of its agent](task-68-adopted-dead-task-stays-running.md)
 - [TASK-73: new replicas of a job ran its superseded revision](task-73-job-runs-superseded-revision.md)
 - [TASK-74: a rollback undid an acknowledged scale](task-74-rollback-undoes-scale.md)
+- [TASK-75: a job that fails during a restart of the engine counts as complete](task-75-engine-restart-loses-exit-code.md)
+- [TASK-80: a drain makes a job complete twice](task-80-drain-repeats-job.md)
+- [TASK-81: one crash gives a task's resources to another service](task-81-restart-loses-resources.md)
+- [TASK-82: the progress deadline fails a healthy update](task-82-deadline-ignores-waits.md)
+- [TASK-83: a rollback after a change of the count reverts the release](task-83-rollback-after-scale.md)
+- [TASK-84: a stack's replicas starve its global service](task-84-replicas-starve-global.md)
+- [TASK-85: a task starts beside a stopping one whose memory it needs](task-85-stopping-task-frees-resources.md)
+- [TASK-86: placement ignores an image's platforms](task-86-image-platforms.md)
+- [TASK-87: an image's `HEALTHCHECK` runs with its `SHELL`](task-87-health-check-shell.md)
+- [TASK-88: the driver's assumptions do not hold for the containerd image store](task-88-containerd-image-store.md)
+- [TASK-89: a task ran without the devices that it asked for](task-89-devices-ignored.md)
+- [TASK-90: a redeploy of a completed job ran nothing, without saying so](task-90-redeploy-skips-job.md)
+- [TASK-91: a worker is ready and fails every task under SELinux or a rootless engine](task-91-confined-engine.md)
 - [TEST-1: a test of catch-up depended on the machine's speed](test-1-catch-up-on-wall-time.md)
 - [TEST-3: a test read from an engine that had not yet paused](test-3-engine-pause.md)
 - [TEST-3: the floods failed beside other packages' tests](test-3-floods-share-cores.md)
 - [TEST-3: a test of health checks could give two tasks one port](test-3-free-port-twice.md)
+- [TEST-3: cluster tests used wall time without needing it](test-3-needless-wall-time.md)
 - [TEST-3: property tests drew a new seed in each run of CI](test-3-random-seeds.md)
 - [TEST-3: the test of kept connections depended on the machine's load](test-3-rebinding-on-wall-time.md)
 - [TEST-3: the test of a deploy on slow links depended on the machine's load](test-3-slow-links-on-wall-time.md)
 - [TEST-4: The generated histories lacked what broke](test-4-richer-histories.md)
 - [TEST-5: a bound on allocations had been loosened, and a retry had no count](test-5-allocation-bound-and-retry.md)
 - [TEST-5: the check of "unready tasks first" had been loosened](test-5-unready-tasks-first.md)
+- [TEST-6: some checks can pass without testing](test-6-vacuous-checks.md)
 - [TEST-7: the operator histories raised a false alarm, and the fault matrix was old](test-7-returning-worker.md)
 - [TEST-7: the simulator's check of the window raised a false alarm](test-7-window-oracle.md)
 - [TEST-8: the takeover test's attacker equivocated by accident](test-8-forger-equivocates.md)
 - [TEST-9: a fake manager could relay a log before it had stored its stream](test-9-fake-manager-stream.md)
 - [TEST-10: the race detector crashed in a test of the client](test-10-race-detector-crash.md)
+- [TEST-11: eleven tests never ran in CI](test-11-tests-that-never-ran.md)
 - [TOOL-1: a used token moved a worker back to its old cluster](tool-1-token-undoes-succession.md)
 - [TOOL-2: workers accused honest managers of forging orders](tool-2-honest-manager-accused.md)
 - [TOOL-3: the upgrade from 0.2.0 takes a host-mode port down](tool-3-upgrade-host-port-outage.md)
@@ -326,4 +360,5 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TOOL-22: workers refused a succession without a message](tool-22-silent-refusal-of-succession.md)
 - [TOOL-23: a salvage was refused if only the client had stored a reconfiguration](tool-23-salvage-with-client-in-next-epoch.md)
 - [TOOL-24: a worker that joined during the raise to level 4 was told to upgrade](tool-24-join-during-raise.md)
+- [TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0](tool-25-return-to-the-third-release.md)
 - [TOOL-26: two releases computed different first states in a restore](tool-26-restore-onto-older-managers.md)

@@ -1,4 +1,4 @@
-# CLIENT-34: the check for renames refuses an unrelated service (partly fixed)
+# CLIENT-34: the check for renames refuses an unrelated service (open below level 5)
 
 Found by an independent tester of the clients (a model).
 

@@ -1,4 +1,4 @@
-# HALT-10: a manager with a rolled-back disk signed conflicting votes
+# HALT-10: a manager with a rolled-back disk signed conflicting votes (partly fixed)
 
 **Found by** a review of the protocol, and reproduced with ordinary faults by an independent tester of consensus and recovery (a model).
 

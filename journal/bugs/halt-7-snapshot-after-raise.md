@@ -1,4 +1,4 @@
-# HALT-7: No manager could restart from its snapshot after the raise to level 3
+# HALT-7: No manager could restart from its snapshot after the raise to level 3 (open below level 5)
 
 **Found by** a reviewer (a model), with a richer generator of histories.
 

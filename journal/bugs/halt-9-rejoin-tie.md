@@ -1,4 +1,4 @@
-# HALT-9: one equivocation during one rejoin stopped the cluster for good
+# HALT-9: one equivocation during one rejoin stopped the cluster for good (partly fixed)
 
 **Found by** [the first audit](../rejoin-tie.md), and again by two independent testers (models), after the first fix had been removed.
 

@@ -1,4 +1,4 @@
-# LOSS-25: a rename without `--prune` can start on an empty volume (partly fixed)
+# LOSS-25: a rename without `--prune` can start on an empty volume (open below level 5)
 
 Found by a developer (a model), by reading the code.
 

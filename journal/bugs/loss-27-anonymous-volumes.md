@@ -1,4 +1,4 @@
-# LOSS-27: the data in an image's `VOLUME` path is removed with its task (partly fixed)
+# LOSS-27: the data in an image's `VOLUME` path is removed with its task (open below level 5)
 
 **Found by:** a developer (a model), by reading the code.
 

@@ -1,4 +1,4 @@
-# LOSS-31: nine gaps in the volume claims gave an empty volume or two writers (partly fixed)
+# LOSS-31: nine gaps in the volume claims gave an empty volume or two writers (open below level 5)
 
 Found by an independent tester of the volumes (a model). The tests are in `internal/state/orchestrator/level4_volume_return_test.go`.
 

@@ -1,4 +1,4 @@
-# LOSS-60: after a change from global to replicated, the replicas after the first started empty (partly fixed)
+# LOSS-60: after a change from global to replicated, the replicas after the first started empty (open below level 5)
 
 Found by an independent tester of the clients' records (a model), in 2 of 2 runs.
 

@@ -1,4 +1,4 @@
-# LOSS-62: an update that receives an idle host path starts on an empty one (partly fixed)
+# LOSS-62: an update that receives an idle host path starts on an empty one (open below level 5)
 
 **Found by** an independent tester of workers (a model). 0.3.0 has it too.
 

@@ -1,4 +1,4 @@
-# LOSS-64: a database that was starting at the backup restarted empty after the restore (partly fixed)
+# LOSS-64: a database that was starting at the backup restarted empty after the restore (open below level 5)
 
 **Found by** an independent tester of the operator's tools (a model).
 

@@ -1,4 +1,4 @@
-# LOSS-66: a replica whose slot number has changed returns to an outdated copy (partly fixed)
+# LOSS-66: a replica whose slot number has changed returns to an outdated copy (open below level 5)
 
 **Found by** an independent tester of the operator's tools (a model), on the real programs.
 

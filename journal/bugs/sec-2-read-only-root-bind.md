@@ -1,4 +1,4 @@
-# SEC-2: a read-only bind mount could write into other containers
+# SEC-2: a read-only bind mount could write into other containers (open below level 5)
 
 **Found by:** an independent tester of containers (a model).
 

@@ -1,4 +1,4 @@
-# TASK-15: a job that completed while the agent was down ran again
+# TASK-15: a job that completed while the agent was down ran again (open below level 5)
 
 **Found by:** independent testers of the host and of earlier leads (models).
 

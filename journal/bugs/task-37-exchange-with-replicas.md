@@ -1,4 +1,4 @@
-# TASK-37: an exchange of volumes stalls with several replicas each (partly fixed)
+# TASK-37: an exchange of volumes stalls with several replicas each (open below level 5)
 
 Found by an independent tester of the volumes (a model).
 

@@ -1,4 +1,4 @@
-# TASK-42: the rules of volume transfers blocked services that share a volume on purpose (partly fixed)
+# TASK-42: the rules of volume transfers blocked services that share a volume on purpose (open below level 5)
 
 Found by an independent tester of the volumes (a model), in the unreleased fixes of LOSS-24, LOSS-25, LOSS-28 and LOSS-31. The tests are in
 `internal/state/orchestrator/level4_volume_sharing_test.go`.

@@ -1,4 +1,4 @@
-# TASK-56: a rename waits because of a removed sibling (open)
+# TASK-56: a rename waits because of a removed sibling (open below level 5)
 
 Found by an independent tester of the volumes (a model).
 

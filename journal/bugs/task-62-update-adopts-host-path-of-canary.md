@@ -1,4 +1,4 @@
-# TASK-62: an update that adopts the host path of a removed canary waits (open)
+# TASK-62: an update that adopts the host path of a removed canary waits (open below level 5)
 
 **Found by** an independent tester of workers (a model). 0.3.0 does not wait.
 

@@ -1,4 +1,4 @@
-# TASK-70: a move beside a paused update counts as a takeover (partly fixed)
+# TASK-70: a move beside a paused update counts as a takeover (open below level 5)
 
 **Found by** an independent tester of the volumes (a model), in 2 of 2 runs.
 

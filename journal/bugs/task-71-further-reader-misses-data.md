@@ -1,4 +1,4 @@
-# TASK-71: the second replica of a backup service reads an empty volume (open)
+# TASK-71: the second replica of a backup service reads an empty volume (open below level 5)
 
 **Found by** an independent tester of the volumes (a model), in 2 of 2 runs. 0.3.0 has it too.
 

@@ -1,4 +1,4 @@
-# TOOL-27: a delayed `manager replace` began to replace the wrong manager (partly fixed)
+# TOOL-27: a delayed `manager replace` began to replace the wrong manager (open below level 5)
 
 Found by an independent tester of the clients (a model). Release 0.3.0 has it too.
 

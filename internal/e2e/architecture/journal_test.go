@@ -47,7 +47,7 @@ parentheses, unless the bug is fixed. ` + "`scripts/generate`" + ` writes this p
 `
 
 // bugTitle captures the summary and the status in the first line of an entry.
-var bugTitle = regexp.MustCompile(`^# (.*?)(?: \((open|partly fixed|inherent)\))?\n`)
+var bugTitle = regexp.MustCompile(`^# (.*?)(?: \((open|partly fixed|open below level 5|inherent)\))?\n`)
 
 var digitRun = regexp.MustCompile(`\d+`)
 
@@ -70,7 +70,10 @@ func TestBugIndexListsEveryEntryWithItsStatus(t *testing.T) {
 		linesByStatus[string(title[2])] += fmt.Sprintf("- [%s](%s)\n", title[1], path.Base(entryPath))
 	}
 	expected := bugIndexIntroduction
-	for _, section := range [][2]string{{"open", "Open"}, {"partly fixed", "Partly fixed"}, {"inherent", "Inherent limits"}, {"", "Fixed"}} {
+	for _, section := range [][2]string{
+		{"open", "Open"}, {"partly fixed", "Partly fixed"},
+		{"open below level 5", "Open below feature level 5"}, {"inherent", "Inherent limits"}, {"", "Fixed"},
+	} {
 		if lines := linesByStatus[section[0]]; lines != "" {
 			expected += fmt.Sprintf("\n## %s\n\n%s", section[1], lines)
 		}
