@@ -14,16 +14,17 @@ func (g *historyGenerator) listRaiseRemedies(level uint32) (commands [][]byte) {
 	if level < 5 || !g.drawOneIn(4) {
 		return nil
 	}
-	for _, obstacle := range g.state.PlanRaise().Obstacles {
-		name := strings.Split(obstacle, `"`)[1]
-		remedy := buildRemoveService(name)
-		if !strings.HasPrefix(obstacle, "service ") {
-			_, exists := g.state.Fleet().FindWorkerByName(name)
-			remedy = &api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: name, Force: exists}}}
-		}
-		return [][]byte{g.encodeCommand("root", remedy)}
+	obstacles := g.state.PlanRaise().Obstacles
+	if len(obstacles) == 0 {
+		return nil
 	}
-	return nil
+	name := strings.Split(obstacles[0], `"`)[1]
+	remedy := buildRemoveService(name)
+	if !strings.HasPrefix(obstacles[0], "service ") {
+		_, exists := g.state.Fleet().FindWorkerByName(name)
+		remedy = &api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: name, Force: exists}}}
+	}
+	return [][]byte{g.encodeCommand("root", remedy)}
 }
 
 // addVolumeReports adds what the agents of feature level 5 state: their stores, the outcomes of their orders, and their markers after a restore.

@@ -25,7 +25,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/release"
 )
 
-// level4Stack has each kind of local volume. Its parameter is the replica count of cache, and the keys that its mount states.
+// level4Stack has a service for each use of a named volume. Its parameters are the replica count of cache, and the keys of its mount.
 const level4Stack = `
 x-defaults: &defaults {image: REGISTRY/web:1, stop_grace_period: 2s}
 services:
@@ -70,12 +70,18 @@ func TestRollingUpgradeAndRaiseKeepContainersAndVolumes(t *testing.T) {
 	containers := u.waitForContainers(10)
 
 	stopLoad := u.startLoad()
-	u.upgradeNodes()
+	u.upgradeManagers()
+	u.upgradeWorker(u.machines[0])
 	require.Equal(t, containers, u.waitForContainers(10), "containers after the upgrade")
 	const addedKeys = `service "shop_cache" gets .instance: worker. in its mount at /data`
 	u.waitForOutput("feature-level 5 --dry-run", addedKeys)
 	u.expectSuccess("feature-level 5", addedKeys)
 	u.waitForProgress()
+	// The last worker shows that the previous release keeps its tasks at the new level.
+	u.machines[1].createService("late", "")
+	u.expectSuccess("service rm late", "")
+	require.Equal(t, containers, u.waitForContainers(10), "containers beside a worker of the previous release")
+	u.upgradeWorker(u.machines[1])
 	u.waitForOutput("volume ls", `(?s)shop_db.*ready.*shop_stopped.*ready`)
 	require.Equal(t, containers, u.waitForContainers(10), "containers after the raise")
 	u.restartFromSnapshots()
@@ -177,20 +183,21 @@ func (u *upgradeTest) waitUntilAllVote() {
 	u.waitForOutput("status", fmt.Sprintf(`(?s)(voting.*){%d}`, certificate.ManagerCount))
 }
 
-// upgradeNodes kills one node at a time, and starts it with this release.
-func (u *upgradeTest) upgradeNodes() {
+// upgradeManagers kills one manager at a time, and starts it with this release.
+func (u *upgradeTest) upgradeManagers() {
 	for _, process := range u.managers.ListProcesses() {
 		child.Kill(process)
 		require.NoError(u.t, u.managers.RestartNode(process.Name(), executablePath))
 		u.waitUntilAllVote()
 		u.waitForProgress()
 	}
-	for _, m := range u.machines {
-		m.killAgent()
-		m.executable = executablePath
-		m.startAgent()
-		u.waitForProgress()
-	}
+}
+
+func (u *upgradeTest) upgradeWorker(m *machine) {
+	m.killAgent()
+	m.executable = executablePath
+	m.startAgent()
+	u.waitForProgress()
 }
 
 // restartFromSnapshots kills and starts all nodes, once each manager has a snapshot of feature level 5.

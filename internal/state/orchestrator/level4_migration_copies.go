@@ -60,7 +60,7 @@ func (m *migration) findDirectory(s *store.Service, b *store.Binding, number uin
 
 // namesDirectory is false for a claim that feature level 4 ignores once its worker has been removed.
 func (m *migration) namesDirectory(c *store.Claim) bool {
-	return m.store.FindClaimedWorker(c) != nil || !(c.IsShared() || c.IsContested)
+	return m.store.FindClaimedWorker(c) != nil || (!c.IsShared() && !c.IsContested)
 }
 
 // ensureVolume returns the volume with the name of definition, which it creates if necessary.

@@ -229,7 +229,7 @@ func (o objectRules) loseRestoredInstance(next *statepb.InstanceRecord, reason s
 	named := o.store.Catalog.GetCopy(next.CopyId)
 	o.stopTasksOfCopy(named, next.Key, makeWorkerCause(o.store.Catalog.GetStore(named.StoreId).WorkerName))
 	// An order of the backup could create the copy again. Only a directory of feature level 4 still needs its first marker.
-	if named.Order != nil && !(statepb.IsMigratedCopy(named.Id) && named.Order.MayAdopt) {
+	if named.Order != nil && (!statepb.IsMigratedCopy(named.Id) || !named.Order.MayAdopt) {
 		record := named.CloneRecord()
 		record.Order, record.DeadlineClockMs = nil, 0
 		o.store.WriteCopy(record)

@@ -197,7 +197,8 @@ func newBackupRestoreCommand(a *app.App) *cobra.Command {
 			fmt.Sprintf("Restored as cluster %s. The administrator's configuration is %s.", config.Trust.ClusterID(), config.Path), summary,
 			fmt.Sprintf("To move the workers, run `quorate manager endorse %s %s` on two old managers in turn.",
 				filepath.Join(*directory, bootstrap.SuccessionFile), config.Trust.ClusterID()),
-			fmt.Sprintf("Or restart each worker with `--trust %s`. Either way it keeps its tasks.", bootstrap.TrustFile))
+			fmt.Sprintf("Or restart each worker with `--trust %s`. Either way it keeps its tasks.", bootstrap.TrustFile),
+			"Then run `quorate restore finish`. Until then, a cluster of feature level 5 starts no task with volumes.")
 	}
 	return command
 }
