@@ -68,8 +68,8 @@ func TestOmittedReportCallsForBlocksOnlyWhileItIsNew(t *testing.T) {
 	}
 }
 
-func TestReportWaitsForTheNextBlockOfCommandsFromLevel3(t *testing.T) {
-	for level, isWaitExpected := range map[uint32]bool{2: false, 3: true} {
+func TestReportWaitsForTheNextBlockOfCommands(t *testing.T) {
+	for _, level := range []uint32{2, 3, state.FeatureLevel} {
 		synctest.Test(t, func(t *testing.T) {
 			chain := managertest.NewChainAtLevel(t, level)
 			leader, head := application{newDetachedManager(chain)}, &blockState{state: chain.State}
@@ -85,7 +85,7 @@ func TestReportWaitsForTheNextBlockOfCommandsFromLevel3(t *testing.T) {
 			require.True(t, leader.HasWork(head), "a command never waits")
 			chain.Execute(state.Block{Commands: []*state.Command{command}})
 			head = &blockState{state: chain.State}
-			require.Equal(t, !isWaitExpected, leader.HasWork(head), "a report after a block with commands at level %d", level)
+			require.False(t, leader.HasWork(head), "a report after a block with commands at level %d", level)
 
 			_, timedFrom, _ := leader.ForwardWork(head, 1, time.Now())
 			time.Sleep(time.Until(timedFrom))
