@@ -172,6 +172,22 @@ func BenchmarkLongestVolumeBlock(b *testing.B) {
 	rename := func(mount *api.Mount) commands {
 		return commands{{buildMountingDeploy("db", replicas, mount)}, {buildRemoveService("db"), buildMountingDeploy("new", replicas, mount)}, {buildRemoveService("new")}}
 	}
+	var removals, slotSharers []*api.Operation
+	var slotMounts []*api.Mount
+	for index := range 25 {
+		removals = append(removals, buildRemoveWorker(fmt.Sprint("w", index)))
+	}
+	for index := range store.MaxVolumeServices {
+		slotMounts = append(slotMounts, &api.Mount{Source: fmt.Sprint(strings.Repeat("x", 200), index, "-{{.Task.Slot}}")})
+	}
+	for index := range store.MaxVolumeServices {
+		slotSharers = append(slotSharers, buildMountingDeploy(fmt.Sprint("s", index), 4, slotMounts...))
+	}
+	removeRegion := func(mounts ...*api.Mount) commands {
+		update := buildMountingDeploy("db", replicas, mounts...)
+		update.GetDeployService().Spec.Labels = []*api.Label{{Key: "changed"}}
+		return commands{{buildMountingDeploy("db", replicas, mounts...)}, removals, {update}, {buildRemoveService("db")}}
+	}
 	for _, test := range []struct {
 		name        string
 		workerCount int
@@ -181,6 +197,10 @@ func BenchmarkLongestVolumeBlock(b *testing.B) {
 		{"instance for each slot", replicas, append(rename(named), []*api.Operation{buildRemoveVolume("data")})},
 		{"instance for each worker", 20, append(rename(byWorker), []*api.Operation{buildRemoveVolume("data")})},
 		{"shared volume", 2000, rename(shared)},
+		{"removal with copies of workers", 100, removeRegion(byWorker, &api.Mount{Source: "logs", InstanceMode: byWorker.InstanceMode})},
+		{"removal with volumes of slots", 100, removeRegion(perSlotMount)},
+		{"removal with a shared volume", 100, removeRegion(shared)},
+		{"most mounts of each slot", 2, commands{slotSharers, slotSharers[:16], slotSharers[:4], {buildRemoveWorker("w0")}}},
 		{"largest command", 2000, commands{{buildMountingDeploy("db", 250_000, perSlotMount)}}},
 		{"largest group", 10, commands{sharers[:1], sharers[1:2], sharers[2:3], sharers[3:]}},
 		{"most mounts and services", 10, commands{manyMounts, manyMounts[:8], {buildMoveVolume("v0", "")}}},

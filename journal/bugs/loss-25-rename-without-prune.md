@@ -38,3 +38,14 @@ to the managers, which take services with their own volumes or host paths for un
 It is now refused if the images have the same digest or the same last component of their names. Refusing every pair with a generated volume at one path was rejected: many unrelated images
 declare `/data`, and a file that replaces one such service by another must deploy. So a rename is still accepted if it changes both that component and the digest. The test is
 `TestRenameWithoutPruneIsRefusedIfItAlsoRenamesAVolumeOrTheRepository`. As a cost, both rules widen CLIENT-34.
+
+## From feature level 5
+
+With [volume objects](../volume-objects.md), a second writer of a volume or host path is rejected by the managers, whatever its program or client. So is a new service
+with the `VOLUME` path of one that the command omits.
+
+Two cases are limits of the manual, because their commands equal harmless ones. Two services that exchange their names send the same operations as two that exchange their
+images, and those must keep their volumes. A service with a `VOLUME` path that moves to another stack sends the same operations as a new service there, and a rule across
+stacks would reject every second database of a cluster. Stating `volume` avoids both.
+
+**Tests.** `TestRenameWithoutRemovalIsRejectedWhateverItsProgram`, `TestAmbiguousCommandsAreRejectedWithTheirRemedy`.

@@ -24,3 +24,10 @@ writer that a job has preceded. Those tests are in `volume_readers_test.go`.
 
 **Tried and undone.** Without that exception, an independent tester of the volumes (a model) saw a new writer move a reader from a filled external volume to
 an empty one, and stop a database that only read the volume. Both are worse than this bug. Making the writer wait instead has not been tried.
+
+## From feature level 5
+
+Rule 5 of [volume objects](../volume-objects.md) places a group on one store for all its users. A database whose constraints exclude the store of its backup is rejected
+at once, with the remedy.
+
+**Tests.** `TestEachReplicaOfABackupReadsItsDatabase`, `TestGroupIsPlacedWhereAllItsReplicasFit`.

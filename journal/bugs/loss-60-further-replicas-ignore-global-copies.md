@@ -31,3 +31,10 @@ of the first move is still given up.
 
 **Also open,** from that tester, without an attempt: if a second global service with that volume changes its mode too, replica 2 of either can start empty. A reader does not wait, and
 its claim then places the writer. The moves of one writer give up the other's copies. A global service that was removed before the raise has left no record at all.
+
+## From feature level 5
+
+With [volume objects](../volume-objects.md), the copies of a global service are unnumbered instances. While one remains, a command that needs a new instance is rejected,
+and names `volume select` and `volume rm`.
+
+**Tests.** `TestEachReplicaAfterAChangeOfModeNeedsASelection`.

@@ -21,3 +21,10 @@ An attempt counted every earlier release, and made the update in `TestNewestCopy
 
 **Cost.** After ten revisions, a replica that has not started with the path yet can wait for one that was released before its service got the mount.
 [TASK-62](task-62-update-adopts-host-path-of-canary.md) now also applies to the replicas that a canary lost in a scale-down before its removal. The old task keeps running, and a move to either worker ends the wait.
+
+## From feature level 5
+
+With [volume objects](../volume-objects.md), a host path is a volume with a store. An update that mounts it together with data of another worker is rejected, unless it
+states a new `volume`.
+
+**Tests.** `TestUpdateWithAHostPathOfAnotherWorkerMustStateItsVolume`.

@@ -34,3 +34,9 @@ None failed only after them. That count precedes the second fix.
 
 **Rejected without a trial.** Deleting the claim that was taken over would let slot 1 start empty when the mount returns to two replicas. Moving the claims of higher slots
 would separate stopped replicas from their copies.
+
+## From feature level 5
+
+With [volume objects](../volume-objects.md), slot N uses instance N, and a service with volumes has the slots 1 to N. An instance names one copy, so none is outdated.
+
+**Tests.** `TestServiceThatRegainsItsMountReturnsToItsCopies`, `TestFirstVolumeRenumbersTheSlots`.

@@ -26,3 +26,10 @@ images stay the same. `TestExchangeOfVolumesWithANewImage` is expected to fail. 
 then completed, except between full workers. Another independent tester (a model) showed that an image which a second worker cannot pull left one service
 without replicas: the other one's update paused, and its old tasks blocked all successors. A pull on each worker would not prevent that for an image that
 fails at its start. The stall costs only one batch (`TestExchangeKeepsItsParallelismIfAPulledImageFails`).
+
+## From feature level 5
+
+Rule 7 of [volume objects](../volume-objects.md) stops the tasks of a service that has left a volume's writer set, so no cycle of waits has to be found. As a cost, an
+exchange with an image that fails stops both services: no order of stops keeps both available with one writer for each volume.
+
+**Tests.** `TestServicesWithSeveralReplicasExchangeTheirVolumesAndImages`.

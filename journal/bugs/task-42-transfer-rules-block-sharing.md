@@ -23,3 +23,10 @@ service renamed. `TestHostPathOnARemovedWorkerBlocksNoSecondDatabase` is expecte
 An attempt treated the two as unrelated if each writes another named volume. That test passed, but renames that also change a cache volume then started
 empty, in seeds 294, 1219, 1284 and 1637 of the random histories. The commands are the same in both cases, so the wait stays.
 No further record can help, because a named volume does not show whether it is a cache.
+
+## From feature level 5
+
+The input equals a rename, so no rule can know whether the old data is meant. With [volume objects](../volume-objects.md) nothing waits on a guess: rule 3 rejects the
+command at once, and `volume` states the old name or a new one.
+
+**Tests.** `TestHostPathOfARemovedWorkerWaitsOrGetsANewName`.

@@ -15,3 +15,10 @@ the database, and the new one is that database with the argument. A record of wh
 that starts the task therefore gives one of the two the wrong copy, so the wait stays.
 
 **Test.** `TestRenameStartsBesideTheHostPathOfARemovedSibling` is expected to fail.
+
+## From feature level 5
+
+With [volume objects](../volume-objects.md), a host path is one volume of its stack, whichever programs have used it, so the renamed service starts on its instance. If
+another stack has a volume with that path, rule 3 rejects the command at once, and `volume` names the one that is meant.
+
+**Tests.** `TestRenameWithoutRemovalIsRejectedWhateverItsProgram`, `TestAmbiguousCommandsAreRejectedWithTheirRemedy`.

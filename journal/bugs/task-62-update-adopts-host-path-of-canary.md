@@ -11,3 +11,10 @@ with "its local volumes are on two workers".
 that a move to the slot's own worker keeps its volumes.
 
 **Test.** `TestUpdateAdoptsTheLogDirectoryOfARemovedCanary` is expected to fail.
+
+## From feature level 5
+
+The input equals the transfer of a host path, so no rule can know whether the canary's data is meant. With [volume objects](../volume-objects.md) nothing waits: the
+deploy is rejected at once, and a new name in `volume` makes it apply.
+
+**Tests.** `TestUpdateWithAHostPathOfAnotherWorkerMustStateItsVolume`.

@@ -18,3 +18,9 @@ An attempt marked no takeover while the other service's update was paused and it
 the waiting slot got a task beside the three writers. The mark exists to prevent that (LOSS-58), so the attempt was dropped.
 
 **Tests.** `TestMoveBesideAPausedUpdateTakesNoVolumeOver` fails without the fix. `TestMoveWithoutAWriterBesideAPausedUpdatePermitsItsRollback` is expected to fail.
+
+## From feature level 5
+
+A move of [volume objects](../volume-objects.md) takes the whole group and changes no writer set, so it neither waits nor prevents the rollback.
+
+**Tests.** `TestMoveOfAReaderKeepsTheRollbackOfAPausedWriter`.

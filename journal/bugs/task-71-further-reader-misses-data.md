@@ -15,3 +15,10 @@ to the same copy, and moved it to the writer with its number after a scale-up. T
 A fix needs a placement that pins no reader, which claims cannot express yet.
 
 **Test.** `TestSecondReplicaOfABackupFindsItsDatabase` is expected to fail.
+
+## From feature level 5
+
+With [volume objects](../volume-objects.md), every replica of a reader uses instance 1. The two updates that ended the earlier attempt are now explicit: a limit of
+replicas for each worker leaves the others pending with that reason, and making the mount writable is rejected unless it states `instance`.
+
+**Tests.** `TestEachReplicaOfABackupReadsItsDatabase`.

@@ -128,7 +128,7 @@ func (o *Orchestrator) ApplyVolumeUpdate(update *statepb.VolumeUpdate) {
 }
 
 // rewriteNamingInstances passes a copy of each instance that names c to edit, and stores it if edit returns true.
-func (o objectRules) rewriteNamingInstances(c *store.VolumeCopy, edit func(*statepb.InstanceRecord) bool) (count int) {
+func (o objectRules) rewriteNamingInstances(c *store.VolumeCopy, edit func(*statepb.InstanceRecord) bool) {
 	o.store.Block.Cost += c.InstanceKeys.Len()
 	for _, instance := range slices.Collect(o.store.Catalog.ListNamingInstances(c)) {
 		next := &statepb.InstanceRecord{
@@ -137,10 +137,8 @@ func (o objectRules) rewriteNamingInstances(c *store.VolumeCopy, edit func(*stat
 		}
 		if edit(next) {
 			o.store.WriteInstance(next)
-			count++
 		}
 	}
-	return count
 }
 
 func (o objectRules) confirmOrder(c *store.VolumeCopy) {

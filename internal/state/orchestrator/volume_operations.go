@@ -243,7 +243,7 @@ func (o objectRules) checkUnused(v *store.VolumeObject, instances []*statepb.Ins
 			}
 		}
 	}
-	if fence := o.store.Catalog.FindFence(v, &o.store.Block.Cost, func(*statepb.FencedWriter) bool { return true }); fence != nil {
+	if fence := o.store.FindFence(v, 0, 0, &o.store.Block.Cost); fence != nil {
 		return rejectConflict("the removed worker %s may still write volume %s; if that machine is off, 'quorate node rm %s' releases it",
 			fence.WorkerName, spec.Quote(v.GetName()), o.store.NameFence(fence))
 	}

@@ -138,6 +138,11 @@ func (c *replicaController) wakeAllRestrictedSlots() {
 
 // retryUnplacedSlots makes the unplaced slots of a replicated service vacant, because their revisions may have changed.
 func retryUnplacedSlots(st *store.Store, s *store.Service) {
+	if !st.IsBelowLevel5() {
+		// The scan has a budget.
+		st.Block.HasAffinityChange = st.Block.HasAffinityChange || s.PhaseCounts[store.PhaseUnplaced] > 0
+		return
+	}
 	for !s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
 		number, sl := s.FindFirstSlot(store.PhaseUnplaced)
 		st.WriteSlot(s, number, sl.Vacate(sl.Cause))

@@ -258,10 +258,7 @@ func (sc objectPlacement) addOtherBlocker(affinity *Affinity, r *store.ParsedRev
 const maxPreemptedTasks = 64
 
 func (sc objectPlacement) restrictByFences(affinity *Affinity, serviceID uint64, number uint32, v *store.VolumeObject, readCount *int) {
-	fence := sc.store.Catalog.FindFence(v, readCount, func(writer *statepb.FencedWriter) bool {
-		return writer.ServiceId == serviceID && writer.Slot == number || sc.store.HasLeftVolumeObject(writer.ServiceId, v, writer.Slot, writer.IsExempt)
-	})
-	if fence != nil {
+	if fence := sc.store.FindFence(v, serviceID, number, readCount); fence != nil {
 		affinity.IsRestricted, affinity.Worker = true, nil
 		affinity.delayReason = fmt.Sprintf("the removed worker %s may still write volume %s; if that machine is off, 'quorate node rm %s' releases it",
 			fence.WorkerName, v.GetName(), sc.store.NameFence(fence))

@@ -180,21 +180,30 @@ func (st *Store) listSharedConflicts(serviceID uint64, number uint32, v *VolumeO
 
 // CompareFencedWriters is the order of VolumeFenceRecord.writers.
 func CompareFencedWriters(a, b *statepb.FencedWriter) int {
-	return cmp.Or(cmp.Compare(a.VolumeId, b.VolumeId), cmp.Compare(a.ServiceId, b.ServiceId), cmp.Compare(a.Slot, b.Slot))
+	return cmp.Or(cmp.Compare(a.VolumeId, b.VolumeId), cmp.Compare(a.ServiceId, b.ServiceId),
+		cmp.Compare(CountIf(a.IsExempt), CountIf(b.IsExempt)), cmp.Compare(a.Slot, b.Slot))
 }
 
-// FindFence returns the fence of a removed worker that has a writer of the shared volume v for which matches holds, or nil.
-// It adds the number of records that it has read to readCount.
-func (c *volumeCatalog) FindFence(v *VolumeObject, readCount *int, matches func(*statepb.FencedWriter) bool) *statepb.VolumeFenceRecord {
-	for _, fence := range c.fences.All() {
-		*readCount++
-		first, _ := slices.BinarySearchFunc(fence.Writers, &statepb.FencedWriter{VolumeId: v.Id}, CompareFencedWriters)
-		for _, writer := range fence.Writers[first:] {
-			if *readCount++; writer.VolumeId != v.Id {
-				break
-			} else if matches(writer) {
+// FindFence returns the fence of a removed worker that has a writer of the shared volume v, or nil. If serviceID is not 0, only the writers
+// count for which the task in slot of that service waits. It adds the number of records that it has read to readCount.
+func (st *Store) FindFence(v *VolumeObject, serviceID uint64, slot uint32, readCount *int) *statepb.VolumeFenceRecord {
+	for _, fence := range st.Catalog.fences.All() {
+		seek := func(first *statepb.FencedWriter) (index int, found bool) {
+			*readCount++
+			return slices.BinarySearchFunc(fence.Writers, first, CompareFencedWriters)
+		}
+		for _, isExempt := range [...]bool{false, true} {
+			if _, found := seek(&statepb.FencedWriter{VolumeId: v.Id, ServiceId: serviceID, IsExempt: isExempt, Slot: slot}); found {
 				return fence
 			}
+		}
+		for index, _ := seek(&statepb.FencedWriter{VolumeId: v.Id}); index < len(fence.Writers) && fence.Writers[index].VolumeId == v.Id; {
+			// The first writer of a service is exempt only if all are.
+			writer := fence.Writers[index]
+			if serviceID == 0 || writer.ServiceId != serviceID && st.HasLeftVolumeObject(writer.ServiceId, v, writer.Slot, writer.IsExempt) {
+				return fence
+			}
+			index, _ = seek(&statepb.FencedWriter{VolumeId: v.Id, ServiceId: writer.ServiceId + 1})
 		}
 	}
 	return nil

@@ -677,7 +677,7 @@ type VolumeFenceRecord struct {
 	WorkerName string                 `protobuf:"bytes,2,opt,name=worker_name,json=workerName,proto3" json:"worker_name,omitempty"`
 	// The key of the worker's store, if it had reported one.
 	StoreKey []byte `protobuf:"bytes,3,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
-	// Sorted by their fields.
+	// Sorted by volume_id, service_id, is_exempt and slot.
 	Writers       []*FencedWriter `protobuf:"bytes,4,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
