@@ -17,6 +17,8 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	if level >= 5 && o.store.IsBelowLevel5() {
 		// The migration to level 5 starts from the records of level 4.
 		o.RaiseFeatureLevel(4)
+		// The keys of the wait groups change.
+		o.store.UnblockServices()
 		defer o.beginMigration()
 	}
 	reachesLevel2, reachesLevel3 := o.store.IsLevel1() && level >= 2, o.store.IsBelowLevel3() && level >= 3

@@ -77,3 +77,12 @@ func TestEachFirstTaskMayAdoptASharedVolumeOfAPlugin(t *testing.T) {
 		require.EqualValues(t, 0b10, s.getSlotTask("web", slot+1).AdoptedVolumeMask)
 	}
 }
+
+func TestServiceThatIsBlockedAtTheRaiseLeavesItsWaitGroup(t *testing.T) {
+	s := newContainerSimulation(level4Reporter{t}, 1)
+	s.deployTogether(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText)))
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(5) })
+	s.runUntilSettled()
+	s.removeNamedService("db")
+	require.Zero(t, s.fleet.store.WaitGroups.Len())
+}
