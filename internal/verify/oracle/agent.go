@@ -315,7 +315,8 @@ func (w *world) addStoppedWorkers(report *statepb.Report) {
 		return
 	}
 	successors := fleet.GetRejoinedWorkers()
-	for _, key := range w.workerKeys {
+	for _, id := range w.identities {
+		key := id.key
 		own, successor := w.findMachineByKey(key), w.findMachineByKey(successors[string(key)].GetKey())
 		hasStopped := own != nil && own.status != nil && own.status.assignment.Removed && len(own.status.liveTaskIDs) == 0 ||
 			successor != nil && successor.status != nil &&

@@ -105,6 +105,9 @@ func (w *world) recordIdleData() {
 		if service := w.findService(used.task.spec.Name); service.GetId() == used.task.serviceID && findMount(service.Spec, used.mount.Target) != nil {
 			name = resolveInstance(service.Spec, findMount(service.Spec, used.mount.Target), used.task.slot)
 			isCurrent = used.task.slot <= int(service.Spec.GetReplicas())
+		} else if used.mount.Target == pathTarget {
+			// The claims do not say which stack had the path.
+			name.volume = ":" + hostPath
 		}
 		if !isTaken[used.directory] && used.directory.hasData && l.level4Data[name] == nil && (isCurrent || w.findUser(name) == nil) {
 			l.level4Data[name] = used.directory
@@ -130,8 +133,9 @@ func (w *world) recordRunningMount(t *task, name instanceName, d *directory) {
 
 // checkUpdatesAfterRaise requires that each service whose replicas all run can be updated with the keys that the raise has added.
 func (w *world) checkUpdatesAfterRaise() {
+	finishedStates := []api.RolloutState{api.RolloutState_ROLLOUT_STATE_NONE, api.RolloutState_ROLLOUT_STATE_COMPLETED}
 	for _, service := range slices.Clone(w.services) {
-		if service.RunningTasks != service.DesiredTasks || service.RunningTasks == 0 || len(listMounts(service.Spec)) == 0 {
+		if !slices.Contains(finishedStates, service.RolloutState) || service.RunningTasks != service.DesiredTasks || service.RunningTasks == 0 || len(listMounts(service.Spec)) == 0 {
 			continue
 		}
 		spec := service.Spec.CloneVT()

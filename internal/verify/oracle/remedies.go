@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 )
@@ -36,15 +37,15 @@ func init() {
 	add(`'quorate volume move (\S+)/(\w+) --without-data(?: --to (\w+))?'`, (*world).followMove)
 	add(`'quorate volume select (\S+)/(\w+) --copy (\w+)'`, (*world).followSelect)
 	add(`'quorate volume rm (\S+) --copy (\w+)'`, (*world).followCopyRemoval)
-	add(`with 'quorate volume rm( --copy)?'|remove that one first`, (*world).removeUnusedInstances)
-	add(`'quorate node rm (\w+)'`, func(w *world, a advice) bool { return isApplied(w.submitWorkerRemoval(a.groups[1], false)) })
+	add(`with 'quorate volume rm( --copy)?'|remove that one first|move or remove an instance`, (*world).removeUnusedInstances)
+	add(`(\S+)/(\w+) is there and has the same source; move that()`, (*world).followMove)
+	add(`volume (\S+) needs an instance on worker (\w+), .* exclude the worker with a constraint`, (*world).excludeWorker)
+	add(`'quorate node rm ([\w@]+)'`, func(w *world, a advice) bool { return isApplied(w.submitWorkerRemoval(a.groups[1], false)) })
 	add(`restore finish`, func(w *world, _ advice) bool { return w.finishRestore(0).isApplied() })
 	add(`start an agent with that store`, (*world).rejoinMachines)
 	add(`add a worker|add workers|the cluster has no workers|insufficient`, func(w *world, _ advice) bool { return isApplied(w.joinNewMachine()) })
 	add(`drained|draining|is unavailable`, (*world).activateWorkers)
-	add(`constraint`, func(w *world, a advice) bool {
-		return w.editAllSpecs(a, func(spec *api.ServiceSpec) { setConstraint(spec, "") })
-	})
+	add(`constraints|constraint "`, (*world).relaxConstraints)
 	add(`insufficient`, func(w *world, a advice) bool {
 		return w.editAllSpecs(a, func(spec *api.ServiceSpec) { spec.Task.CpuMillis = 0 })
 	})
@@ -58,7 +59,7 @@ func init() {
 	add(`'instance: worker'`, func(w *world, a advice) bool { return w.stateInstances(a, 0, modeWorker) })
 	add(`'instance: 2'`, func(w *world, a advice) bool { return w.stateInstances(a, 2, 0) })
 	add(`state 'volume: NAME'`, (*world).stateVolumes)
-	add(`worker (\w+) has another instance with the same source as volume (\S+); state that volume`, (*world).stateOccupant)
+	add(`with "(:\S+)" to keep the data`, (*world).stateLevel4Path)
 	add(`service "(\w+)" writes volume`, (*world).resolveWriters)
 	add(`deploy it again`, (*world).redeployServices)
 	add(`has not stopped yet|unfinished update|still converting|still comparing`, func(w *world, _ advice) bool {
@@ -225,10 +226,7 @@ func (w *world) stateInstances(a advice, number uint32, mode api.InstanceMode) b
 
 // stateVolumes makes each mount of the draft state the volume that the operator means.
 func (w *world) stateVolumes(a advice) (hasChanged bool) {
-	if a.draft == nil {
-		return false
-	}
-	for _, spec := range a.draft.specs {
+	for _, spec := range a.draft.listSpecs() {
 		for _, mount := range listMounts(spec) {
 			if mount.Volume == "" && mount.Target != sharedTarget {
 				mount.Volume, hasChanged = getIntendedVolume(spec, mount), true
@@ -239,21 +237,34 @@ func (w *world) stateVolumes(a advice) (hasChanged bool) {
 	return hasChanged
 }
 
-// stateOccupant makes the global services that use a volume use the one that a worker has with the same source.
-func (w *world) stateOccupant(a advice) bool {
-	definitions := map[string]*api.VolumeDefinition{}
-	for _, volume := range w.cluster.listVolumes() {
-		definitions[volume.Definition.Name] = volume.Definition
+// stateLevel4Path makes the host paths of the draft use the data that a removed service has left before the raise.
+func (w *world) stateLevel4Path(a advice) (hasChanged bool) {
+	for _, spec := range a.draft.listSpecs() {
+		if mount := findMount(spec, pathTarget); mount != nil && mount.Volume == "" {
+			mount.Volume, hasChanged = a.groups[1], true
+			setIntent(spec, mount, "")
+		}
 	}
-	occupant := findFirst(w.cluster.listInstances(), func(instance *api.VolumeInstanceInfo) bool {
-		return instance.Volume != a.groups[2] && definitions[instance.Volume].Source == definitions[a.groups[2]].GetSource() &&
-			slices.ContainsFunc(instance.Copies, func(info *api.VolumeCopyInfo) bool { return info.Id == instance.CopyId && info.Worker == a.groups[1] })
+	return hasChanged
+}
+
+// relaxConstraints removes all constraints but those of excludeWorker.
+func (w *world) relaxConstraints(a advice) bool {
+	return w.editAllSpecs(a, func(spec *api.ServiceSpec) {
+		if spec.Placement != nil {
+			spec.Placement.Constraints = filterValues(spec.Placement.Constraints, func(text string) bool { return spec.Global && strings.Contains(text, "!=") })
+		}
 	})
-	return occupant != nil && w.editAllSpecs(a, func(spec *api.ServiceSpec) {
-		for _, mount := range listMounts(spec) {
-			if spec.Global && resolveInstance(spec, mount, -1).volume == a.groups[2] {
-				mount.Volume = occupant.Volume
-			}
+}
+
+// excludeWorker keeps the global services that use a volume off a worker.
+func (w *world) excludeWorker(a advice) bool {
+	constraint := "node.hostname!=" + a.groups[2]
+	return w.editAllSpecs(a, func(spec *api.ServiceSpec) {
+		constraints := spec.GetPlacement().GetConstraints()
+		usesVolume := slices.ContainsFunc(listMounts(spec), func(mount *api.Mount) bool { return resolveInstance(spec, mount, -1).volume == a.groups[1] })
+		if spec.Global && usesVolume && !slices.Contains(constraints, constraint) {
+			spec.Placement = &api.Placement{Constraints: append(constraints, constraint)}
 		}
 	})
 }

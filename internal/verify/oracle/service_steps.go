@@ -31,6 +31,13 @@ type deployment struct {
 	removedNames []string
 }
 
+func (d *deployment) listSpecs() []*api.ServiceSpec {
+	if d == nil {
+		return nil
+	}
+	return d.specs
+}
+
 func (d *deployment) findSpec(name string) *api.ServiceSpec {
 	return findFirst(d.specs, func(spec *api.ServiceSpec) bool { return spec.Name == name })
 }

@@ -1,8 +1,10 @@
 package oracle
 
 import (
-	"slices"
+	"bytes"
+	"encoding/hex"
 	"strconv"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 )
@@ -27,16 +29,20 @@ func (w *world) toggleDrain() outcome {
 	return classifyResult(w.submitAvailability(worker.Spec.Name, availability))
 }
 
-// submitWorkerRemoval removes the worker workerName. Without isForced the operator states that it is off, and so first turns
-// off its machine or, if no worker has that name, all machines that have had it and still run its tasks.
+// submitWorkerRemoval removes the worker workerName, which may have the form NAME@KEY. Without isForced the operator states that it
+// is off, and so first turns off its machine or, if it is removed already, all machines that have had that name.
 func (w *world) submitWorkerRemoval(workerName string, isForced bool) *api.Result {
 	if !isForced {
 		spec, _ := w.cluster.state.Fleet().GetWorkerValues(workerName)
-		for _, m := range w.machines {
-			isNamed := slices.ContainsFunc(m.processes, func(t *task) bool { return w.workerNames[string(t.workerKey)] == workerName })
-			if spec != nil && m == w.findMachineByKey(spec.Key) || spec == nil && (isNamed || m.workerName == workerName) {
-				w.logStep("! %v is turned off", m)
-				m.turnOff()
+		name, keyPrefix, _ := strings.Cut(workerName, "@")
+		if spec != nil {
+			keyPrefix = hex.EncodeToString(spec.Key)
+		}
+		for _, id := range w.identities {
+			isInUse := bytes.Equal(id.key, id.machine.workerKey) || id.machine.runsEarlierIdentity()
+			if id.name == name && strings.HasPrefix(hex.EncodeToString(id.key), keyPrefix) && isInUse {
+				w.logStep("! %v is turned off", id.machine)
+				id.machine.turnOff()
 			}
 		}
 		// The managers mark the worker as down.

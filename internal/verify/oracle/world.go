@@ -22,14 +22,19 @@ const (
 
 type revisionKey struct{ serviceID, revision uint64 }
 
+// identity is a name and a key that the agent of a machine has or had.
+type identity struct {
+	name    string
+	key     []byte
+	machine *machine
+}
+
 // world is the state of one history.
 type world struct {
-	profile  profile
-	cluster  *cluster
-	machines []*machine
-	// workerKeys has every key that an agent has had, and workerNames the name of each.
-	workerKeys      [][]byte
-	workerNames     map[string]string
+	profile         profile
+	cluster         *cluster
+	machines        []*machine
+	identities      []identity
 	sharedDirectory *directory
 	ledger          *ledger
 
@@ -59,8 +64,8 @@ func newWorld(p profile, statistics *Statistics, transcript *bytes.Buffer) *worl
 	w := &world{
 		profile: p, cluster: newCluster(p.level), sharedDirectory: &directory{name: "the file server"}, ledger: newLedger(),
 		revisions: map[revisionKey]*api.ServiceSpec{}, tasks: map[uint64]*task{}, omittedServices: map[string]bool{},
-		workerNames: map[string]string{}, level4Machines: map[string]*machine{},
-		awaitsRaise: p.raisesLevel, random: rand.New(rand.NewPCG(0, 0)), statistics: statistics,
+		level4Machines: map[string]*machine{},
+		awaitsRaise:    p.raisesLevel, random: rand.New(rand.NewPCG(0, 0)), statistics: statistics,
 	}
 	var operations []*api.Operation
 	for _, name := range serviceNames {
@@ -94,8 +99,8 @@ func (w *world) addMachine() *machine {
 
 // createIdentity gives the agent of m a new key.
 func (w *world) createIdentity(m *machine, workerName string) {
-	m.workerName, m.workerKey = workerName, deriveKey("worker "+strconv.Itoa(len(w.workerKeys)))
-	w.workerKeys, w.workerNames[string(m.workerKey)] = append(w.workerKeys, m.workerKey), workerName
+	m.workerName, m.workerKey = workerName, deriveKey("worker "+strconv.Itoa(len(w.identities)))
+	w.identities = append(w.identities, identity{workerName, m.workerKey, m})
 	if w.isAtLevel4() {
 		w.level4Machines[workerName] = m
 	}
