@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -185,9 +186,6 @@ func (w *world) mountDirectory(m *machine, t *task, assigned *workerpb.AssignedT
 	if m.engineVolumes[name] == nil && assigned.RequiredVolumeMask&(1<<index) == 0 {
 		m.createEngineVolume(name)
 	}
-	if d := m.engineVolumes[name]; d != nil {
-		d.isFromLevel4 = true
-	}
 	return m.engineVolumes[name]
 }
 
@@ -281,7 +279,7 @@ func (w *world) addWorkerStatus(report *statepb.Report, workerIndex uint32, m *m
 			update = update.CloneVT()
 			update.Completed = false
 		}
-		if s.NeedsStatusUpdate(0, workerIndex, update) || s.NeedsStatusUpdate(1, workerIndex, update) {
+		if slices.ContainsFunc(allManagers[:certificate.Quorum], func(signer int) bool { return s.NeedsStatusUpdate(signer, workerIndex, update) }) {
 			report.StatusUpdates = append(report.StatusUpdates, update)
 		}
 	}

@@ -204,11 +204,17 @@ func runGuarded(p profile, statistics *Statistics, transcript *bytes.Buffer, run
 	return nil
 }
 
-// Shrink returns a history with a violation of kind, from which no single step can be deleted, and whose steps are prompt
-// wherever that keeps the violation.
+// maxShrinkCommands bounds the work of Shrink to a few seconds.
+const maxShrinkCommands = 15_000
+
+// Shrink deletes steps of h, and makes others prompt, for as long as a violation of kind remains.
 func (h History) Shrink(kind Kind) History {
+	statistics := NewStatistics()
 	tryReplacement := func(steps []step) bool {
-		violation := History{h.profile, steps}.Run(NewStatistics())
+		if statistics.events[commandsEvent] > maxShrinkCommands {
+			return false
+		}
+		violation := History{h.profile, steps}.Run(statistics)
 		if violation == nil || violation.Kind != kind {
 			return false
 		}

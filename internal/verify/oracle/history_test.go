@@ -56,7 +56,7 @@ var namePattern = regexp.MustCompile(`(?s)\n.*|\[.*?\]|\S*[0-9/"{]\S*|\b[a-dx-z]
 // reportFindings fails the test, with the shortest transcript of each of the most frequent violations.
 func reportFindings(t *testing.T, mode Mode, findings []finding) {
 	t.Helper()
-	const maxShrunkHistories = 3
+	const maxShrunkHistories = 2
 	groups := map[string][]finding{}
 	for _, f := range findings {
 		key := namePattern.ReplaceAllString(f.violation.Error(), "")

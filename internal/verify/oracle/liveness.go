@@ -66,7 +66,11 @@ func (w *world) listWaitingSlots() (messages []string) {
 		}
 		tasks := w.cluster.runQuery(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: service.Spec.Name}).Tasks
 		if info := findFirst(tasks, func(info *api.TaskInfo) bool { return info.State == api.TaskState_TASK_STATE_PENDING }); info != nil {
-			messages = append(messages, fmt.Sprintf("%s.%d: %s", info.Service, info.Slot, info.Message))
+			message := fmt.Sprintf("%s.%d: %s", info.Service, info.Slot, info.Message)
+			if service.RolloutState == api.RolloutState_ROLLOUT_STATE_PAUSED || service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED {
+				message += "; the update has failed"
+			}
+			messages = append(messages, message)
 		} else {
 			messages = append(messages, fmt.Sprintf("%s: %d of %d tasks run, and none is pending", service.Spec.Name, service.RunningTasks, service.DesiredTasks))
 		}

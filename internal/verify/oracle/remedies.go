@@ -39,6 +39,9 @@ func init() {
 	add(`'quorate volume rm (\S+) --copy (\w+)'`, (*world).followCopyRemoval)
 	add(`with 'quorate volume rm( --copy)?'|remove that one first|move or remove an instance`, (*world).removeUnusedInstances)
 	add(`(\S+)/(\w+) is there and has the same source; move that()`, (*world).followMove)
+	add(`(\S+)/(\w+) is there and has the same source; move that`, (*world).removeOccupant)
+	add(`worker "?(\w+).* an instance of another stack`, (*world).moveUnnamedOccupant)
+	add(`^(\w+).*the update has failed$`, (*world).repeatUpdate)
 	add(`volume (\S+) needs an instance on worker (\w+), .* exclude the worker with a constraint`, (*world).excludeWorker)
 	add(`'quorate node rm ([\w@]+)'`, func(w *world, a advice) bool { return isApplied(w.submitWorkerRemoval(a.groups[1], false)) })
 	add(`restore finish`, func(w *world, _ advice) bool { return w.finishRestore(0).isApplied() })
@@ -120,6 +123,13 @@ func (w *world) followMove(a advice) bool {
 		return true
 	}
 	workers := w.cluster.listWorkers()
+	if number == 0 {
+		// An unnumbered instance can only get a new copy on its own worker.
+		workers = filterValues(workers, func(worker *api.WorkerInfo) bool {
+			return slices.ContainsFunc(w.cluster.runQuery(&api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Worker: worker.Spec.Name, OnlyLost: true}).VolumeInstances,
+				func(instance *api.VolumeInstanceInfo) bool { return instance.Volume == volume && instance.Number == 0 })
+		})
+	}
 	if workerName != "WORKER" && workerName != "" {
 		workers = filterValues(workers, func(worker *api.WorkerInfo) bool { return worker.Spec.Name == workerName })
 	}
@@ -129,7 +139,7 @@ func (w *world) followMove(a advice) bool {
 			return true
 		}
 	}
-	if slices.ContainsFunc(results, func(result *api.Result) bool { return w.followMessage(result.Message, nil, a.depth+1) }) {
+	if slices.ContainsFunc(results[:min(len(results), maxRetries)], func(result *api.Result) bool { return w.followMessage(result.Message, nil, a.depth+1) }) {
 		return true
 	}
 	// No worker can take the instance, so the operator provides another.
@@ -163,15 +173,56 @@ func (w *world) followCopyRemoval(a advice) bool {
 
 func (w *world) removeUnusedInstances(advice) (hasRemoved bool) {
 	for _, instance := range w.cluster.listInstances() {
-		removal := &api.RemoveVolume{Volume: instance.Volume, Instance: instance.Number}
-		if instance.Number == 0 {
-			removal.CopyId = instance.CopyId
-		}
-		if len(instance.Tasks) == 0 && w.findUser(w.getInstanceName(instance)) == nil && isApplied(w.submitVolumeRemoval(removal)) {
+		if len(instance.Tasks) == 0 && w.findUser(w.getInstanceName(instance)) == nil && isApplied(w.submitVolumeRemoval(buildInstanceRemoval(instance))) {
 			hasRemoved = true
 		}
 	}
 	return hasRemoved
+}
+
+var userPattern = regexp.MustCompile(`service "(\w+)" uses volume .*; remove that service`)
+
+// removeOccupant removes an instance. A global service uses every instance, so the operator removes that first, as the rejection says.
+func (w *world) removeOccupant(a advice) (hasRemoved bool) {
+	for _, instance := range w.cluster.listInstances() {
+		if instance.Volume != a.groups[1] || instance.Number != parseInstanceNumber(a.groups[2]) || w.findUser(w.getInstanceName(instance)) != nil {
+			continue
+		}
+		removal := buildInstanceRemoval(instance)
+		result := w.submitVolumeRemoval(removal)
+		for groups := userPattern.FindStringSubmatch(result.Message); groups != nil && w.findService(groups[1]).GetSpec().GetGlobal(); {
+			w.submitCommand(buildRemoveService(groups[1]))
+			w.waitUntilQuiet(maxQuietRounds)
+			result = w.submitVolumeRemoval(removal)
+			groups = userPattern.FindStringSubmatch(result.Message)
+		}
+		hasRemoved = hasRemoved || isApplied(result)
+	}
+	return hasRemoved
+}
+
+// moveUnnamedOccupant moves an instance away from a worker.
+func (w *world) moveUnnamedOccupant(a advice) bool {
+	instance := chooseValue(w.random, filterValues(w.cluster.listInstances(), func(instance *api.VolumeInstanceInfo) bool {
+		current, _ := instance.SplitCopies()
+		return instance.Number != 0 && current.GetWorker() == a.groups[1]
+	})...)
+	return instance != nil && w.followMove(advice{groups: []string{"", instance.Volume, strconv.Itoa(int(instance.Number)), ""}, depth: a.depth})
+}
+
+// repeatUpdate replaces all tasks of a service at once, so that no slot keeps an earlier revision.
+func (w *world) repeatUpdate(a advice) bool {
+	d := &deployment{specs: []*api.ServiceSpec{w.findService(a.groups[1]).Spec.CloneVT()}}
+	d.specs[0].Update.Parallelism, d.specs[0].Update.FailureAction = new(uint32(0)), api.FailureAction_FAILURE_ACTION_CONTINUE
+	d.specs[0].Task.ForceUpdate++
+	return w.submitRemedy(a, d, func() *api.Result { return w.submitDeployment(d) })
+}
+
+func buildInstanceRemoval(instance *api.VolumeInstanceInfo) *api.RemoveVolume {
+	if instance.Number == 0 {
+		return &api.RemoveVolume{Volume: instance.Volume, CopyId: instance.CopyId}
+	}
+	return &api.RemoveVolume{Volume: instance.Volume, Instance: instance.Number}
 }
 
 func (w *world) rejoinMachines(advice) (hasJoined bool) {

@@ -33,6 +33,8 @@ func classifyResult(result *api.Result) outcome {
 	return outcomeRejected
 }
 
+const commandsEvent = "commands"
+
 // Statistics counts what histories have done, which shows whether they are vacuous. It is not safe for concurrent use.
 type Statistics struct {
 	steps  map[string][outcomeCount]int

@@ -148,12 +148,12 @@ func (w *world) findService(name string) *api.ServiceInfo {
 func (w *world) submitCommand(operations ...*api.Operation) *api.Result {
 	w.registerTasks()
 	for _, instance := range w.cluster.listInstances() {
-		// An instance that exists was placed before any later global task had data.
-		if name := w.getInstanceName(instance); name.number > 0 && w.ledger.unnumberedData[name] == nil {
-			w.ledger.unnumberedData[name] = nil
+		if instance.Number != 0 {
+			w.ledger.recordExistingInstance(w.getInstanceName(instance), w.getStoreID(instance))
 		}
 	}
 	result := w.cluster.executeCommand(operations)
+	w.statistics.countEvent(commandsEvent)
 	w.logCommand(operations, result)
 	w.refreshServices()
 	return result
@@ -239,6 +239,7 @@ func (w *world) listProcesses() (processes []*task) {
 func (w *world) recordStart(t *task) {
 	for index, mount := range listMounts(t.spec) {
 		d := t.directories[index]
+		d.isFromLevel4 = d.isFromLevel4 || t.isFromLevel4
 		if w.awaitsRaise {
 			if mount.Target != sharedTarget && t.slot > 0 {
 				w.level4Mounts = append(w.level4Mounts, level4Mount{t, mount, d})
