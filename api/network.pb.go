@@ -310,11 +310,13 @@ func (x *UpdateNetwork) GetTunnel() TunnelKind {
 
 // WorkerTunnel is a container worker's WireGuard endpoint, at the host in WorkerSpec.address.
 type WorkerTunnel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Port          uint32                 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Port      uint32                 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	// The worker's router names the task that it expects in each new flow, so other workers require that. From feature level 5.
+	SendsTaskNumbers bool `protobuf:"varint,3,opt,name=sends_task_numbers,json=sendsTaskNumbers,proto3" json:"sends_task_numbers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WorkerTunnel) Reset() {
@@ -359,6 +361,13 @@ func (x *WorkerTunnel) GetPort() uint32 {
 		return x.Port
 	}
 	return 0
+}
+
+func (x *WorkerTunnel) GetSendsTaskNumbers() bool {
+	if x != nil {
+		return x.SendsTaskNumbers
+	}
+	return false
 }
 
 // WorkerProblem is a fault of a worker's machine that its agent cannot repair.
@@ -458,11 +467,12 @@ const file_api_network_proto_rawDesc = "" +
 	"\rprefix_length\x18\x02 \x01(\rR\fprefixLength\"~\n" +
 	"\rUpdateNetwork\x12=\n" +
 	"\raddress_range\x18\x01 \x01(\v2\x18.quorate.v1.AddressRangeR\faddressRange\x12.\n" +
-	"\x06tunnel\x18\x02 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\"A\n" +
+	"\x06tunnel\x18\x02 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\"o\n" +
 	"\fWorkerTunnel\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x12\n" +
-	"\x04port\x18\x02 \x01(\rR\x04port\"\xd6\x01\n" +
+	"\x04port\x18\x02 \x01(\rR\x04port\x12,\n" +
+	"\x12sends_task_numbers\x18\x03 \x01(\bR\x10sendsTaskNumbers\"\xd6\x01\n" +
 	"\rWorkerProblem\x12.\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x18.quorate.v1.ProblemScopeR\x05scope\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +

@@ -82,6 +82,7 @@ func (m *WorkerTunnel) CloneVT() *WorkerTunnel {
 	}
 	r := new(WorkerTunnel)
 	r.Port = m.Port
+	r.SendsTaskNumbers = m.SendsTaskNumbers
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -201,6 +202,9 @@ func (this *WorkerTunnel) EqualVT(that *WorkerTunnel) bool {
 		return false
 	}
 	if this.Port != that.Port {
+		return false
+	}
+	if this.SendsTaskNumbers != that.SendsTaskNumbers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -434,6 +438,16 @@ func (m *WorkerTunnel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendsTaskNumbers {
+		i--
+		if m.SendsTaskNumbers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Port != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Port))
 		i--
@@ -593,6 +607,9 @@ func (m *WorkerTunnel) SizeVT() (n int) {
 	}
 	if m.Port != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Port))
+	}
+	if m.SendsTaskNumbers {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1054,6 +1071,26 @@ func (m *WorkerTunnel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendsTaskNumbers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendsTaskNumbers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,7 +83,7 @@ func (w *Witness) BindAgent(key certificate.PublicKey, agent *workerpb.AgentDesc
 	o.store, o.volumeUpdates = nil, nil
 	if tunnel := agent.GetTunnel(); tunnel != nil {
 		// The copy drops unknown fields, with which the report would be invalid.
-		o.tunnel = &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port}
+		o.tunnel = &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port, SendsTaskNumbers: tunnel.SendsTaskNumbers}
 	}
 	o.condition = statepb.WorkerCondition{WorkerKey: o.key[:], LacksEngine: o.condition.LacksEngine}
 	if agent != nil {
@@ -115,7 +115,7 @@ func (o *observation) findNewCondition(committed *state.State, index uint32, lac
 	workers := committed.Fleet()
 	o.condition.LacksLease, o.condition.HasDuplicateAgent = lacksLease, now.Sub(o.duplicateSeenAt) < duplicateNoticeDuration
 	if workers.GetNetwork() != nil {
-		o.condition.Tunnel, o.condition.Problem = o.tunnel, workers.ReduceProblem(o.problem)
+		o.condition.Tunnel, o.condition.Problem = workers.ReduceTunnel(o.tunnel), workers.ReduceProblem(o.problem)
 	}
 	o.condition.Architecture = workers.ReduceArchitecture(o.architecture)
 	if !committed.IsBelowLevel5() {

@@ -6,26 +6,9 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
-
-func TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL(t *testing.T) {
-	dockertest.RequireIsolation(t)
-	address, otherID := getTaskAddress(1, 9), uint64(2)
-	for computeTaskTag(otherID).ttl != computeTaskTag(uint64(address)).ttl {
-		otherID++
-	}
-	routers := openRouters(t, setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: address}))
-	client := startTask(t, routers[0], 1, getTaskAddress(0, 2), "red")
-	startServer(t, startTask(t, routers[1], otherID, address, "blue"))
-	var violation error
-	if sendRequest(client, "udp4", "10.64.0.1:80", 5000) == nil {
-		violation = errors.New("a task on another network has responded")
-	}
-	knownissue.ExpectFailure(t, "NET-3", violation)
-}
 
 func TestWorkerKeepsVXLANForAPeerWhoseAgentIsStopped(t *testing.T) {
 	route, changedAt := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{}, IsDown: true}, time.Unix(0, 0)

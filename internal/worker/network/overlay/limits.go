@@ -39,6 +39,13 @@ const (
 	// probeBufferBytes holds the responses of several thousand peers.
 	probeBufferBytes = 8 << 20
 
+	// announcementInterval is the time between the announcements of one task's datagrams to another. It bounds the effect of a
+	// lost first one. The receiver keeps each for announcementLifetime, so that the loss of later ones has none.
+	announcementInterval = 250 * time.Millisecond
+	announcementLifetime = 10 * time.Minute
+	// maxAnnouncements bounds the pairs of tasks in each direction. It is above conntrack's default limit for their flows.
+	maxAnnouncements = 1 << 20
+
 	// transportSwitchDelay lets a peer learn of a new transport before it gets packets on it, and transportOverlap
 	// lets it stop using the old one.
 	transportSwitchDelay = 3 * time.Second

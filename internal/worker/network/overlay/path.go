@@ -155,6 +155,7 @@ func (d *dataPath) planSubnets() {
 		}
 	}
 	addVXLANSenders(elements, d.peers)
+	addNumberingSubnets(elements, d.peers)
 	d.planner.elements.replace(routerOwner{}, elements)
 }
 

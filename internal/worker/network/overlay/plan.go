@@ -56,7 +56,7 @@ type (
 )
 
 func newPlanner(setElement func(nftables.Element, *string), setRecord func(resolver.Key, *string)) *planner {
-	elements := newEntries(setElement)
+	elements := newRouterElements(setElement)
 	p := &planner{
 		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements),
 		tasks: map[uint64]*localTask{},
@@ -144,6 +144,8 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	elements[nftables.Element{Set: "tasks", Key: fmt.Sprintf("%q . %s", getLinkName(task.Address), address)}] = ""
 	elements[nftables.Element{Set: "task_addresses", Key: address}] = ""
 	addAcceptedTag(elements, taskID, task.Address)
+	addAcceptedNumber(elements, taskID, task.Address)
+	addSentNumber(elements, taskID, task.Address)
 	for index, network := range task.Networks {
 		membership := nftables.Element{Set: "memberships", Key: fmt.Sprintf("%s . %d", address, index)}
 		elements[membership], elements[p.getPeerElement(network, task.Address)] = strconv.Itoa(

@@ -138,7 +138,7 @@ func (r *Router) RemoveAll(ctx context.Context) error {
 // GetTunnel returns what other workers need to reach this one.
 func (r *Router) GetTunnel() *api.WorkerTunnel {
 	publicKey := r.site.privateKey.PublicKey()
-	return &api.WorkerTunnel{PublicKey: publicKey[:], Port: uint32(r.site.getWireGuardPort())}
+	return &api.WorkerTunnel{PublicKey: publicKey[:], Port: uint32(r.site.getWireGuardPort()), SendsTaskNumbers: true}
 }
 
 // GetProblem returns the gravest fault that the router could not repair, or nil.

@@ -138,6 +138,8 @@ func formatRules(fileName string, input any) (string, error) {
 		"uplinkName": uplinkName, "vxlanName": vxlanName, "level2VXLANName": level2VXLANName,
 		"taskLinkPrefix": taskLinkPrefix,
 		"minTagTTL":      minTagTTL, "maxTagTTL": maxTagTTL, "datagramIDMask": datagramIDMask,
+		"announcementTTL": announcementTTL, "announcementIntervalMs": announcementInterval.Milliseconds(),
+		"announcementLifetimeMs": announcementLifetime.Milliseconds(), "maxAnnouncements": maxAnnouncements,
 		"vxlanPort": VXLANPort, "resolverPort": resolver.Port, "probePort": resolver.ProbePort,
 		"subnetMask": ConvertAddress(math.MaxUint32 &^ (directory.SubnetSize - 1)),
 	} {

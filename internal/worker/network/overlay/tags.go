@@ -45,11 +45,12 @@ func addTTLChains(table *nftables.Table) {
 	}
 }
 
-// addSentTag adds the elements that write the tag of e into the packets to its address.
+// addSentTag adds the elements that write the tag and the number of e into the packets to its address.
 func addSentTag(elements elementMap, e endpoint) {
 	tag, address := computeTaskTag(e.taskID), e.address.String()
 	elements[nftables.Element{Set: "endpoint_ttls", Key: address}] = strconv.Itoa(tag.ttl)
 	elements[nftables.Element{Set: "endpoint_ids", Key: address}] = strconv.Itoa(tag.identification)
+	addSentNumber(elements, e.taskID, e.address)
 }
 
 // addAcceptedTag adds the elements that accept the tag of the local task with taskID at address.
