@@ -1,4 +1,4 @@
-# CLIENT-13: a command applied after an outage, past its deadline (open)
+# CLIENT-13: a command applied after an outage, past its deadline (inherent)
 
 Found by an independent tester of earlier leads (a model). Two followers failed, and a removal that was sent 5 ms later ended as `unknown`. It applied
 when they returned 10 minutes later, with an event time from before the outage.
@@ -24,3 +24,7 @@ The case is limited to blocks that were proposed before the leader noticed the o
 it by their own clocks, but the command would still be free to apply after an outage: that leader can collect two votes just before the deadline, and withhold
 its own. And a returning manager cannot tell a history in which the block has committed from one in which it has not, so it must decide alike in both. Any
 rule that drops an overdue block thus drops a saved command in some run. `quorate command cancel` settles such a command.
+
+**Independent check.** A second reader (a model) agrees. Every protocol has a last message after which a client can hold a receipt, and an outage can begin just after it is sent.
+The returning managers see the same in both runs, so P1 makes them keep the block. Letting workers ignore an overdue command would break P1 in the same way.
+[Architecture](../../docs/internals/architecture.md#promises) states the limit beside P5.

@@ -1,4 +1,4 @@
-# CLIENT-19: `events verify` accepted moved events (partly fixed)
+# CLIENT-19: `events verify` accepted moved events (inherent)
 
 Found by an independent tester of earlier leads (a model). An event was moved between those of another stream, and the file still verified, as it did
 without an inner checkpoint.
@@ -20,3 +20,7 @@ so far, and the header's streams must ascend. `TestVerifierAcceptsExactlyTheOrde
 **Why the rest has no fix.** The exporter of 0.3.0 resumed a file that lacked only its checkpoint, after one more command. Up to the last checkpoint, which had another height, the result equaled
 byte for byte both the tester's file with the moved event and a file without its inner checkpoint. No verifier can accept that export and refuse those edits. A format version 2 with one fixed order
 was rejected: an exporter signs nothing, so whoever edits the file can also set the version to 1.
+
+**Independent check.** A second reader (a model) agrees with the remainder. The edited file is the output of an honest export on another schedule, and has the same certified events and numbers.
+A stricter format would not end that: the managers certify events and not files, so anyone can turn one valid export into another, such as that of a single round.
+[Events](../../docs/events.md) states the limit.

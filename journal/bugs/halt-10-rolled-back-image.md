@@ -1,4 +1,4 @@
-# HALT-10: a manager with a rolled-back disk signed conflicting votes (partly fixed)
+# HALT-10: a manager with a rolled-back disk signed conflicting votes (inherent)
 
 **Found by** a review of the protocol, and reproduced with ordinary faults by an independent tester of consensus and recovery (a model).
 
@@ -21,4 +21,8 @@ the image was taken, and must vote, or ran on, and must not. Only a counter outs
 
 **Cost.** None: a manager that reaches fewer than two peers could not commit before either.
 
-**Expected failure.** `TestRolledBackManagerSignsNothingWhileItsOnlyWitnessIsUnreachable` shows the conflicting votes.
+**Test of the limit.** `TestRolledBackManagerCountsAsFaultyWhileItsOnlyWitnessIsUnreachable` shows the conflicting votes.
+
+**Independent check.** A second reader (a model) agrees, and adds that the peers cannot be that counter. A manager could have two of them acknowledge each vote before it is released, at the cost of a round trip.
+Any two replies then include one of those two, but it may be the faulty manager, which denies the vote. So that helps only without a faulty manager, where conflicting votes break no promise.
+[Security](../../docs/security.md#limits) states the limit.

@@ -1,4 +1,4 @@
-# HALT-9: one equivocation during one rejoin stopped the cluster for good (partly fixed)
+# HALT-9: one equivocation during one rejoin stopped the cluster for good (inherent)
 
 **Found by** [the first audit](../rejoin-tie.md), and again by two independent testers (models), after the first fix had been removed.
 
@@ -43,4 +43,8 @@ The stored strategies of the faulty manager never claim to be unavailable, so th
 **New seeds,** with the first fix: 20,000 random schedules, 20,000 more with `smalllimits`, 3,000 composed ones and
 2,000 paced ones, from seed 91,000,000 on, without a failure.
 
-**Expected failure.** `TestCommitsResumeAfterAForkThatPrecedesTheLossOfAJournal` shows the remaining case.
+**Test of the limit.** `TestForkThatPrecedesTheLossOfAJournalCommitsNeitherBlock` shows the remaining case.
+
+**Independent check.** A second reader (a model) agrees that no rule can break the tie. Comparing headers at all times would prevent this tie, but not the halt, which needs two faults where four managers tolerate one.
+While an honest manager lacks its journal, the faulty one needs no fork: it deletes its own journal, and then two managers must rejoin, which needs three voters.
+[Security](../../docs/security.md#limits) states the limit.

@@ -21,3 +21,7 @@ the 10 s before it open, and probes alone would give up during a link outage. `T
 **Still open.** After a change to WireGuard, the stopped worker still sends VXLAN. Its peers cannot tell those packets from forged ones, so they cannot both honor the
 setting and wait for it. `TestWorkerKeepsVXLANForAPeerWhoseAgentIsStopped` is expected to fail. After a change to VXLAN, a worker that joins or reboots later does
 not know of the change, and does not reach the stopped one.
+
+**Independent check.** A second reader (a model) found a gap, so this is no inherent limit. The argument assumes that the stopped worker can only send VXLAN. But each worker could keep a WireGuard device
+beside VXLAN, and its table could send to a peer through WireGuard once an authenticated packet has come from there, which needs no agent. Or the change could stay pending, and visibly so, until every worker has applied it.
+Neither was built.

@@ -14,3 +14,9 @@ same heartbeats and reports. A rule that excludes the worker in the first case l
 existed, and the laboratory steered tasks with it.
 
 **Test.** `TestKnownIssues` expects `operations/worker-gets-unstartable-tasks.py` in `internal/e2e/knownissues/testdata` to fail.
+
+**Independent check.** A second reader (a model) found a gap. The argument shows that no rule of placement can help, but not that the worker must stay without a lease. In the first case, the
+second manager is honest and connected to the other two, which could relay heartbeats and its signed replies. The worker already gets assignments from any manager, and secrets from two.
+Only the second case, a faulty manager beside a failed one, would remain. Replies are not signed today, so that is a new protocol, and was not built.
+
+**Mitigation.** `node ls` warns while a manager is absent (`TestNodeListWarnsOnlyWhileAManagerIsAbsent`).

@@ -1,4 +1,4 @@
-# TASK-58: a job that `docker stop` interrupts counts as complete
+# TASK-58: an exit with 0 after `docker stop` does not show whether the job has finished (inherent)
 
 Found by an independent tester of workers (a model), in 2 of 2 runs.
 
@@ -41,3 +41,7 @@ engine had dropped the event. From feature level 5, the init writes each signal 
 
 **Limit.** A job that gets a stop signal and still finishes its work counts as interrupted. Its signals and its wait status equal those of a job that exits with 0 at that signal,
 so no observer can tell the two apart.
+
+**Independent check.** A second reader (a model) agrees for a job that handles the signal: only the program knows whether its 0 means "finished" or "stopped cleanly". A job that ignores the signal could
+often be told apart by its masks in `/proc`, but these can change between that read and the delivery, and the first three fixes show how such a guess fails in both directions. Not forwarding external signals would be exact,
+but would deny every job its clean stop when the engine shuts down. Counting the exit as an interruption never reports unfinished work as complete. [The CLI's page](../../docs/cli.md) states the limit.

@@ -1,4 +1,4 @@
-# TASK-7: workers that had long returned were evicted after an outage (partly fixed)
+# TASK-7: workers that had long returned were evicted after an outage (inherent)
 
 Found by an independent tester of known leads (a model). Up to 11 workers that had run again for 20 s were evicted in the first four blocks after an
 outage of two managers.
@@ -24,3 +24,6 @@ proposal and its commit, and its result cannot depend on when it commits, becaus
 **Test.** `internal/state/report_lag_test.go`, `TestTwoManagersAloneAdvanceNoEviction` and `TestTimeWithoutTheReportsOfAQuorumEvictsNoWorker`.
 
 **Cost.** An eviction can come one report interval later.
+
+**Independent check.** A second reader (a model) agrees with the remainder, which is [CLIENT-13](client-13-late-command.md) for an eviction. A further step that confirms the eviction
+only moves the case to that step. The worker was down for the whole delay, and its tasks run until their replacements are ready. [Services](../../docs/services.md#drains-and-lost-workers) states the limit.

@@ -71,7 +71,7 @@ var availabilityValue = flagvalue.NewChoice(map[string]api.Availability{
 // NewNodeCommand returns `quorate node`.
 func NewNodeCommand(a *app.App) *cobra.Command {
 	group := app.NewGroup("node", "Manage workers",
-		listing.NewListCommand(a, "List workers", api.QueryKind_QUERY_KIND_WORKERS, (*api.QueryResult).GetWorkers, nodeListing),
+		newNodeListCommand(a),
 		listing.NewInspectCommand(a, "inspect NODE...", "Show workers as JSON", (*app.Connection).GetWorker),
 		newTaskListCommand(a, "ps [NODE...]", "List the tasks of workers, by default of all", cobra.ArbitraryArgs, app.NewWorkerTasksQuery),
 		newNodeChangeCommand(a, "drain", "Move all tasks off workers", &api.UpdateWorker{Availability: api.Availability_AVAILABILITY_DRAIN.Enum()}),
