@@ -1,4 +1,4 @@
-# NET-3: an outdated endpoint led to another tenant's task (partly fixed)
+# NET-3: an outdated endpoint led to another tenant's task
 
 Found by independent testers of the service networks and of the operator's tools (models).
 
@@ -25,7 +25,7 @@ task. A worker checks its connections to its own tasks too. Task IDs are not reu
 - Each endpoint has two more elements in the router's table, and each local task up to six. A request packet needs one more lookup on each worker.
 - A task sees a TTL between 129 and 219.
 - The header has room for 22 bits of a tag in a SYN, 15 in a datagram with the DF flag, and 6 in one that may be fragmented. A constant identification there
-  would mix the fragments of different datagrams. So such a datagram still passes for 1 in 90 reused addresses.
+  would mix the fragments of different datagrams. So such a datagram still passed for 1 in 90 reused addresses.
 - The tag is not secret. A deployer who creates millions of tasks, or 46,000 for UDP, can get a matching one while a worker is outdated.
 
 **Failed attempt.** A build put 9 bits of the tag into the identification of fragmented datagrams too, and kept its low 7 bits. That refused the datagram of the test below.
@@ -35,14 +35,5 @@ although it delivered only 16,076. Only the 16-bit UDP checksum stops such a dat
 **Untagged packets.** Release 0.3.0 wrote no tag, so its packets passed. A rolling upgrade now starts from 0.4.0, and a packet without a tag can only continue a flow
 (`TestUntaggedPacketOpensNoFlow`). A segment of an old TCP connection can still reach the kernel of the address's next task, which resets it.
 
-**Designs for an exact check.** No tag that fits the header is exact. None of these has been built.
-
-- Refusing datagrams from a worker that is down to the tasks that have started since needs no new state. But it leaves the 10 s before the mark and the first poll
-  after it open, and refuses valid traffic if that worker returns while the receiver's agent is stopped.
-- A confirmation of each endpoint by the sender's agent needs traffic between all pairs of workers or, on demand, loses the first datagrams.
-- A copy of each first packet with the whole task ID, made with `dup`, needs no agent. It doubles those packets, and needs another kernel module and a feature level.
-- Workers could report the height that their data path has applied. The state would reuse an address only once all have passed its release. If the subnet is
-  exhausted, or after a restore, it would mark the lagging workers' routes, and receivers would refuse their new flows to later tasks. That costs nothing without
-  a fault, and is the preferred design. It changes reports, the address allocator and the routes.
-
-**Still open.** `TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL` shows the remainder, and is expected to fail.
+**Exact check.** No tag that fits the header is exact, so a sender now also names the task by a 32-bit number: see [task-numbers.md](../task-numbers.md).
+`TestOutdatedEndpointDoesNotLeadToATaskWithTheSameTag` uses two tasks whose tags are equal in all 22 bits, and `TestPeerWithoutTaskNumbersExchangesTraffic` a peer with the rules of 0.4.0.
