@@ -23,3 +23,6 @@ image with generated volumes. The client's input is then that of a rename in a s
 **A regression.** An independent tester of the clients (a model) moved a label to another worker, and then renamed the service without changing its constraint. The pinned task had
 stayed behind, so the exception above applied, and the new service started empty. The exception no longer applies if the old service has a task on a worker that its constraints exclude,
 and both services admit a common worker. The test is `TestRenameIsRefusedAfterTheLabelOfItsConstraintHasMoved`.
+
+**At feature level 5** the client makes no such check. The input still equals a rename, so the managers reject it at once, and the file can now say what it means: `sharing: all` for the
+same data, or `volume: NAME` for other data. The test is `TestSecondStackFileStatesWhetherItSharesAHostPath`.

@@ -66,3 +66,20 @@ func TestManagersDecideARenameAtLevel5(t *testing.T) {
 	deploy(0, "--prune", "{app: {image: other, volumes: ['/srv/www:/www']}}")
 	require.Equal(t, strings.Replace(instances, "shop_php", "shop_app", 1), run(0, "volume ps"))
 }
+
+func TestSecondStackFileStatesWhetherItSharesAHostPath(t *testing.T) {
+	run := startVolumeCluster(t)
+	path := filepath.Join(t.TempDir(), "stack.yml")
+	deploy := func(expectedCode int, name, keys string) {
+		t.Helper()
+		run(0, "grant add shop_"+name+" bind:/srv")
+		content := "services: {" + name + ": {image: a, volumes: [{type: bind, source: /srv, target: /data, x-quorate: {" + keys + "}}]}}"
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		run(expectedCode, "stack deploy --no-resolve-image -c "+path+" shop")
+	}
+	deploy(0, "web", "")
+	deploy(app.ExitRejected, "logs", "")
+	deploy(0, "logs", "sharing: all")
+	deploy(0, "cache", "volume: shop_cache")
+	require.Regexp(t, `shop:/srv/1 .* shop_web.1,shop_logs.1\nshop_cache/1 .* shop_cache.1\n`, run(0, "volume ps"))
+}
