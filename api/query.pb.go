@@ -1506,7 +1506,7 @@ type ServiceInfo struct {
 	Id uint64 `protobuf:"varint,60,opt,name=id,proto3" json:"id,omitempty"`
 	// How often a replica has lost its worker before its task completed. Only a global service has it, from feature level 4.
 	InterruptedReplicas *uint32 `protobuf:"varint,70,opt,name=interrupted_replicas,json=interruptedReplicas,proto3,oneof" json:"interrupted_replicas,omitempty"`
-	// A pending task lacks only CPU or memory that stopping tasks will free. From feature level 5.
+	// A pending task lacks only CPU, memory or volumes that stopping tasks will free. From feature level 5.
 	AwaitsStoppingTasks bool `protobuf:"varint,80,opt,name=awaits_stopping_tasks,json=awaitsStoppingTasks,proto3" json:"awaits_stopping_tasks,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -14,3 +14,6 @@
 | The gateway | All operations; reads and moves | Its token cannot delete data or act as an administrator, as before. |
 
 The client's detection of renames compared images and commands. It now runs only below level 5.
+
+A wait gives up after 5 s of pending replicas, and a new writer can wait for another service's whole grace period. `ServiceInfo.awaits_stopping_tasks` therefore covers that case too.
+A first version let the client look for any stopping task in the cluster, which would have delayed every such failure in a busy one.

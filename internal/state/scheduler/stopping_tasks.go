@@ -6,8 +6,21 @@ import (
 )
 
 // AwaitsStoppingTasks reports whether the pending task of s that ExplainPending describes lacks CPU or memory, and fits once
-// the stopping tasks of a worker have exited.
+// the stopping tasks of a worker have exited, or waits for a stopping writer of its volumes.
 func (sc *Scheduler) AwaitsStoppingTasks(s *store.Service) bool {
+	return !sc.store.IsBelowLevel5() && (sc.awaitsStoppingWriter(s) || sc.awaitsReleasedResources(s))
+}
+
+func (sc *Scheduler) awaitsStoppingWriter(s *store.Service) bool {
+	number, unplaced := s.FindFirstSlot(store.PhaseUnplaced)
+	if unplaced == nil || s.IsGlobal() && sc.store.Workers.Get(number-1) == nil {
+		return false
+	}
+	writer := sc.FindAffinity(sc.getVolumePlacement().getNextRevision(s, number), number).Blocker
+	return writer != nil && writer.IsStopping() && sc.store.GetWorkerOf(writer.ID).CanAct()
+}
+
+func (sc *Scheduler) awaitsReleasedResources(s *store.Service) bool {
 	sets := &sc.store.WorkerSets
 	if len(sets.Releasing) == 0 || s.GetPendingCount() == 0 {
 		return false
