@@ -27,7 +27,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +60,7 @@ type Config struct {
 	Trust *certificate.Trust
 	// DataDirectory holds the trust chain and the mark. It is created if necessary.
 	DataDirectory string
-	// VolumesDirectory is the store of volumes. Default: GetDefaultVolumesDirectory.
+	// VolumesDirectory is optional. It is volumestore.Config.Directory.
 	VolumesDirectory string
 	// ReplacesStore accepts or creates another store than the one that the worker has used, whose copies it then lacks.
 	ReplacesStore bool
@@ -166,7 +165,6 @@ func New(config Config) (*Agent, error) {
 	case stored.ClusterID() == config.Trust.ClusterID() && stored.Current().Epoch() > config.Trust.Current().Epoch():
 		config.Trust = stored
 	}
-	config.VolumesDirectory = cmp.Or(config.VolumesDirectory, GetDefaultVolumesDirectory(config.DataDirectory))
 	agent := &Agent{
 		config: config, trust: config.Trust, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{},
 		orders: copyOrders{running: map[uint64]bool{}}, waitingTasks: map[driver.Identity]waitingTask{}, inventory: &inventory{},

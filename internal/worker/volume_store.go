@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"context"
-	"path/filepath"
 	"strings"
 	"time"
 	"unicode"
@@ -12,15 +11,6 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/volumestore"
 )
-
-// GetDefaultVolumesDirectory returns the store of the worker in dataDirectory. It is beside that directory, so that neither deleting
-// nor copying the worker's identity affects its volumes.
-func GetDefaultVolumesDirectory(dataDirectory string) string {
-	if absolute, err := filepath.Abs(dataDirectory); err == nil {
-		dataDirectory = absolute
-	}
-	return dataDirectory + "-volumes"
-}
 
 // storeAccess is the agent's hold on its store of volumes.
 type storeAccess struct {
@@ -92,7 +82,7 @@ func (a *Agent) checkStore(hasStoppedPredecessors bool) {
 	a.store.status, a.store.possessionProof = status, nil
 	if store != nil {
 		a.store.possessionProof = store.ProvePossession(a.trust.ClusterID())
-		a.config.Logger.Info("using the store of volumes", "directory", a.config.VolumesDirectory, "key", store.GetKey())
+		a.config.Logger.Info("using the store of volumes", "directory", store.GetDirectory(), "key", store.GetKey())
 	} else if err != nil && a.running {
 		a.config.Logger.Error("starting no task with a local volume", "error", err)
 	}

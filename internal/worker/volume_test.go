@@ -107,13 +107,13 @@ func (c *fakeCluster) expectVolumeUpdates(expected ...*statepb.VolumeUpdate) {
 }
 
 func (c *fakeCluster) getCopyPath(copyID uint64, name string) string {
-	return filepath.Join(GetDefaultVolumesDirectory(c.directory), api.FormatCopyID(copyID), name)
+	return filepath.Join(volumestore.GetDefaultDirectory(c.directory), api.FormatCopyID(copyID), name)
 }
 
 func TestAgentCreatesNoStoreBelowLevel5(t *testing.T) {
 	runWithStore(t, 4, func(t *testing.T, c *fakeCluster) {
 		advanceClock(time.Minute)
-		require.NoDirExists(t, GetDefaultVolumesDirectory(c.directory))
+		require.NoDirExists(t, volumestore.GetDefaultDirectory(c.directory))
 		require.Nil(t, c.getVolumeStatus())
 	})
 }
@@ -189,7 +189,7 @@ func TestTaskWaitsForAnUnmountedDisk(t *testing.T) {
 	for _, restartsAgent := range []bool{false, true} {
 		runWithStore(t, 5, func(t *testing.T, c *fakeCluster) {
 			c.startVolumeTask()
-			directory, key := GetDefaultVolumesDirectory(c.directory), c.getVolumeStatus().Store.Key
+			directory, key := volumestore.GetDefaultDirectory(c.directory), c.getVolumeStatus().Store.Key
 			require.NoError(t, os.Rename(directory, directory+".disk"))
 			if restartsAgent {
 				c.startAgent()

@@ -15,7 +15,7 @@ import (
 
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/testcluster"
-	"github.com/quorate/quorate/internal/worker"
+	"github.com/quorate/quorate/internal/worker/volumestore"
 )
 
 // formatLedgerStack returns a stack file with the server under serverName, a job that writes a file to its volume, and a service that
@@ -59,7 +59,7 @@ func (d *database) expectOneVolume(stack, step string) *machine {
 }
 
 func (m *machine) getStoreDirectory() string {
-	return worker.GetDefaultVolumesDirectory(m.nodes.GetPath(m.name))
+	return volumestore.GetDefaultDirectory(m.nodes.GetPath(m.name))
 }
 
 // removeAllVolumes prunes the machine's engine, and removes the volumes that a prune keeps.

@@ -39,8 +39,10 @@ var ErrUnavailable = errors.New("the store of volumes is unavailable")
 
 // Config configures a Store.
 type Config struct {
-	// Directory is the store. DataDirectory is the agent's, in which Open records which store that is.
-	Directory, DataDirectory string
+	// Directory is the store. Default: that of the last Open, and at first GetDefaultDirectory.
+	Directory string
+	// DataDirectory is the agent's, in which Open records the store's key and directory.
+	DataDirectory string
 	// ReplacesStore permits Open to use or create another store than the recorded one.
 	ReplacesStore bool
 	// WorkerName is the value of the placeholders {{.Node.*}} in the source of a new copy.
@@ -76,45 +78,65 @@ type storeFile struct {
 type referenceFile struct {
 	FormatVersion int                   `json:"format_version"`
 	Key           certificate.PublicKey `json:"key"`
+	Directory     string                `json:"directory"`
+}
+
+// GetDefaultDirectory returns the store of a new worker in dataDirectory. It is beside that directory, so that neither deleting nor
+// copying the worker's identity affects its volumes.
+func GetDefaultDirectory(dataDirectory string) string {
+	if absolute, err := filepath.Abs(dataDirectory); err == nil {
+		dataDirectory = absolute
+	}
+	return dataDirectory + "-volumes"
 }
 
 // Open locks the store. It creates one only if config.DataDirectory names none or config.ReplacesStore is set, so that the empty
 // mount point of a disk never passes for the store.
 func Open(config Config) (_ *Store, err error) {
-	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
+	referencePath := filepath.Join(config.DataDirectory, referenceFileName)
+	var reference referenceFile
+	referenceErr := readJSON(referencePath, &reference)
+	mayCreate := config.ReplacesStore || errors.Is(referenceErr, fs.ErrNotExist)
+	if referenceErr != nil && !mayCreate {
+		return nil, referenceErr
+	}
+	if config.Directory, err = filepath.Abs(cmp.Or(config.Directory, reference.findDirectory(config.DataDirectory))); err != nil {
+		return nil, err
+	}
+	if mayCreate {
+		if err := storage.CreateDirectory(vfs.Default, config.Directory); err != nil {
+			return nil, fmt.Errorf("create the store of volumes, or set --volumes-dir: %w", err)
+		}
+	} else if err := checkKey(config.Directory, reference.Key); err != nil {
 		return nil, err
 	}
 	s := &Store{config: config, lock: flock.New(filepath.Join(config.Directory, lockFileName))}
-	referencePath := filepath.Join(config.DataDirectory, referenceFileName)
-	var reference referenceFile
-	if !config.ReplacesStore {
-		if err := readJSON(referencePath, &reference); err == nil {
-			err = s.checkKey(reference.Key)
-			if err != nil {
-				return nil, err
-			}
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-	}
-	if err := storage.CreateDirectory(vfs.Default, config.Directory); err != nil {
-		return nil, fmt.Errorf("create the store of volumes, or set --volumes-dir: %w", err)
-	}
 	if isLocked, err := s.lock.TryLock(); !isLocked {
 		return nil, cmp.Or(err, fmt.Errorf("another agent uses the store of volumes %s; give each its own --volumes-dir", config.Directory))
 	}
-	if s.key, s.holder, err = s.readStoreFile(); errors.Is(err, fs.ErrNotExist) && reference.FormatVersion == 0 {
+	if s.key, s.holder, err = readStoreFile(config.Directory); errors.Is(err, fs.ErrNotExist) && mayCreate {
 		s.key = certificate.GenerateKey()
 		err = s.saveHolder()
 	}
-	if err == nil && reference.FormatVersion == 0 {
-		err = writeJSON(referencePath, referenceFile{FormatVersion: formatVersion, Key: s.GetKey()})
+	if err == nil && (mayCreate || reference.Directory != config.Directory) {
+		err = writeJSON(referencePath, referenceFile{FormatVersion: formatVersion, Key: s.GetKey(), Directory: config.Directory})
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
+
+// findDirectory returns where the store was last opened, unless it has moved together with dataDirectory.
+func (r referenceFile) findDirectory(dataDirectory string) string {
+	if directory := GetDefaultDirectory(dataDirectory); r.Directory == "" || checkKey(directory, r.Key) == nil {
+		return directory
+	}
+	return r.Directory
+}
+
+// GetDirectory returns the absolute path of the store.
+func (s *Store) GetDirectory() string { return s.config.Directory }
 
 // Close releases the lock.
 func (s *Store) Close() error { return s.lock.Close() }
@@ -128,14 +150,14 @@ func (s *Store) ProvePossession(clusterID certificate.Hash) []byte {
 }
 
 // Check returns ErrUnavailable unless the directory still is this store.
-func (s *Store) Check() error { return s.checkKey(s.GetKey()) }
+func (s *Store) Check() error { return checkKey(s.config.Directory, s.GetKey()) }
 
-func (s *Store) checkKey(expected certificate.PublicKey) error {
-	key, _, err := s.readStoreFile()
+func checkKey(directory string, expected certificate.PublicKey) error {
+	key, _, err := readStoreFile(directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && key.Public() != expected:
 		return fmt.Errorf("%w: mount its disk or correct --volumes-dir; if it is lost, restart once with --new-store (it is not in %s)",
-			ErrUnavailable, s.config.Directory)
+			ErrUnavailable, directory)
 	case err != nil:
 		return fmt.Errorf("%w: %v", ErrUnavailable, err) //nolint:errorlint // The cause must not match as that of a missing copy.
 	}
@@ -183,8 +205,8 @@ func (s *Store) saveHolder() error {
 	return err
 }
 
-func (s *Store) readStoreFile() (*certificate.PrivateKey, holder, error) {
-	path := filepath.Join(s.config.Directory, storeFileName)
+func readStoreFile(directory string) (*certificate.PrivateKey, holder, error) {
+	path := filepath.Join(directory, storeFileName)
 	var file storeFile
 	if err := readJSON(path, &file); err != nil {
 		return nil, holder{}, err

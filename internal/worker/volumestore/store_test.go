@@ -341,3 +341,24 @@ func TestStoreHasOneWorkerAtATime(t *testing.T) {
 	require.True(t, f.IsTakenOver())
 	require.True(t, certificate.VerifyPossession(key[:], certificate.Hash{1}, f.config.WorkerKey, f.ProvePossession(certificate.Hash{1})))
 }
+
+func TestDefaultDirectoryFollowsTheStore(t *testing.T) {
+	f, parent := newFixture(t), t.TempDir()
+	key, directory := f.GetKey(), f.config.Directory
+	moveDataDirectory := func(name string) {
+		require.NoError(t, os.Rename(f.config.DataDirectory, filepath.Join(parent, name)))
+		f.config.DataDirectory = filepath.Join(parent, name)
+	}
+	f.config.Directory = ""
+	moveDataDirectory("first")
+	require.NoError(t, f.reopenStore())
+	require.Equal(t, directory, f.GetDirectory())
+
+	moveDataDirectory("second")
+	require.NoError(t, os.Rename(directory, filepath.Join(parent, "second-volumes")))
+	require.NoError(t, f.reopenStore())
+	moveDataDirectory("third")
+	require.NoError(t, f.reopenStore())
+	require.Equal(t, key, f.GetKey())
+	require.Equal(t, filepath.Join(parent, "second-volumes"), f.GetDirectory())
+}

@@ -53,7 +53,7 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 	options := &workerOptions{spec: &api.WorkerSpec{}}
 	flags := command.Flags()
 	flags.StringVar(&options.dataDirectory, "data-dir", defaultWorkerDataDirectory, "`directory` of the worker's key, task records and logs")
-	flags.StringVar(&options.volumesDirectory, "volumes-dir", "", "`directory` of the volumes' data, outside the data directory (default: its path with the suffix -volumes)")
+	flags.StringVar(&options.volumesDirectory, "volumes-dir", "", "`directory` of the volumes' data, outside the data directory (default: that of the last start; at first the data directory's path with the suffix -volumes)")
 	flags.BoolVar(&options.replacesStore, "new-store", false, "continue without the volumes that the worker has had, if --volumes-dir no longer has them; pass it only once")
 	flags.StringVar(&options.token, "join", "", "join `token`; other users of this machine can read command lines, so prefer --join-file")
 	flags.StringVar(&options.tokenPath, "join-file", "", "`file` that holds a join token, or - for standard input")
