@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -126,6 +127,9 @@ func TestVolumeUpdateNeedsEqualRecentReportsOfTwoManagers(t *testing.T) {
 	foreign := f.runReports(3).VolumeUpdates
 	require.Len(t, foreign, 1)
 	require.Empty(t, f.runReports(3).VolumeUpdates, "the state has the claim")
+	var snapshot bytes.Buffer
+	require.NoError(t, f.chain.State.WriteSnapshot(&snapshot))
+	require.True(t, lo.Must(state.ReadSnapshot(&snapshot)).HasVolumeClaim(3, foreign[0]))
 	repeated := f.createReport()
 	repeated.VolumeUpdates = slices.Concat(foreign, foreign)
 	f.chain.Execute(state.Block{Reports: []state.Report{{Signer: 3, Body: repeated}}})
