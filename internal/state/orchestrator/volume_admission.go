@@ -526,9 +526,6 @@ func (a *volumeAdmission) completeGroup(g *store.VolumeGroup, anchor *store.Grou
 }
 
 func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) error {
-	if conflict := a.scheduler.ExplainGroupConflict(g); conflict != "" {
-		return rejectService(s, "%s", conflict)
-	}
 	c := &a.store.Catalog
 	for _, instance := range g.Instances {
 		if instance.Record != nil {
@@ -540,6 +537,9 @@ func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) err
 				"'quorate volume select %s --copy %s' uses that, and 'quorate volume rm %s --copy %s' deletes it",
 				name, c.GetStore(c.GetCopy(unnumbered.CopyId).StoreId).WorkerName, name, copyID, instance.Volume.GetName(), copyID)
 		}
+	}
+	if conflict := a.scheduler.ExplainGroupConflict(g); conflict != "" {
+		return rejectService(s, "%s", conflict)
 	}
 	if c.CountCopies() >= store.MaxCopies && slices.ContainsFunc(g.Instances, func(instance store.GroupInstance) bool { return instance.Record == nil }) {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d copies of volumes, which is the limit; remove unused ones with 'quorate volume rm'", c.CountCopies())

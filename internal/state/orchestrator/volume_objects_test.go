@@ -708,3 +708,18 @@ func TestWriterOfOneDeployScalesUpBesideTheOther(t *testing.T) {
 	s.runUntilSettled()
 	require.Equal(t, s.getCopyOfSlot("a", 1), s.getCopyOfSlot("b", 1))
 }
+
+func TestGlobalSlotKeepsOnlyAnUnnumberedInstanceThatIsNotLost(t *testing.T) {
+	s := newContainerSimulation(t, 1)
+	s.deployTogether(convertToGlobal(makeMountingSpec("agent", 0, namedText)))
+	copyID := s.getCopyOfSlot("agent", 1)
+	s.requireRejection(s.tryRemoveVolume("data", 0, copyID), api.ResultCode_RESULT_CODE_CONFLICT, `service "agent" uses volume`)
+	s.runBlock(func(o *Orchestrator) {
+		o.ApplyVolumeUpdate(makeVolumeUpdate(o.store, o.store.Catalog.GetCopy(copyID), statepb.CopyOutcome_COPY_OUTCOME_MISSING))
+	})
+	s.runUntilSettled()
+	s.requirePendingReason("agent", "'quorate volume rm data --copy "+api.FormatCopyID(copyID)+"'")
+	require.NoError(t, s.tryRemoveVolume("data", 0, copyID))
+	s.runUntilSettled()
+	require.NotEqual(t, copyID, s.getCopyOfSlot("agent", 1))
+}

@@ -117,6 +117,15 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 	next := &statepb.InstanceRecord{
 		Key: instance.Key, State: api.InstanceState_INSTANCE_STATE_READY, CopyId: copyID, OtherCopyIds: rules.listKeptCopies(instance, copyID),
 	}
+	// After a restore, a copy can belong both to the backup's unnumbered instance and to the number that it has got since.
+	if unnumbered := c.GetInstance(store.MakeUnnumberedKey(v.Id, selected.StoreId)); number != 0 && unnumbered.GetCopyId() == copyID {
+		for _, id := range unnumbered.OtherCopyIds {
+			if !slices.Contains(next.OtherCopyIds, id) {
+				next.OtherCopyIds = append(next.OtherCopyIds, id)
+			}
+		}
+		o.store.DeleteInstance(unnumbered.Key)
+	}
 	rules.replaceInstance(next, o.acceptCommand(commandID))
 	o.store.OrderMarker(copyID, false, false)
 	return nil
@@ -254,6 +263,9 @@ func (o objectRules) checkUnused(v *store.VolumeObject, instances []*statepb.Ins
 func (o objectRules) usesInstance(use store.VolumeUse, instance *statepb.InstanceRecord) bool {
 	number, s := store.GetInstanceNumber(instance.Key), use.Service
 	switch {
+	case number == 0 && store.IsLost(instance):
+		// No move can replace it if another instance has come to its store.
+		return false
 	case s.IsGlobal() && instance.CopyId != 0:
 		w := o.store.GetCopyWorker(o.store.Catalog.GetCopy(instance.CopyId))
 		return w != nil && s.GetSlot(w.Index+1) != nil

@@ -342,6 +342,9 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 	switch w := sc.store.GetStoreWorker(vs); {
 	case named.IsForeign:
 		return fmt.Sprintf("%s; an administrator's %s --to %s' adopts that volume", instance.Message, move, vs.WorkerName)
+	case store.IsLost(instance) && store.GetInstanceNumber(instance.Key) == 0:
+		return fmt.Sprintf("%s; 'quorate volume select %s --copy ID' selects a copy that 'quorate volume ps' lists, and 'quorate volume rm %s --copy %s' deletes them all",
+			instance.Message, name, sc.store.Catalog.GetVolume(store.GetVolumeID(instance.Key)).GetName(), api.FormatCopyID(named.Id))
 	case store.IsLost(instance):
 		return fmt.Sprintf("%s; 'quorate volume select %s --copy ID' selects a copy that 'quorate volume ps' lists, and %s --to WORKER' starts with an empty one",
 			instance.Message, name, move)
