@@ -10,8 +10,8 @@ import (
 
 var errResultNotCertified = errors.New("fewer than three managers have signed the result")
 
-// certifyResult returns a receipt for result, which a verified read has returned. Both results are nil if an honest manager
-// runs release 0.4.0, which signs no result.
+// certifyResult returns a receipt for result, which a verified read has returned. Both results are nil if a quorum needs
+// a manager of release 0.4.0, which signs no result.
 func (c *Client) certifyResult(ctx context.Context, result *api.Result) (*api.Receipt, error) {
 	current := c.getEpoch()
 	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
@@ -41,6 +41,9 @@ func (c *Client) certifyResult(ctx context.Context, result *api.Result) (*api.Re
 		if unsignedCount == certificate.Witnesses {
 			return nil, nil
 		}
+	}
+	if unsignedCount+len(signed.Signatures) >= certificate.Quorum {
+		return nil, nil
 	}
 	return nil, errResultNotCertified
 }

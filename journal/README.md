@@ -65,6 +65,8 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [task-history](task-history.md): recording why each task ended.
 - [job-moves](job-moves.md): moves of jobs.
 - [volume-raise](volume-raise.md): converting claims to volume objects.
+- [task-numbers](task-numbers.md): naming the expected task exactly.
+- [volume-objects](volume-objects.md): volumes as objects.
 
 ## The manager
 

@@ -5,29 +5,22 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 
 ## Open
 
-- [CLIENT-13: a command applied after an outage, past its deadline](client-13-late-command.md)
 - [HALT-36: catch-up fetches a short gap from several peers](halt-36-duplicate-catch-up-blocks.md)
 - [SEC-14: a deployer can flush three event streams](sec-14-streams-without-budget.md)
-- [SEC-15: orders of a replaced manager set stay valid for one lease](sec-15-orders-of-a-replaced-set.md)
 - [TASK-25: a worker without a lease gets tasks while a manager is down](task-25-worker-without-lease.md)
 - [TASK-55: a rollback selects registry credentials that cannot pull](task-55-rollback-selects-unusable-credentials.md)
 - [TEST-5: short stalls depose honest leaders](test-5-stalls-depose-leaders.md)
 
 ## Partly fixed
 
-- [CLIENT-19: `events verify` accepted moved events](client-19-moved-events.md)
-- [HALT-9: one equivocation during one rejoin stopped the cluster for good](halt-9-rejoin-tie.md)
-- [HALT-10: a manager with a rolled-back disk signed conflicting votes](halt-10-rolled-back-image.md)
 - [HALT-14: raised limits sheltered a slow leader](halt-14-raised-limits.md)
 - [HALT-17: commits stall on very slow or lossy links](halt-17-slow-and-lossy-links.md)
 - [HALT-23: gaps in the judgment of a leader](halt-23-leader-policy-gaps.md)
 - [LOSS-13: a prune in the restart delay deleted a volume](loss-13-pruned-volume.md)
 - [LOSS-21: a copied directory displaced the real agent](loss-21-copy-displaces-agent.md)
-- [NET-3: an outdated endpoint led to another tenant's task](net-3-outdated-endpoints.md)
 - [NET-32: undoing a change of the tunnel interrupts traffic](net-32-undone-tunnel-change.md)
 - [NET-39: names resolve differently than in Docker, and the engine shows no traffic](net-39-names-differ-from-docker.md)
 - [SEC-7: rights outlasted a removed key](sec-7-rights-of-a-removed-key.md)
-- [TASK-7: workers that had long returned were evicted after an outage](task-7-eviction-after-outage.md)
 - [TASK-78: a crash of the engine during the creation of a volume blocks its slot](task-78-engine-crash-leaves-incomplete-volume.md)
 - [TASK-79: a power loss after the creation of a volume keeps the engine from starting](task-79-unsynced-volume-options.md)
 
@@ -46,6 +39,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [LOSS-62: an update that receives an idle host path starts on an empty one](loss-62-update-receives-idle-host-path.md)
 - [LOSS-64: a database that was starting at the backup restarted empty after the restore](loss-64-restore-withdraws-claim.md)
 - [LOSS-66: a replica whose slot number has changed returns to an outdated copy](loss-66-scale-up-returns-to-outdated-copy.md)
+- [NET-3: an outdated endpoint led to another tenant's task](net-3-outdated-endpoints.md)
 - [SEC-2: a read-only bind mount could write into other containers](sec-2-read-only-root-bind.md)
 - [TASK-15: a job that completed while the agent was down ran again](task-15-completed-job-reruns.md)
 - [TASK-37: an exchange of volumes stalls with several replicas each](task-37-exchange-with-replicas.md)
@@ -62,6 +56,16 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TOOL-9: two restores of one backup used the same task IDs](tool-9-restored-task-ids.md)
 - [TOOL-15: the raise narrowed a prefix without an event](tool-15-raise-narrows-prefix.md)
 - [TOOL-27: a delayed `manager replace` began to replace the wrong manager](tool-27-delayed-replacement.md)
+
+## Inherent limits
+
+- [CLIENT-13: a command applied after an outage, past its deadline](client-13-late-command.md)
+- [CLIENT-19: `events verify` accepted moved events](client-19-moved-events.md)
+- [HALT-9: one equivocation during one rejoin stopped the cluster for good](halt-9-rejoin-tie.md)
+- [HALT-10: a manager with a rolled-back disk signed conflicting votes](halt-10-rolled-back-image.md)
+- [SEC-15: orders of a replaced manager set stay valid for one lease](sec-15-orders-of-a-replaced-set.md)
+- [TASK-7: workers that had long returned were evicted after an outage](task-7-eviction-after-outage.md)
+- [TASK-58: an exit with 0 after `docker stop` does not show whether the job has finished](task-58-stopped-job-counts-as-complete.md)
 
 ## Fixed
 
@@ -296,7 +300,6 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TASK-53: the wait after a restore named an end that never came](task-53-restore-grace-message.md)
 - [TASK-54: five plain uses of a common volume stayed pending](task-54-stalls-of-sharing-services.md)
 - [TASK-57: a stopping task blocked other writers after a restart](task-57-stopping-task-blocks-after-restart.md)
-- [TASK-58: a job that `docker stop` interrupts counts as complete](task-58-stopped-job-counts-as-complete.md)
 - [TASK-59: a new driver for a generated volume stopped the service](task-59-driver-change-of-generated-volume.md)
 - [TASK-60: host-network tasks fail in an agent's own mount namespace](task-60-gate-in-own-mount-namespace.md)
 - [TASK-61: after the raise, a service waited for another one of its own deploy](task-61-siblings-wait-after-raise.md)

@@ -1,4 +1,4 @@
-# NET-3: an outdated endpoint led to another tenant's task
+# NET-3: an outdated endpoint led to another tenant's task (open below level 5)
 
 Found by independent testers of the service networks and of the operator's tools (models).
 

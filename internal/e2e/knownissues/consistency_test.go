@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const repositoryRoot = "../../.."
+
 var (
 	repositoryFiles = os.DirFS(repositoryRoot)
 	// issueRow captures the ID of a table row, and the mark of a bug without a reproduction.

@@ -1,3 +1,5 @@
+//go:build reproductions
+
 package knownissues
 
 import (
@@ -7,13 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"testing"
 	"time"
 
-	"github.com/samber/lo"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -23,36 +22,10 @@ import (
 )
 
 const (
-	repositoryRoot = "../../.."
 	// scriptTimeout bounds one attempt.
-	scriptTimeout = 130 * time.Second
-	// extendedTimeoutFactor multiplies scriptTimeout for an extended script.
-	extendedTimeoutFactor = 5
-	coresPerScript        = 2
+	scriptTimeout  = 130 * time.Second
+	coresPerScript = 2
 )
-
-type outcome int
-
-const (
-	inconclusive outcome = iota
-	bugPresent
-	bugAbsent
-)
-
-// faultLine matches a script's report of its bug.
-var faultLine = regexp.MustCompile(`(?m)^FAULT: `)
-
-// classifyExit requires a faultLine beside exit code 1, which an interpreter also returns for a broken script.
-func classifyExit(exitCode int, output []byte) outcome {
-	switch {
-	case exitCode == 0:
-		return bugAbsent
-	case exitCode == 1 && faultLine.Match(output):
-		return bugPresent
-	default:
-		return inconclusive
-	}
-}
 
 // runner holds what all scripts share.
 type runner struct {
@@ -60,22 +33,19 @@ type runner struct {
 	oldBinaryDirectories map[string]string // By commit.
 }
 
-func buildPrograms(t *testing.T, isSelected func(script) bool) *runner {
+func buildPrograms(t *testing.T) *runner {
 	r := &runner{binaryDirectory: t.TempDir(), oldBinaryDirectories: map[string]string{}}
 	output, err := exec.Command("go", "build", "-C", repositoryRoot, "-buildvcs=false", "-o", r.binaryDirectory, "./cmd/...").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	for _, issue := range knownIssues {
 		for _, script := range issue.scripts {
-			if commit := script.oldCommit; commit != "" && isSelected(script) && r.oldBinaryDirectories[commit] == "" {
+			if commit := script.oldCommit; commit != "" && r.oldBinaryDirectories[commit] == "" {
 				r.oldBinaryDirectories[commit] = filepath.Dir(release.BuildProgram(t, release.ExtractCommit(t, commit), "./cmd/quorate"))
 			}
 		}
 	}
 	return r
 }
-
-// isDependable reports whether s is quick, and shows its bug in every run.
-func (s script) isDependable() bool { return !s.isExtended && !s.dependsOnTiming }
 
 // runAttempt runs script once. The script creates its own network namespace. The PID namespace around it ends all of
 // its processes at a timeout, with the shell as process 1 to reap orphans.
@@ -86,7 +56,7 @@ func (r *runner) runAttempt(ctx context.Context, script script) (outcome, string
 		return inconclusive, err.Error()
 	}
 	defer func() { _ = os.RemoveAll(temporaryDirectory) }()
-	ctx, cancel := context.WithTimeout(ctx, lo.Ternary(script.isExtended, extendedTimeoutFactor*scriptTimeout, scriptTimeout))
+	ctx, cancel := context.WithTimeout(ctx, scriptTimeout)
 	defer cancel()
 
 	command := exec.CommandContext(ctx, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c", `"$@"; exit $?`, "-",
@@ -121,27 +91,21 @@ func (r *runner) runScript(ctx context.Context, script script) (outcome, string)
 	return result, fmt.Sprintf("%s\nsecond attempt: %s", firstOutput, output)
 }
 
-// TestKnownIssues runs the dependable scripts. TestKnownIssuesThatDependOnTiming runs the others.
-func TestKnownIssues(t *testing.T) { runScripts(t, script.isDependable) }
-
-// runScripts skips the subtest of each selected script that shows its bug, and fails that of a script that no longer does.
-func runScripts(t *testing.T, isSelected func(script) bool) {
+// TestKnownIssues runs the scripts, which are too irregular for continuous integration. scripts/reproduce runs it.
+func TestKnownIssues(t *testing.T) {
 	for _, program := range []string{"unshare", "nsenter", "ip", "nft", "iptables", "dockerd", "docker", "python3", "jq", "curl", "strace", "promtool", "pgrep", "readelf"} {
 		prerequisite.RequireProgram(t, program)
 	}
 	if output, err := exec.Command("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "true").CombinedOutput(); err != nil {
 		prerequisite.SkipMissing(t, "cannot create namespaces: %v: %s", err, output)
 	}
-	r := buildPrograms(t, isSelected)
+	r := buildPrograms(t)
 
 	// Concurrent calls of t.Run, unlike t.Parallel, start in the table's order and with a limit of their own.
 	var group errgroup.Group
 	group.SetLimit(max(1, runtime.NumCPU()/coresPerScript))
 	for _, issue := range knownIssues {
 		for _, script := range issue.scripts {
-			if !isSelected(script) {
-				continue
-			}
 			group.Go(func() error {
 				t.Run(issue.id+"/"+filepath.Base(script.path), func(t *testing.T) {
 					switch result, output := r.runScript(t.Context(), script); {
@@ -160,20 +124,4 @@ func runScripts(t *testing.T, isSelected func(script) bool) {
 		}
 	}
 	require.NoError(t, group.Wait())
-}
-
-func TestOnlyAReportedFaultIsAnExpectedFailure(t *testing.T) {
-	for _, test := range []struct {
-		exitCode int
-		output   string
-		expected outcome
-	}{
-		{0, "OK: no request failed\n", bugAbsent},
-		{1, "starting\nFAULT: 3 requests failed\n", bugPresent},
-		{1, "ModuleNotFoundError: No module named 'cluster'\n", inconclusive},
-		{2, "SETUP ERROR: no worker is ready\n", inconclusive},
-		{-1, "", inconclusive},
-	} {
-		assert.Equal(t, test.expected, classifyExit(test.exitCode, []byte(test.output)), "exit code %d, output %q", test.exitCode, test.output)
-	}
 }

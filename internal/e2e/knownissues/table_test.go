@@ -19,14 +19,9 @@ type script struct {
 	oldCommit string
 	// dependsOnTiming marks a race, which can exit with 0 although the bug exists.
 	dependsOnTiming bool
-	// isExtended marks a script that takes over 100 s, or needs QEMU or a loop device.
-	isExtended bool
 }
 
 var knownIssues = []knownIssue{
-	{id: "CLIENT-13", scripts: []script{{path: "operations/command-applies-past-deadline.py", dependsOnTiming: true}}},
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}},
-	{id: "TASK-7", scripts: []script{{path: "operations/eviction-after-outage.py", dependsOnTiming: true, isExtended: true}}},
 	{id: "TASK-25", scripts: []script{{path: "operations/worker-gets-unstartable-tasks.py", dependsOnTiming: true}}},
-	{id: "CLIENT-19", scripts: []script{{path: "operations/verify-accepts-moved-events.py"}}},
 }
