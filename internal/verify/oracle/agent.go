@@ -275,6 +275,10 @@ func (w *world) buildReport() *statepb.Report {
 func (w *world) addWorkerStatus(report *statepb.Report, workerIndex uint32, m *machine) {
 	s, fleet := w.cluster.state, w.cluster.state.Fleet()
 	addStatusUpdate := func(update *statepb.TaskStatusUpdate) {
+		if key := fleet.GetTaskStoreKey(update.TaskId); update.Exited && len(key) > 0 && !bytes.Equal(key, m.storeKey) {
+			// Only the agent with the task's store confirms its exit.
+			return
+		}
 		if update.Completed && s.IsBelowLevel5() {
 			update = update.CloneVT()
 			update.Completed = false

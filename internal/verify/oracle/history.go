@@ -61,7 +61,7 @@ func buildStepFunctions() map[string]func(*world) outcome {
 		"power":           injectFault("the power changes", (*machine).togglePower),
 		"partition":       injectFault("the link changes", func(m *machine) { m.isUnreachable = !m.isUnreachable }),
 		"fail creations":  injectFault("the disk changes", func(m *machine) { m.failsCreations = !m.failsCreations }),
-		"destroy copy":    (*world).destroyCopy,
+		"destroy copy":    (*world).destroyCopy, "replace store": (*world).replaceStore,
 
 		"volume move": (*world).moveVolume, "service move": (*world).moveTask, "volume select": (*world).selectCopy, "volume rm": (*world).removeVolume,
 
@@ -88,7 +88,7 @@ var (
 	// A history has all steps of a group or none.
 	faultStepGroups = [][]string{
 		{"drain", "crash"}, {"partition", "partition", "power"}, {"node rm", "node rm --force", "node rm --force", "join", "join", "join", "partition"},
-		{"fail creations", "destroy copy"}, {"volume move", "volume move", "service move", "volume select"}, {"volume rm", "volume select"},
+		{"fail creations", "destroy copy", "replace store"}, {"volume move", "volume move", "service move", "volume select"}, {"volume rm", "volume select"},
 		{"backup", "restore"}, {"reload snapshot", "reload snapshot"},
 	}
 )
@@ -126,6 +126,7 @@ func GenerateHistory(seed uint64, mode Mode) History {
 	}
 	if addStep("create"); mode == WithRaise {
 		addRandomSteps(random.IntN(12))
+		addStep("raise")
 		addStep("raise")
 	}
 	addRandomSteps(4 + random.IntN(24))

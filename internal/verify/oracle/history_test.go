@@ -92,7 +92,7 @@ func checkHistories(t *testing.T, mode Mode) {
 	reportFindings(t, mode, findings)
 	for _, name := range slices.Sorted(maps.Keys(stepFunctions)) {
 		appliedCount := uint64(statistics.steps[name][outcomeApplied] + statistics.steps[name][outcomeAppliedAfterRemedy])
-		if *historyCount >= minHistoryCount && appliedCount < *historyCount/historiesPerAppliedStep && (name != "raise" || mode == WithRaise) {
+		if *historyCount >= minHistoryCount && appliedCount < *historyCount/historiesPerAppliedStep && name != map[Mode]string{AtLevel5: "raise", WithRaise: "replace store"}[mode] {
 			t.Errorf("step %q was applied %d times in %d histories", name, appliedCount, *historyCount)
 		}
 	}

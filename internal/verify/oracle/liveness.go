@@ -34,9 +34,9 @@ func (w *world) checkLiveness() {
 			return
 		}
 		// A slot may wait for another, so one working remedy suffices.
-		if slices.ContainsFunc(messages, func(message string) bool {
-			w.logStep("? %s", message)
-			return w.followMessage(message, nil, 0)
+		if slices.ContainsFunc(w.random.Perm(len(messages)), func(index int) bool {
+			w.logStep("? %s", messages[index])
+			return w.followMessage(messages[index], nil, 0)
 		}) {
 			w.statistics.countEvent("messages of waiting slots followed")
 		} else if !w.waitForChange(messages) {
@@ -57,23 +57,27 @@ func (w *world) waitForChange(messages []string) bool {
 	return false
 }
 
-// listWaitingSlots describes, for each service with volumes, the first slot that neither runs nor has ended for good.
+// listWaitingSlots describes, for each service with volumes, the first slot that neither runs nor has ended for good. If there is
+// one, the failed updates follow, because a slot can wait for those.
 func (w *world) listWaitingSlots() (messages []string) {
 	w.refreshServices()
+	var failedUpdates []string
 	for _, service := range w.services {
+		if service.RolloutState == api.RolloutState_ROLLOUT_STATE_PAUSED || service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED {
+			failedUpdates = append(failedUpdates, fmt.Sprintf("%s: %s; the update has failed", service.Spec.Name, service.RolloutMessage))
+		}
 		if len(listMounts(service.Spec)) == 0 || service.RunningTasks+service.CompletedTasks+service.FailedTasks >= service.DesiredTasks {
 			continue
 		}
 		tasks := w.cluster.runQuery(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: service.Spec.Name}).Tasks
 		if info := findFirst(tasks, func(info *api.TaskInfo) bool { return info.State == api.TaskState_TASK_STATE_PENDING }); info != nil {
-			message := fmt.Sprintf("%s.%d: %s", info.Service, info.Slot, info.Message)
-			if service.RolloutState == api.RolloutState_ROLLOUT_STATE_PAUSED || service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED {
-				message += "; the update has failed"
-			}
-			messages = append(messages, message)
+			messages = append(messages, fmt.Sprintf("%s.%d: %s", info.Service, info.Slot, info.Message))
 		} else {
 			messages = append(messages, fmt.Sprintf("%s: %d of %d tasks run, and none is pending", service.Spec.Name, service.RunningTasks, service.DesiredTasks))
 		}
 	}
-	return messages
+	if len(messages) == 0 {
+		return nil
+	}
+	return append(messages, failedUpdates...)
 }

@@ -18,8 +18,10 @@ func (w *world) raiseLevel() outcome {
 		steadyTasks = filterValues(w.listProcesses(), func(t *task) bool {
 			return isQuiet && w.isTaskAssigned(t) && !t.spec.Job && t.spec.Task.Command[0] == workingProgram
 		})
+		if w.cluster.executeReports(w.buildReport(), allManagers); !isQuiet {
+			w.runRounds(w.random.IntN(4), w.profile.pace)
+		}
 		isQuiet = false
-		w.cluster.executeReports(w.buildReport(), allManagers)
 		return w.submitCommand(&api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: api.VolumeObjectsFeatureLevel}}})
 	})
 	if !result.isApplied() {
@@ -55,7 +57,7 @@ func (w *world) recordRaise() {
 	l := w.ledger
 	for _, t := range w.tasks {
 		// A task that is no longer assigned can still start, from an outdated assignment.
-		t.isExempt = true
+		t.isExempt, t.isForgotten = true, !w.cluster.state.Fleet().HasTask(t.id)
 	}
 	for _, m := range filterValues(w.machines, w.isEnrolled) {
 		for _, assigned := range w.cluster.assignments[string(m.workerKey)].GetTasks() {
@@ -66,8 +68,13 @@ func (w *world) recordRaise() {
 			w.describeTask(t, m, assigned)
 			t.isExempt = false
 			for index, mount := range listMounts(t.spec) {
-				if t.directories != nil && mount.Target != sharedTarget {
-					w.recordRunningMount(t, resolveInstance(t.spec, mount, t.slot), t.directories[index])
+				d := m.engineVolumes[m.getEngineName(t, mount)]
+				if t.directories != nil {
+					d = t.directories[index]
+				}
+				if d != nil && mount.Target != sharedTarget {
+					d.isFromLevel4 = true
+					w.recordRunningMount(t, resolveInstance(t.spec, mount, t.slot), d)
 				}
 			}
 		}
@@ -102,9 +109,9 @@ func (w *world) recordIdleData() {
 	}
 	for _, used := range slices.Backward(w.level4Mounts) {
 		name, isCurrent := resolveInstance(used.task.spec, used.mount, used.task.slot), false
-		if service := w.findService(used.task.spec.Name); service.GetId() == used.task.serviceID && findMount(service.Spec, used.mount.Target) != nil {
+		if service := w.findService(used.task.spec.Name); service != nil && findMount(service.Spec, used.mount.Target) != nil {
 			name = resolveInstance(service.Spec, findMount(service.Spec, used.mount.Target), used.task.slot)
-			isCurrent = used.task.slot <= int(service.Spec.GetReplicas())
+			isCurrent = service.Id == used.task.serviceID && used.task.slot <= int(service.Spec.GetReplicas())
 		} else if used.mount.Target == pathTarget {
 			// The claims do not say which stack had the path.
 			name.volume = ":" + hostPath

@@ -50,7 +50,7 @@ func init() {
 	add(`drained|draining|is unavailable`, (*world).activateWorkers)
 	add(`constraints|constraint "`, (*world).relaxConstraints)
 	add(`insufficient`, func(w *world, a advice) bool {
-		return w.editAllSpecs(a, func(spec *api.ServiceSpec) { spec.Task.CpuMillis = 0 })
+		return w.editAllSpecs(a, func(spec *api.ServiceSpec) { spec.Task.CpuMillis, spec.Update.Parallelism = 0, new(uint32(0)) })
 	})
 	add(`mount them separately|mount fewer volumes`, func(w *world, a advice) bool {
 		return w.editAllSpecs(a, func(spec *api.ServiceSpec) {
@@ -64,8 +64,15 @@ func init() {
 	add(`state 'volume: NAME'`, (*world).stateVolumes)
 	add(`with "(:\S+)" to keep the data`, (*world).stateLevel4Path)
 	add(`service "(\w+)" writes volume`, (*world).resolveWriters)
+	add(`service "(\w+)" has an unfinished update`, (*world).repeatUpdate)
+	add(`service "(\w+)" has slot .* scale it to (\d+) now`, func(w *world, a advice) bool {
+		return isApplied(w.submitScale(parseInstanceNumber(a.groups[2]), a.groups[1]))
+	})
+	add(`service move (\w+)\.(\d+) --without-data`, func(w *world, a advice) bool {
+		return isApplied(w.submitTaskMove(w.findService(a.groups[1]).Spec, parseInstanceNumber(a.groups[2]), w.chooseWorkerName()))
+	})
 	add(`deploy it again`, (*world).redeployServices)
-	add(`has not stopped yet|unfinished update|still converting|still comparing`, func(w *world, _ advice) bool {
+	add(`has not stopped yet|repeat the raise|still converting|still comparing`, func(w *world, _ advice) bool {
 		w.waitUntilQuiet(maxQuietRounds)
 		return true
 	})
@@ -215,6 +222,7 @@ func (w *world) repeatUpdate(a advice) bool {
 	d := &deployment{specs: []*api.ServiceSpec{w.findService(a.groups[1]).Spec.CloneVT()}}
 	d.specs[0].Update.Parallelism, d.specs[0].Update.FailureAction = new(uint32(0)), api.FailureAction_FAILURE_ACTION_CONTINUE
 	d.specs[0].Task.ForceUpdate++
+	d.specs[0].Task.Command = []string{workingProgram}
 	return w.submitRemedy(a, d, func() *api.Result { return w.submitDeployment(d) })
 }
 

@@ -33,8 +33,15 @@ func (w *world) restoreBackup() outcome {
 	w.registerTasks()
 	w.cluster.restoreBackup(w.backup.snapshot)
 	w.ledger.decisions, w.revisions, w.omittedServices = w.backup.decisions.clone(), maps.Clone(w.backup.revisions), maps.Clone(w.backup.omittedServices)
+	for name := range w.ledger.unusedSelections {
+		delete(w.ledger.expected, name)
+	}
+	clear(w.ledger.unusedSelections)
 	for _, m := range w.machines {
 		m.disconnect()
+	}
+	if w.drawEvent(0.15) {
+		w.injectFault("a compromised agent activates all its markers", (*machine).activateMarkers)
 	}
 	for _, t := range w.tasks {
 		if w.cluster.state.Fleet().HasTask(t.id) {
@@ -135,6 +142,13 @@ func (w *world) checkLostInstances() {
 		if newest != nil && w.drawEvent(retryProbability) {
 			w.submitSelect(instance.Volume, instance.Number, newest.Id)
 		}
+	}
+}
+
+func (m *machine) activateMarkers() {
+	for _, stored := range m.copies {
+		stored.marker = stored.marker.CloneVT()
+		stored.marker.IsActive = true
 	}
 }
 

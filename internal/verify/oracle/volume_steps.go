@@ -122,24 +122,25 @@ func (w *world) submitSelect(volume string, number uint32, copyID uint64) *api.R
 		return result
 	}
 	var selected *api.VolumeCopyInfo
+	var isCreating bool
 	for _, instance := range before {
 		if info := findCopy(instance, copyID); instance.Volume == volume && (number != 0 && instance.Number == number || instance.Number == 0 && info != nil) {
 			w.releaseInstance(instance)
 			if info != nil {
-				selected = info
+				selected, isCreating = info, instance.State == api.InstanceState_INSTANCE_STATE_CREATING && info.Id == instance.CopyId
 			}
 		}
 	}
 	if selected == nil {
 		reportViolation(BrokenContract, "copy %x is selected, although %s does not list it", copyID, api.FormatInstanceName(volume, number))
 	}
-	if d := w.findDirectory(selected); d != nil {
+	if d := w.findDirectory(selected); d != nil && !isCreating {
 		name := instanceName{volume, int(number)}
 		if number == 0 {
 			name.number = -d.storeID
 		}
 		w.ledger.releaseInstance(name, d.storeID)
-		w.ledger.expected[name] = d
+		w.ledger.expected[name], w.ledger.unusedSelections[name] = d, true
 	}
 	return result
 }

@@ -3,6 +3,7 @@ package oracle
 import (
 	"bytes"
 	"encoding/hex"
+	"maps"
 	"strconv"
 	"strings"
 
@@ -100,6 +101,22 @@ func (w *world) joinWorker() outcome {
 		return outcomeSkipped
 	}
 	return classifyResult(w.joinNewMachine())
+}
+
+// replaceStore gives a worker an empty store, as "--new-store" does. Its old disk remains as a machine that can join later.
+func (w *world) replaceStore() outcome {
+	old := chooseValue(w.random, filterValues(w.machines, w.isEnrolled)...)
+	// A cluster cannot tell two stores apart whose worker has not reported a key since the raise.
+	if old == nil || w.profile.level < api.VolumeObjectsFeatureLevel || len(w.machines) >= maxMachines/3 {
+		return outcomeSkipped
+	}
+	old.turnOff()
+	m := w.addMachine()
+	m.workerName, m.workerKey, m.statuses = old.workerName, old.workerKey, maps.Clone(old.statuses)
+	findFirst(w.identities, func(id *identity) bool { return bytes.Equal(id.key, m.workerKey) }).machine = m
+	w.createIdentity(old, old.workerName)
+	w.logStep("! %v replaces %v under the same key", m, old)
+	return outcomeApplied
 }
 
 // injectFault applies change to a random machine.

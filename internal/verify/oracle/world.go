@@ -34,7 +34,7 @@ type world struct {
 	profile         profile
 	cluster         *cluster
 	machines        []*machine
-	identities      []identity
+	identities      []*identity
 	sharedDirectory *directory
 	ledger          *ledger
 
@@ -100,7 +100,7 @@ func (w *world) addMachine() *machine {
 // createIdentity gives the agent of m a new key.
 func (w *world) createIdentity(m *machine, workerName string) {
 	m.workerName, m.workerKey = workerName, deriveKey("worker "+strconv.Itoa(len(w.identities)))
-	w.identities = append(w.identities, identity{workerName, m.workerKey, m})
+	w.identities = append(w.identities, &identity{workerName, m.workerKey, m})
 	if w.isAtLevel4() {
 		w.level4Machines[workerName] = m
 	}
