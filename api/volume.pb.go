@@ -251,8 +251,8 @@ func (x *VolumeDefinition) GetPattern() string {
 
 // SelectVolume makes an instance name an existing copy, and stops the tasks that mount another. It needs the role admin.
 //
-// The copy is one of the instance's VolumeInstanceInfo.copies or, if the instance does not exist yet, that of an
-// unnumbered instance of the volume, which thereby gets the number.
+// The copy is one of the instance's VolumeInstanceInfo.copies or that of an unnumbered instance of the volume,
+// which thereby gets the number.
 type SelectVolume struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Volume string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`

@@ -289,6 +289,9 @@ func TestOnlyAVolumeThatLevel4WouldCreateMayBeCreatedByTheRaise(t *testing.T) {
 	require.NoError(t, s.tryDeploy(makeMountingSpec("starting", 1, perSlotText)))
 	s.beginRaise()
 	assignment, _, _ := newReader(s.fleet).GetAssignment(0)
+	require.Empty(t, assignment.CopyOrders, "orders before the store has a key")
+	s.reportStores()
+	assignment, _, _ = newReader(s.fleet).GetAssignment(0)
 	require.Len(t, assignment.CopyOrders, 2)
 	for _, order := range assignment.CopyOrders {
 		require.True(t, order.MayAdopt && order.Marker.IsActive)

@@ -723,3 +723,41 @@ func TestGlobalSlotKeepsOnlyAnUnnumberedInstanceThatIsNotLost(t *testing.T) {
 	s.runUntilSettled()
 	require.NotEqual(t, copyID, s.getCopyOfSlot("agent", 1))
 }
+
+func TestSlotOfAPausedUpdateFollowsAMoveWithTheCurrentRevision(t *testing.T) {
+	s, update := newContainerSimulation(t, 3), makeMountingSpec("db", 2, namedText)
+	stable := makeMountingSpec("db", 2, namedText)
+	stable.Placement, update.Task.Image = &api.Placement{Constraints: []string{"node.hostname!=worker-2"}}, "crash"
+	s.deployTogether(stable)
+	require.NoError(t, s.tryDeploy(update))
+	s.runUntil(100, func() bool { return s.fleet.store.LookUpService("db").Rollout.IsPaused() })
+	require.NoError(t, s.tryMoveVolume("data", 2, "worker-2", false))
+	s.runUntil(100, func() bool { return s.getSlotTask("db", 2) != nil })
+	require.EqualValues(t, 2, s.getSlotTask("db", 2).Revision)
+}
+
+func TestRevisionThatHasNeverRunJoinsNoInstances(t *testing.T) {
+	s := newContainerSimulation(level4Reporter{t}, 2)
+	s.deployTogether(constrainToWorker("absent", makeMountingSpec("db", 2, `source: "logs"`, readerText)))
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(5) })
+	s.runBlock(func(o *Orchestrator) {
+		for number := range 2 {
+			reportStore(o, o.store.Workers.Get(uint32(number)).Spec, fmt.Sprint("worker-", number))
+		}
+	})
+	s.runUntilSettled()
+	s.deployTogether(makeMountingSpec("db", 2, `source: "logs"`, readerText+bySlotText))
+	require.EqualValues(t, 2, s.getService("db").GetRunningTasks())
+}
+
+func TestInstanceTakesTheCopyOfAGlobalTaskIfNoWorkerIsFree(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(makeMountingSpec("db", 1, namedText), convertToGlobal(makeMountingSpec("agent", 0, readerText)))
+	copyID := s.getCopyOfSlot("agent", 2)
+	s.removeNamedWorker("worker-0", true)
+	s.requireRejection(s.tryMoveVolume("data", 1, "worker-1", true), api.ResultCode_RESULT_CODE_CONFLICT, "'quorate volume select data/1 --copy "+api.FormatCopyID(copyID))
+	require.NoError(t, s.trySelectVolume("data", 1, copyID))
+	s.runUntilSettled()
+	require.Equal(t, []uint64{copyID, copyID}, []uint64{s.getCopyOfSlot("db", 1), s.getCopyOfSlot("agent", 2)})
+	require.Equal(t, 1, s.fleet.store.Catalog.CountInstances())
+}

@@ -107,8 +107,9 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 	case number != 0 && instance == nil && isUnnumbered && owner.CopyId == copyID && !store.IsLost(owner):
 		rules.numberInstance(owner, number)
 		return nil
+	case instance != nil && isUnnumbered && owner.CopyId == copyID && owner.State == api.InstanceState_INSTANCE_STATE_READY:
 	case !store.ListsCopy(instance, copyID):
-		return rejectConflict("copy %s belongs to %s; an instance can get one of its own copies or, if it does not exist yet, that of an unnumbered instance that is not lost",
+		return rejectConflict("copy %s belongs to %s; an instance can get one of its own copies, or that of a ready unnumbered instance",
 			api.FormatCopyID(copyID), c.FormatInstanceName(owner.Key))
 	}
 	if err := rules.checkSelectable(v, instance, selected); err != nil {
@@ -117,7 +118,7 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 	next := &statepb.InstanceRecord{
 		Key: instance.Key, State: api.InstanceState_INSTANCE_STATE_READY, CopyId: copyID, OtherCopyIds: rules.listKeptCopies(instance, copyID),
 	}
-	// After a restore, a copy can belong both to the backup's unnumbered instance and to the number that it has got since.
+	// An unnumbered instance ends when its copy gets a number.
 	if unnumbered := c.GetInstance(store.MakeUnnumberedKey(v.Id, selected.StoreId)); number != 0 && unnumbered.GetCopyId() == copyID {
 		for _, id := range unnumbered.OtherCopyIds {
 			if !slices.Contains(next.OtherCopyIds, id) {
@@ -263,12 +264,12 @@ func (o objectRules) checkUnused(v *store.VolumeObject, instances []*statepb.Ins
 func (o objectRules) usesInstance(use store.VolumeUse, instance *statepb.InstanceRecord) bool {
 	number, s := store.GetInstanceNumber(instance.Key), use.Service
 	switch {
-	case number == 0 && store.IsLost(instance):
+	case s.IsGlobal() && store.IsLost(instance):
 		// No move can replace it if another instance has come to its store.
 		return false
 	case s.IsGlobal() && instance.CopyId != 0:
 		w := o.store.GetCopyWorker(o.store.Catalog.GetCopy(instance.CopyId))
-		return w != nil && s.GetSlot(w.Index+1) != nil
+		return w != nil && s.GetSlot(w.Index+1) != nil && use.Revision.Placement.Admits(w.Terms)
 	case use.Binding.Instance == 0 && use.Slot == 0:
 		return number != 0 && number <= s.Replicas
 	}
@@ -498,7 +499,7 @@ func (o objectRules) selectGroupTarget(g *store.VolumeGroup, workerName string, 
 	}
 	if reason := explainRefusal(w); reason != "" {
 		if blocked, occupant := o.scheduler.FindOccupiedInstance(g, w, needsCopyOn(w)); blocked != nil {
-			reason = o.scheduler.DescribeOccupant(blocked.Volume, occupant)
+			reason = o.scheduler.DescribeOccupant(blocked.Key, occupant)
 		}
 		return nil, rejectConflict("worker %q cannot take %s: %s", workerName, name, cmp.Or(o.explainLingeringTask(g, w), reason))
 	}

@@ -126,12 +126,20 @@ func (sc *Scheduler) isOccupied(g *store.VolumeGroup, w *store.Worker, needsCopy
 	return blocked != nil
 }
 
-// DescribeOccupant says that the instance with key keeps v off a worker. It does not name the host path's volume of another stack,
+// DescribeOccupant says that the instance with key keeps the one with blockedKey off a worker. It does not name the host path's volume of another stack,
 // which may belong to another team.
-func (sc *Scheduler) DescribeOccupant(v *store.VolumeObject, key uint64) string {
+func (sc *Scheduler) DescribeOccupant(blockedKey, key uint64) string {
+	v, occupant := sc.store.Catalog.GetVolume(store.GetVolumeID(blockedKey)), sc.store.Catalog.GetInstance(key)
 	name, other := sc.store.Catalog.FormatInstanceName(key), sc.store.Catalog.GetVolume(store.GetVolumeID(key))
 	if other == nil || v.Definition.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH && other.Definition.Stack != v.Definition.Stack {
 		name = "an instance of another stack, which 'quorate volume ps' lists,"
+	}
+	if store.GetInstanceNumber(key) == 0 && other == v && occupant.GetState() == api.InstanceState_INSTANCE_STATE_READY && store.GetInstanceNumber(blockedKey) != 0 {
+		return fmt.Sprintf("%s is there and has the same source; an administrator's 'quorate volume select %s --copy %s' uses its copy",
+			name, sc.store.Catalog.FormatInstanceName(blockedKey), api.FormatCopyID(occupant.CopyId))
+	}
+	if store.GetInstanceNumber(key) == 0 {
+		return name + " is there and has the same source; number that with 'quorate volume select' and move it, or remove it with 'quorate volume rm --copy'"
 	}
 	return name + " is there and has the same source; move that with 'quorate volume move', or remove it with 'quorate volume rm'"
 }
@@ -215,7 +223,7 @@ func (sc *Scheduler) ExplainGroupConflict(g *store.VolumeGroup) string {
 	if w := sc.store.GetCopyWorker(anchor.Copy); w != nil {
 		if blocked, occupant := sc.FindOccupiedInstance(g, w, needsCopy); blocked != nil {
 			return fmt.Sprintf("volume %s must be on worker %s with %s, but %s; or state 'instance: 1' or 'instance: worker' to share the data",
-				c.FormatInstanceName(blocked.Key), w.Spec.GetName(), c.FormatInstanceName(anchor.Key), sc.DescribeOccupant(blocked.Volume, occupant))
+				c.FormatInstanceName(blocked.Key), w.Spec.GetName(), c.FormatInstanceName(anchor.Key), sc.DescribeOccupant(blocked.Key, occupant))
 		}
 	}
 	return ""

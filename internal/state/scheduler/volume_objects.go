@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -67,7 +68,7 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 	}
 	for index, mount := range mounts {
 		b := &r.Bindings[index]
-		if mount.Volume == nil || !mount.Volume.HasUser(s.ID, b.GetUserSlot(number)) || b.IsWriter && sc.store.HasLeftVolumeObject(s.ID, mount.Volume, number, false) {
+		if mount.Volume == nil || !mount.Volume.HasUser(s.ID, b.GetUserSlot(number)) || b.IsWriter && sc.store.HasLeftVolumeObject(s.ID, cmp.Or(mount.Key, store.MakeInstanceKey(mount.Volume.Id, 1)), number, false) {
 			affinity := delayAffinity("the service is not among the users or writers of volume %s; deploy it again, together with the other writers", b.GetVolumeName(number))
 			affinity.NeedsCurrentRevision = r != s.Config.ParsedRevision
 			return affinity
@@ -123,7 +124,9 @@ func (sc objectPlacement) locateReplicaMounts(s *store.Service, r *store.ParsedR
 	if w == nil {
 		return delayAffinity("%s", sc.describeInstance(first.Instance))
 	}
-	return Affinity{IsRestricted: true, Worker: w, instance: first.Instance}
+	// After a move, only the current revision may admit the worker.
+	isSuperseded := r != s.Config.ParsedRevision && !r.Placement.Admits(w.Terms) && s.Config.Placement.Admits(w.Terms)
+	return Affinity{IsRestricted: true, Worker: w, NeedsCurrentRevision: isSuperseded, instance: first.Instance}
 }
 
 // locateGlobalMounts leaves a global slot unrestricted if it can use or create an instance of each local volume on its worker.
@@ -139,7 +142,7 @@ func (sc objectPlacement) locateGlobalMounts(r *store.ParsedRevision, number uin
 		default:
 			if occupant := sc.store.FindOccupant(mount.Volume, w, nil); occupant != 0 {
 				return delayAffinity("volume %s needs an instance on worker %s, but %s; or exclude the worker with a constraint",
-					mount.Volume.GetName(), w.Spec.GetName(), sc.DescribeOccupant(mount.Volume, occupant))
+					mount.Volume.GetName(), w.Spec.GetName(), sc.DescribeOccupant(mount.Key, occupant))
 			}
 			if pending := sc.findPendingUser(mount.Volume, w); pending != nil {
 				name := "a service of another stack"
@@ -180,6 +183,9 @@ func (sc objectPlacement) findPendingUser(v *store.VolumeObject, w *store.Worker
 				continue
 			}
 			for _, slot := range listSampledSlots(use) {
+				if sl := use.Service.GetSlot(slot); sl != nil && use.Service.Rollout.IsPaused() && !use.Service.Config.IsCurrent(sl.Revision) {
+					continue
+				}
 				instance := c.GetInstance(store.MakeInstanceKey(volume.Id, use.Binding.GetInstanceNumber(slot)))
 				if readCount++; instance == nil || store.IsCreating(instance) {
 					return use.Service
@@ -283,7 +289,12 @@ func (sc objectPlacement) explainAffinity(s *store.Service, number uint32) strin
 		return sc.explainWriter(a.Blocker)
 	case a.instance != nil:
 		name := sc.store.Catalog.FormatInstanceName(a.instance.Key)
-		return fmt.Sprintf("volume %s is on worker %s, which %s; %s", name, a.Worker.Spec.GetName(), sc.ExplainRefusal(a.Worker, r, number), formatMoveCommand(name))
+		remedy := formatMoveCommand(name)
+		if r != s.Config.ParsedRevision && a.Worker.IsSchedulable() {
+			// A move would choose by the current revision, and give up the data for nothing.
+			remedy = fmt.Sprintf("the slot still has revision %d, so first complete the update with another deploy, or roll it back", r.Number)
+		}
+		return fmt.Sprintf("volume %s is on worker %s, which %s; %s", name, a.Worker.Spec.GetName(), sc.ExplainRefusal(a.Worker, r, number), remedy)
 	case a.Worker != nil && a.IsRestricted:
 		return fmt.Sprintf("the previous task has not stopped yet on worker %s, and may still write its volumes", a.Worker.Spec.GetName())
 	}
@@ -340,7 +351,7 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 	vs, name := sc.store.Catalog.GetStore(named.StoreId), sc.store.Catalog.FormatInstanceName(instance.Key)
 	move := "'quorate volume move " + name + " --without-data"
 	switch w := sc.store.GetStoreWorker(vs); {
-	case named.IsForeign:
+	case named.IsForeign && w != nil:
 		return fmt.Sprintf("%s; an administrator's %s --to %s' adopts that volume", instance.Message, move, vs.WorkerName)
 	case store.IsLost(instance) && store.GetInstanceNumber(instance.Key) == 0:
 		return fmt.Sprintf("%s; 'quorate volume select %s --copy ID' selects a copy that 'quorate volume ps' lists, and 'quorate volume rm %s --copy %s' deletes them all",

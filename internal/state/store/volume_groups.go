@@ -92,7 +92,7 @@ func (g *VolumeGroup) expand() {
 }
 
 // addReplicas adds member or, if it stands for replicas that mount different instances, each of those. An earlier revision counts
-// only in the slots that have it.
+// only in the slots that have it, and only if its instances exist: otherwise it has never run there.
 func (g *VolumeGroup) addReplicas(member GroupMember) {
 	s, r := member.Service, member.Revision
 	if member.Slot == 0 && slices.ContainsFunc(r.Bindings, func(b Binding) bool { return !b.IsShared && b.DependsOnSlot() }) {
@@ -102,9 +102,14 @@ func (g *VolumeGroup) addReplicas(member GroupMember) {
 		return
 	}
 	g.ReadCount++
-	if r != s.Config.ParsedRevision && member.Slot != 0 {
-		if sl := s.GetSlot(member.Slot); sl == nil || s.GetSlotRevision(sl) != r {
+	if r != s.Config.ParsedRevision {
+		if sl := s.GetSlot(member.Slot); g.HasMember(member) || member.Slot != 0 && (sl == nil || s.GetSlotRevision(sl) != r) {
 			return
+		}
+		for index := range r.Bindings {
+			if g.ReadCount += mountLookupReads; g.store.ResolveMount(r, &r.Bindings[index], max(member.Slot, 1)).Instance == nil {
+				return
+			}
 		}
 	}
 	g.addMember(member)

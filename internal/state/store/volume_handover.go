@@ -52,18 +52,21 @@ func (st *Store) listSharedMounts(first, end uint64) iter.Seq[*Task] {
 	}
 }
 
-// HasLeftVolumeObject reports whether a task in slot of the service with serviceID may no longer write v: the service is removed,
-// has 0 replicas, or is outside the writer set. That set does not apply if the task's mount isExempt, or if the current spec states
-// "sharing: all", because stating a key restarts nothing.
-func (st *Store) HasLeftVolumeObject(serviceID uint64, v *VolumeObject, slot uint32, isExempt bool) bool {
-	s := st.FindService(serviceID)
+// HasLeftVolumeObject reports whether a task in slot of the service with serviceID may no longer write the instance with key: the
+// service is removed, has 0 replicas, or is outside the writer set. That set does not apply if the task's mount isExempt, or if the
+// current spec states "sharing: all" for that instance, because stating a key restarts nothing.
+func (st *Store) HasLeftVolumeObject(serviceID, key uint64, slot uint32, isExempt bool) bool {
+	s, v := st.FindService(serviceID), st.Catalog.GetVolume(GetVolumeID(key))
 	switch {
 	case v == nil || s == nil || s.Removed || !s.IsGlobal() && s.Replicas == 0:
 		return true
 	case isExempt || v.HasWriter(serviceID):
 		return false
 	}
-	return !slices.ContainsFunc(s.Config.Bindings, func(b Binding) bool { return b.IsWritable && b.Mount.GetSharingAll() && b.HasName(slot, v.GetName()) })
+	return !slices.ContainsFunc(s.Config.Bindings, func(b Binding) bool {
+		isSameInstance := s.IsGlobal() || b.GetInstanceNumber(slot) == GetInstanceNumber(key)
+		return b.IsWritable && b.Mount.GetSharingAll() && isSameInstance && b.HasName(slot, v.GetName())
+	})
 }
 
 // Conflict says why a task keeps another from starting.
@@ -111,7 +114,7 @@ func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, res
 				}
 				conflict = ConflictSibling
 			default:
-				if *readCount++; !st.HasLeftVolumeObject(t.Template.ServiceID, st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)), t.Slot, mount.IsExempt) {
+				if *readCount++; !st.HasLeftVolumeObject(t.Template.ServiceID, mount.InstanceKey, t.Slot, mount.IsExempt) {
 					continue
 				}
 				conflict = ConflictDeparture
@@ -162,7 +165,7 @@ func (st *Store) listSharedConflicts(serviceID uint64, number uint32, v *VolumeO
 		// The tasks of one service follow each other.
 		first = (key>>SlotNumberBits + 1) << SlotNumberBits
 		sample, listedCount, isExempt := st.FindTask(ids[0]), 0, key < makeSharedMountKey(v.Id, classWriter, 0, 0)
-		if *readCount++; sample.Template.ServiceID == serviceID || !st.HasLeftVolumeObject(sample.Template.ServiceID, v, sample.Slot, isExempt) {
+		if *readCount++; sample.Template.ServiceID == serviceID || !st.HasLeftVolumeObject(sample.Template.ServiceID, MakeInstanceKey(v.Id, 1), sample.Slot, isExempt) {
 			continue
 		}
 		for t := range st.listSharedMounts(key, first) {
@@ -200,7 +203,7 @@ func (st *Store) FindFence(v *VolumeObject, serviceID uint64, slot uint32, readC
 		for index, _ := seek(&statepb.FencedWriter{VolumeId: v.Id}); index < len(fence.Writers) && fence.Writers[index].VolumeId == v.Id; {
 			// The first writer of a service is exempt only if all are.
 			writer := fence.Writers[index]
-			if serviceID == 0 || writer.ServiceId != serviceID && st.HasLeftVolumeObject(writer.ServiceId, v, writer.Slot, writer.IsExempt) {
+			if serviceID == 0 || writer.ServiceId != serviceID && st.HasLeftVolumeObject(writer.ServiceId, MakeInstanceKey(v.Id, 1), writer.Slot, writer.IsExempt) {
 				return fence
 			}
 			index, _ = seek(&statepb.FencedWriter{VolumeId: v.Id, ServiceId: writer.ServiceId + 1})

@@ -97,6 +97,10 @@ func (c *volumeCatalog) fillAssignment(assignment *workerpb.Assignment, w *Worke
 		return
 	}
 	vs := c.GetStore(w.StoreID)
+	if len(vs.Key) == 0 {
+		// A marker in a store whose key the cluster never learns would make the data look known to a later worker.
+		return
+	}
 	if hasCopies || vs.orders.Len() > 0 {
 		assignment.StoreKey = vs.Key
 	}

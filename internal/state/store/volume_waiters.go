@@ -68,7 +68,8 @@ func (st *Store) markSlotAffinityChanged(serviceName string, number uint32) {
 // MarkPolicyChanged notes that GetRolloutPolicy of s may have changed, which decides whether the next task of an
 // unplaced slot may be held beside its predecessor.
 func (st *Store) MarkPolicyChanged(s *Service) {
-	if !s.IsGlobal() && s.PhaseCounts[PhaseUnplaced] > 0 {
+	// From feature level 5, global tasks do not wait for the slots that a paused update has not reached.
+	if !s.IsGlobal() && (s.PhaseCounts[PhaseUnplaced] > 0 || len(s.Config.Bindings) > 0 && !st.IsBelowLevel5()) {
 		st.Block.HasAffinityChange = true
 	}
 }

@@ -36,7 +36,7 @@ type Assignment struct {
 	Removed bool `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
 	// The key of the store that copy_orders and the tasks' copy_ids refer to. It is set if the assignment has either. An agent with
 	// another store carries out no order, and starts no task with a copy. Empty while the worker's key stands for its store,
-	// which is then whichever store the agent has.
+	// and the assignment then has no orders.
 	StoreKey []byte `protobuf:"bytes,100,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
 	// The first 256 orders by copy ID. The agent carries out the order for a copy before it starts a task that mounts the copy.
 	// A task whose copy has no active marker waits: the order may be among the later ones.
