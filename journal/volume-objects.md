@@ -44,6 +44,12 @@ The property tests of the orchestrator ran level 5 with stores, failed creations
 - Two mounts of one volume, with `instance: worker` and `instance: 1`, made the replicas of one revision stop each other without end. Case 3 of rule 7 now needs two revisions.
 - A global slot that waited for the stopping task of a service with 0 replicas missed that service's scale-up.
 
+The oracle then applied the remedy that each pending slot names, and found slots that no command could start.
+
+- A global task had left an unnumbered instance on the only admitted store. `volume select` now gives its copy to an existing instance.
+- The raise had given two volumes one copy, and every move of their group was rejected, because a store holds one copy of a source. They now get one new copy.
+- A worker got orders before it had reported its store's key, so a store that arrived later could not be told from the ordered one.
+
 ## Costs
 
 All figures are from a shared 32-core machine with a load average between 50 and 120, so they are upper bounds.

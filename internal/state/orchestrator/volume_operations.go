@@ -397,16 +397,25 @@ func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup,
 		}
 	}
 	cause := o.acceptCommand(commandID)
+	// The instances that name one copy go on sharing their data.
+	movedByCopyID := map[uint64]*statepb.InstanceRecord{}
 	for index, instance := range g.Instances {
 		if !needsCopyOn(w)(&g.Instances[index]) || o.store.Catalog.GetInstance(instance.Key) != instance.Record {
 			continue
 		}
+		next := &statepb.InstanceRecord{Key: instance.Key, OtherCopyIds: o.listKeptCopies(instance.Record, 0)}
+		if moved := movedByCopyID[instance.Record.GetCopyId()]; moved != nil && instance.Copy != nil {
+			next.State, next.CopyId, next.OtherCopyIds = moved.State, moved.CopyId, o.listKeptCopies(instance.Record, moved.CopyId)
+			o.replaceInstance(next, cause)
+			o.store.OrderMarker(next.CopyId, false, false)
+			continue
+		}
+		movedByCopyID[instance.Record.GetCopyId()] = next
 		// An engine volume that a copy covers holds outdated data.
 		mayAdopt := authority.MayAdopt
 		for other := range o.store.Catalog.ListCopiesOn(instance.Volume, w.StoreID) {
 			mayAdopt = mayAdopt && other.IsMissing
 		}
-		next := &statepb.InstanceRecord{Key: instance.Key, OtherCopyIds: o.listKeptCopies(instance.Record, 0)}
 		o.createInstance(next, o.store.Workers.Get(w.Index), instance.SharesCopies, mayAdopt, cause)
 		o.moveSiblings(o.listUnusableSiblings(&g.Instances[index], w), next)
 	}
@@ -472,7 +481,7 @@ func (o objectRules) selectGroupTarget(g *store.VolumeGroup, workerName string, 
 		if !authority.Placement.Admits(w.Terms) {
 			return "the constraints of the signer's key are not satisfied"
 		}
-		if first, _ := g.FindSourceClash(needsCopyOn(w)); first != nil {
+		if first, _ := g.FindSourceClash(needsCopyOn(w), true); first != nil {
 			return "two instances of the group have the same source; state 'instance: worker' to let them share a copy"
 		}
 		return o.scheduler.ExplainGroupRefusal(g, w, needsCopyOn(w))

@@ -64,7 +64,9 @@ func TestMoveOfAReaderKeepsTheRollbackOfAPausedWriter(t *testing.T) {
 	update.Task.Image = "crash"
 	require.NoError(t, s.tryDeploy(update))
 	s.runUntil(100, func() bool { return s.fleet.store.LookUpService("db").Rollout.IsPaused() })
-	require.NoError(t, s.runOperation(func(o *Orchestrator) error { return o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "backup", Slot: 1}) }))
+	require.NoError(t, s.runOperation(func(o *Orchestrator) error {
+		return o.MoveTask(s.nextCommandID(), &api.MoveTask{Service: "backup", Slot: 1})
+	}))
 	require.NoError(t, s.runOperation(func(o *Orchestrator) error { return s.runRollback(o, s.nextCommandID(), "db") }))
 	s.runUntilSettled()
 	require.Equal(t, s.getCopyOfSlot("backup", 1), s.getCopyOfSlot("db", 1))
@@ -85,4 +87,18 @@ func TestServiceThatIsBlockedAtTheRaiseLeavesItsWaitGroup(t *testing.T) {
 	s.runUntilSettled()
 	s.removeNamedService("db")
 	require.Zero(t, s.fleet.store.WaitGroups.Len())
+}
+
+func TestMoveKeepsTheVolumesOfAGroupOnOneCopy(t *testing.T) {
+	s := newLevel4Simulation(t, 2)
+	s.deployTogether(constrainToWorker("worker-0", makeMountingSpec("php", 1, namedText, hostPathText)),
+		constrainToWorker("worker-0", setImage("nginx", makeMountingSpec("nginx", 1, namedText, hostPathText))))
+	s.raiseWithoutChanges()
+	require.Equal(t, "data/1@0 nginx:/srv/www/1@0 php:/srv/www/1@0", s.formatInstances())
+	s.deployTogether(makeMountingSpec("php", 1, namedText, hostPathText), setImage("nginx", makeMountingSpec("nginx", 1, namedText, hostPathText)))
+	require.NoError(t, s.tryMoveVolume("data", 1, "worker-1", false))
+	s.runUntilSettled()
+	require.Equal(t, "data/1@1 nginx:/srv/www/1@1 php:/srv/www/1@1", s.formatInstances())
+	require.Equal(t, 4, s.fleet.store.Catalog.CountCopies())
+	require.True(t, s.getSlotTask("php", 1).IsReady() && s.getSlotTask("nginx", 1).IsReady())
 }

@@ -30,7 +30,7 @@ func (sc *Scheduler) PlanPlacement(s *store.Service, r *store.ParsedRevision, nu
 	sc.chargeReads(g.ReadCount)
 	anchor, other := g.FindAnchors()
 	needsCopy := func(instance *store.GroupInstance) bool { return anchor == nil || instance.Copy == nil }
-	if clash, _ := g.FindSourceClash(needsCopy); g.IsTooLarge || other != nil || clash != nil {
+	if clash, _ := g.FindSourceClash(needsCopy, false); g.IsTooLarge || other != nil || clash != nil {
 		return g, nil
 	}
 	if anchor != nil {
@@ -207,7 +207,7 @@ func (sc *Scheduler) ExplainGroupConflict(g *store.VolumeGroup) string {
 	c := &sc.store.Catalog
 	anchor, other := g.FindAnchors()
 	needsCopy := func(instance *store.GroupInstance) bool { return anchor == nil || instance.Copy == nil }
-	first, second := g.FindSourceClash(needsCopy)
+	first, second := g.FindSourceClash(needsCopy, false)
 	switch {
 	case g.IsTooLarge:
 		return fmt.Sprintf("volume %s and all that is mounted together with it exceed the limit of %d instances, or have too many mounts; mount fewer volumes together",

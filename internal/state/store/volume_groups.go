@@ -209,11 +209,15 @@ func (g *VolumeGroup) FindAnchors() (first, other *GroupInstance) {
 
 // FindSourceClash returns two instances of g that cannot be on one store, because they have the same source and one of them
 // needs a copy of its own there. needsCopy selects the instances that get a copy. Both results are nil if there are none.
-func (g *VolumeGroup) FindSourceClash(needsCopy func(*GroupInstance) bool) (first, second *GroupInstance) {
+// With isMove, instances that name one copy get one new copy.
+func (g *VolumeGroup) FindSourceClash(needsCopy func(*GroupInstance) bool, isMove bool) (first, second *GroupInstance) {
 	for index := range g.Instances {
 		for otherIndex := range g.Instances {
 			first, second = &g.Instances[index], &g.Instances[otherIndex]
 			if index == otherIndex || first.Volume.SourceHash != second.Volume.SourceHash || !needsCopy(first) {
+				continue
+			}
+			if isMove && first.Copy != nil && first.Copy == second.Copy && needsCopy(second) {
 				continue
 			}
 			if first.Volume.Definition.Source == second.Volume.Definition.Source && (!first.SharesCopies || first.Volume.Id != second.Volume.Id) {
