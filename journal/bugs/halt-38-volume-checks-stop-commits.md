@@ -10,7 +10,12 @@
 slots that were read last, the fences by kind, and the stopping tasks by slot. The longest block of the three tests fell from 3.2, 4.2 and 5.3 s of CPU time to 0.15, 0.3 and 0.3 s.
 With real processes at level 4, on a busy machine, the first two triggers left 1.6 and 1.4 s between two commands.
 
-**Not fixed at level 4.** Two cases still read every entry for each slot. They were found by reading the code, and not measured: new slots of a shared volume that has thousands
-of fences and no running writer, and stopping writers of another service whose slots have gaps.
+**A fourth trigger** was found by reading the fix. A service that mounted a name as local scaled up beside 16,000 shared fences of that name, and one block took 47 s.
+`FindLeftFence` now passes over consecutive slots at once. Then 162 combinations of fenced, stopping and running writers, scopes and scale changes took at most 0.21 s
+for a block, with 3,000 replicas.
 
-**Tests.** `TestManyServicesWithTheSameVolumesForEachSlotStallNoBlock`, `TestForcedRemovalOfManyWritersStallsNoBlock`, `TestScaleUpBesideStoppingWritersStallsNoBlock`.
+**Not fixed at level 4.** No budget bounds these checks. They still read each stopping writer of another service whose slots have gaps, and one fence for each gap.
+One attempt to stall a block with the former took 0.3 s, and the latter was not tried.
+
+**Tests.** `TestManyServicesWithTheSameVolumesForEachSlotStallNoBlock`, `TestForcedRemovalOfManyWritersStallsNoBlock`, `TestScaleUpBesideStoppingWritersStallsNoBlock`,
+`TestScaleUpBesideManyFencesStallsNoBlock`.

@@ -157,6 +157,9 @@ func (c *processCluster) upgradeTogether(load *mixedLoad) {
 	c.waitUntilAllVote()
 	load.waitForProgress()
 	c.deployProbe(c.newBinary)
+	// The raise is refused while a join token has no known creator.
+	tokenNames := strings.Fields(string(c.readOutput(c.newBinary, "join-token", "ls", "--quiet")))
+	c.runProgram(c.newBinary, append([]string{"join-token", "revoke"}, tokenNames...)...)
 	c.raiseFeatureLevel()
 	load.waitForProgress()
 	load.stop()

@@ -101,3 +101,22 @@ func TestScaleUpBesideStoppingWritersStallsNoBlock(t *testing.T) {
 		})
 	}
 }
+
+func TestScaleUpBesideManyFencesStallsNoBlock(t *testing.T) {
+	for _, remainingCount := range []uint32{8000, 7999} {
+		s := newUncheckedLevel4Simulation(t, 12)
+		s.deployService(makeLargeSpec("db", "v1", 8000, &api.Mount{Source: "data", Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_SHARED}))
+		s.deployService(makeLargeSpec("other", "other", 0, &api.Mount{Source: "data", Target: "/data"}))
+		s.runUntilSettled()
+		for index := range 12 {
+			s.removeNamedWorker(fmt.Sprint("worker-", index), true)
+		}
+		s.scaleService("db", remainingCount)
+		s.addWorkers(100, 12, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
+		requireShortBlocks(t, s, func(o *Orchestrator) {
+			for count := range uint32(200) {
+				s.submitScale(o, "other", 11_000+count)
+			}
+		})
+	}
+}

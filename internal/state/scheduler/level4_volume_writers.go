@@ -77,12 +77,15 @@ func (u *volumeUse) findFence() *store.Claim {
 	if own != nil && !u.scheduler.isExplaining {
 		return own
 	}
-	isChecked := false
+	left := u.store.FindLeftFence(u.volume, !u.mount.IsShared)
+	if left == nil || u.sharesVolume() {
+		return own
+	}
+	if !u.scheduler.isExplaining {
+		return left
+	}
 	for claim := range u.store.ListFencedClaims(u.volume, !u.mount.IsShared) {
-		if !isChecked && u.sharesVolume() {
-			return own
-		}
-		if isChecked = true; claim == own || u.store.HasLeftVolume(claim.ServiceId, claim.Slot, u.volume, true) {
+		if claim == own || u.store.HasLeftVolume(claim.ServiceId, claim.Slot, u.volume, true) {
 			return claim
 		}
 	}

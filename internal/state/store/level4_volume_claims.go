@@ -153,7 +153,9 @@ type claimTable struct {
 	byPattern, bySlot, fenced, confirmed claimMap
 	// These are subsets of fenced. indefiniteFences has the worker's name first in its keys.
 	sharedFences, timedFences, indefiniteFences claimMap
-	released                                    releasedClaims
+	// fencesByService has the claims of fenced by makeFenceKey.
+	fencesByService claimMap
+	released        releasedClaims
 	// ownerCounts holds the number of owners of each volume.
 	ownerCounts table.Map[string, int]
 }
@@ -161,7 +163,8 @@ type claimTable struct {
 func (t *claimTable) fork() claimTable {
 	return claimTable{byVolume: t.byVolume.Fork(), byPattern: t.byPattern.Fork(), bySlot: t.bySlot.Fork(),
 		fenced: t.fenced.Fork(), confirmed: t.confirmed.Fork(), released: t.released.fork(), ownerCounts: t.ownerCounts.Fork(),
-		sharedFences: t.sharedFences.Fork(), timedFences: t.timedFences.Fork(), indefiniteFences: t.indefiniteFences.Fork()}
+		sharedFences: t.sharedFences.Fork(), timedFences: t.timedFences.Fork(), indefiniteFences: t.indefiniteFences.Fork(),
+		fencesByService: t.fencesByService.Fork()}
 }
 
 func (t *claimTable) indexClaim(c *Claim, isPresent bool) {

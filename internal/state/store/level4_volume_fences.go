@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 	"strings"
@@ -62,6 +63,7 @@ func (st level4Model) getRejoinedWorkers() map[string]*api.WorkerSpec {
 func (t *claimTable) indexFence(c *Claim, isPresent bool) {
 	key := string(c.Key)
 	setClaim(&t.fenced, key, c, isPresent)
+	setClaim(&t.fencesByService, makeFenceKey(c, c.Slot)+key[len(c.Volume):], c, isPresent)
 	if c.IsShared() {
 		setClaim(&t.sharedFences, key, c, isPresent)
 	}
@@ -70,6 +72,31 @@ func (t *claimTable) indexFence(c *Claim, isPresent bool) {
 	} else {
 		setClaim(&t.timedFences, key, c, isPresent)
 	}
+}
+
+// makeFenceKey returns the position of the slot with number among the fences of the volume and service of c. Shared ones are last.
+func makeFenceKey(c *Claim, number uint32) string {
+	key := append([]byte(c.Volume), byte(CountIf(c.IsShared())))
+	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, c.ServiceId), number))
+}
+
+// FindLeftFence returns one of ListFencedClaims for whose slot HasLeftVolume holds, or nil. It passes over consecutive slots at once.
+func (st *Store) FindLeftFence(volume VolumeID, onlyShared bool) *Claim {
+	fences := &st.Volumes.claims.fencesByService
+	_, c, _ := fences.Seek(string(append([]byte(volume), byte(CountIf(onlyShared)))))
+	for c != nil && c.Volume == volume {
+		if st.HasLeftVolume(c.ServiceId, c.Slot, volume, true) {
+			return c
+		}
+		s, next := st.FindService(c.ServiceId), c.Slot+1
+		if slices.ContainsFunc(s.Config.Template.Data.Mounts, func(m VolumeMount) bool { return m.IsWritable && !m.IsPerSlot && m.patternID == volume }) {
+			if next = s.Slots.SeekFreeIndex(c.Slot) + 1; s.hasExcessSlots() {
+				next = min(next, s.Replicas+1)
+			}
+		}
+		_, c, _ = fences.Seek(makeFenceKey(c, next))
+	}
+	return nil
 }
 
 // ListFencedClaims iterates over the claims on volume whose task on a removed worker may still write it. With onlyShared it

@@ -116,6 +116,22 @@ func (a *Array[T]) FindFreeIndex() uint32 {
 	return index
 }
 
+// SeekFreeIndex returns the lowest index from first on without an entry.
+func (a *Array[T]) SeekFreeIndex(first uint32) uint32 {
+	for a.Get(first) != nil {
+		// Pass over the largest full subtree that has first, or else over that entry.
+		node, shift := a.root, a.shift
+		for shift > 0 && uint64(node.count) < arrayFanout<<shift {
+			node, shift = node.children[first>>shift%arrayFanout], shift-arrayBits
+		}
+		if uint64(node.count) == arrayFanout<<shift {
+			first |= node.count - 1
+		}
+		first++
+	}
+	return first
+}
+
 // Seek returns the first entry whose index is at least first, or a nil value.
 func (a *Array[T]) Seek(first uint32) (index uint32, value *T) {
 	for index, value := range a.Ascend(first) {

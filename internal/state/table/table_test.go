@@ -39,6 +39,15 @@ func TestArrayAgreesWithAMapAndLeavesItsParentIntact(t *testing.T) {
 			array.Len() != len(expected) || array.FindFreeIndex() != free {
 			t.Fatalf("round %d: the array or its parent differs from the map", round)
 		}
+		for _, first := range []uint32{0, free / 2, free, free + 1} {
+			nextFree := first
+			for expected[nextFree] != nil {
+				nextFree++
+			}
+			if actual := array.SeekFreeIndex(first); actual != nextFree {
+				t.Fatalf("round %d: SeekFreeIndex(%d) returned %d, expected %d", round, first, actual, nextFree)
+			}
+		}
 		first, indexes := random.Uint32N(1<<random.IntN(22)), slices.Sorted(maps.Keys(expected))
 		position, _ := slices.BinarySearch(indexes, first)
 		if index, value := array.Seek(first); (value == nil) != (position == len(indexes)) || value != nil && index != indexes[position] ||
