@@ -34,6 +34,9 @@ Every gate records the start, whether or not it remains. The earlier file `unrel
 The first version assumed that runc clears `noexec` when it makes the gate's bind mount read-only. That held with Docker 20.10, and not with 29. A worker without a router now checks its data directory.
 Whether the engine sees that directory cannot be read from `/proc` without privileges, so the engine's refusal of the mount decides.
 
+The init first had exactly the container's capabilities. With `cap_drop: ALL` and `cap_add: SETUID`, it could not signal a server that had changed its user, which was then killed after the grace period.
+Such a container now keeps `CAP_KILL`, which adds nothing to `CAP_SETUID`. Changing the init's own user for each signal would also work, but it would have to read the command's from `/proc`.
+
 qemu-user cannot create a PID namespace, so the tests do not run in it. They run natively, with the arm64 gate in the emulator. No arm64 machine was used.
 
 ## Result
@@ -50,6 +53,7 @@ With the record, the 20 others were also complete, and each task ran once.
 ## Costs
 
 - Each start syncs a file three more times. Start times were not measured again.
-- A job's shell is no longer PID 1, so a stop signal kills it unless it has a handler.
+- A job's shell is no longer PID 1, so a stop signal kills it unless it has a handler. So does its own signal: with `trap 'kill 0' EXIT`, a job that completed as PID 1 now fails with 143.
+- An image that requires PID 1, as with systemd or s6-overlay, needs the condition `any`, and cannot be a job.
 - A command that ignores the signal and completes counts as interrupted. Reading its dispositions was the source of two earlier fixes, and its children may have got the signal at a shutdown.
 - A task that was created below level 5, or with the condition `any`, has no init and no watcher. Its exit code 0 counts only if nothing casts doubt on it, so such a job runs again more often than in 0.4.0.

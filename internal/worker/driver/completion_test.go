@@ -102,6 +102,27 @@ func TestDockerOutcomeOfAJobOutlastsTheAgentTheContainerAndTheEngine(t *testing.
 	f.expectExit(2, anyFailure, "interrupted by a stop signal")
 }
 
+func TestDockerJobThatChangesItsUserGetsTheStopSignal(t *testing.T) {
+	f := newParallelDockerFixture(t)
+	for index, settings := range []*api.ContainerSpec{
+		{CapDrop: []string{"kill"}},
+		{CapDrop: []string{"ALL"}, CapAdd: []string{"SETUID"}, NoNewPrivileges: true},
+	} {
+		taskID, spec := uint64(index+1), f.createSpec("set-user=999", "print=ready", "wait", "exit=0")
+		spec.Container = settings
+		f.launchJob(taskID, spec)
+		f.waitForOutput(taskID, "ready")
+		f.Stop(taskID)
+		f.expectExit(taskID, 0, "")
+	}
+	// A command that cannot change its user keeps exactly the capabilities of its spec.
+	for index, dropped := range [][]string{{"ALL"}, {"CAP_KILL", "CAP_SETUID"}} {
+		host := f.launchLabelledJob(uint64(index+10), &api.ContainerSpec{CapDrop: dropped}).HostConfig
+		require.Empty(t, host.CapAdd)
+		require.ElementsMatch(t, dropped, host.CapDrop)
+	}
+}
+
 func TestDockerJobHasAGateWithoutARouterUnlessItsDiskIsNoexec(t *testing.T) {
 	for expectedPath, mountFlags := range map[string]uintptr{"/.quorate/gate": 0, "/program": syscall.MS_NOEXEC} {
 		t.Run(filepath.Base(expectedPath), func(t *testing.T) {

@@ -31,6 +31,7 @@ var steps = map[string]func(value string) error{
 	"allocate": func(mib string) error {
 		return ignoreCount(io.Discard.Write(bytes.Repeat([]byte{1}, parseNumber(mib)<<20)))
 	},
+	"set-user":   func(id string) error { return syscall.Setuid(parseNumber(id)) },
 	"serve":      serveHTTP,
 	"get":        printURL,
 	"sleep":      func(ms string) error { time.Sleep(time.Duration(parseNumber(ms)) * time.Millisecond); return nil },

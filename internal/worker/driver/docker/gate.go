@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/docker/cli/opts"
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/mount"
 	"github.com/moby/moby/client"
@@ -71,8 +72,24 @@ func (d *Driver) addGate(t *task, image *localImage, remainsInit bool, options *
 		if host.PidsLimit != nil {
 			*host.PidsLimit++
 		}
+		keepKillCapability(host)
 	}
 	return os.MkdirAll(directory, 0o700)
+}
+
+// keepKillCapability lets the init signal a command that has changed its user. It retains CAP_KILL only beside CAP_SETUID,
+// with which a process can signal that of any user anyway.
+func keepKillCapability(host *container.HostConfig) {
+	const kill, setUser = "CAP_KILL", "CAP_SETUID"
+	isAdded, isDropped := opts.CapabilitiesMap(host.CapAdd), opts.CapabilitiesMap(host.CapDrop)
+	hasOnlyAdded := isDropped[opts.AllCapabilities] && !isAdded[opts.AllCapabilities]
+	if !isAdded[setUser] && (isDropped[setUser] || hasOnlyAdded) {
+		return
+	}
+	host.CapDrop = slices.DeleteFunc(slices.Clone(host.CapDrop), func(name string) bool { return opts.NormalizeCapability(name) == kill })
+	if hasOnlyAdded && !isAdded[kill] {
+		host.CapAdd = append(slices.Clip(host.CapAdd), kill)
+	}
 }
 
 // createRun creates the files from which a later driver learns whether the command of t, a new container with a gate, has run.
