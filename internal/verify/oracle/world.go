@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -147,16 +148,27 @@ func (w *world) findService(name string) *api.ServiceInfo {
 // submitCommand executes operations as one command. Its caller tells the ledger what an applied command means before the next round.
 func (w *world) submitCommand(operations ...*api.Operation) *api.Result {
 	w.registerTasks()
-	for _, instance := range w.cluster.listInstances() {
-		if instance.Number != 0 {
-			w.ledger.recordExistingInstance(w.getInstanceName(instance), w.getStoreID(instance))
-		}
-	}
+	w.recordExistingInstances()
 	result := w.cluster.executeCommand(operations)
 	w.statistics.countEvent(commandsEvent)
 	w.logCommand(operations, result)
 	w.refreshServices()
 	return result
+}
+
+// recordExistingInstances tells the ledger what the operator can see before a command.
+func (w *world) recordExistingInstances() {
+	instances := w.cluster.listInstances()
+	for _, instance := range instances {
+		name := w.getInstanceName(instance)
+		if instance.Number != 0 {
+			w.ledger.recordExistingInstance(name, w.getStoreID(instance))
+		}
+		if statepb.IsMigratedCopy(instance.CopyId) &&
+			slices.ContainsFunc(instances, func(other *api.VolumeInstanceInfo) bool { return other != instance && other.CopyId == instance.CopyId }) {
+			w.ledger.level4Sharers[name] = true
+		}
+	}
 }
 
 // refreshServices reads the services, which commands and automatic rollbacks change.
@@ -251,7 +263,10 @@ func (w *world) recordStart(t *task) {
 			}
 			w.ledger.checkData(t, mount, d)
 			for _, other := range w.listProcesses() {
-				w.ledger.checkWriters(t, mount, d, other)
+				// Level 4 has decided beside which writers its own tasks may start.
+				if !t.isFromLevel4 || w.isAtLevel4() {
+					w.ledger.checkWriters(t, mount, d, other)
+				}
 			}
 		}
 		d.hasData = d.hasData || !mount.ReadOnly
