@@ -44,6 +44,8 @@ type History struct {
 	steps   []step
 }
 
+const focusInterval = 4
+
 var stepFunctions = buildStepFunctions()
 
 func buildStepFunctions() map[string]func(*world) outcome {
@@ -91,6 +93,13 @@ var (
 		{"fail creations", "destroy copy", "replace store"}, {"volume move", "volume move", "service move", "volume select"}, {"volume rm", "volume select"},
 		{"backup", "restore"}, {"reload snapshot", "reload snapshot"},
 	}
+	// Every focusInterval-th history has only the steps of one of these lists, whose interactions are otherwise rare.
+	focusedStepNames = [][]string{
+		{"volume move", "volume move", "partition", "crash", "backup", "restore", "volume select"},
+		{"change keys", "change keys", "scale", "crash", "break program", "roll back"},
+		{"change mode", "create", "volume select", "volume select", "volume rm", "backup", "restore"},
+		{"rename", "exchange mounts", "partition", "node rm --force", "join", "join", "node rm"},
+	}
 )
 
 // GenerateHistory returns the history of seed.
@@ -105,6 +114,10 @@ func GenerateHistory(seed uint64, mode Mode) History {
 		if random.IntN(3) == 0 {
 			names = append(names, group...)
 		}
+	}
+	if seed%focusInterval == focusInterval-1 {
+		names = chooseValue(random, focusedStepNames...)
+		h.profile.targets = h.profile.targets[:min(len(h.profile.targets), 2)]
 	}
 	promptProbability := chooseValue(random, 0.1, 0.5, 0.9)
 	addStep := func(name string) {

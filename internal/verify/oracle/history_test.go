@@ -5,17 +5,21 @@ package oracle
 
 import (
 	"flag"
+	"go/build"
 	"maps"
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var (
-	historyCount   = flag.Uint64("histories", 2000, "the number of histories of each test")
+	historyCount   = flag.Uint64("histories", 3000, "the number of histories of each test")
 	firstSeed      = flag.Uint64("first-seed", 0, "the seed of the first history")
 	shrunkPattern  = flag.String("shrink", "", "a regular expression that selects the violations whose transcripts are printed")
 	maxTranscripts = flag.Int("transcripts", 3, "the number of distinct violations whose shortest transcript is printed")
@@ -101,3 +105,35 @@ func checkHistories(t *testing.T, mode Mode) {
 func TestHistoriesAtLevel5KeepTheirData(t *testing.T) { checkHistories(t, AtLevel5) }
 
 func TestHistoriesWithARaiseKeepTheirData(t *testing.T) { checkHistories(t, WithRaise) }
+
+func TestHistoryHasOneTranscript(t *testing.T) {
+	for seed := range uint64(40) {
+		history := GenerateHistory(seed, Mode(seed%2))
+		require.Equal(t, history.FormatTranscript(), history.FormatTranscript(), "seed %d", seed)
+	}
+}
+
+func TestShrinkKeepsTheViolationInFewerSteps(t *testing.T) {
+	findings, _ := runHistories(AtLevel4, 40)
+	require.NotEmpty(t, findings)
+	originalCount, shrunkCount := 0, 0
+	for _, f := range findings {
+		history := GenerateHistory(f.seed, AtLevel4)
+		shrunk := history.Shrink(f.violation.Kind)
+		require.Equal(t, f.violation.Kind, shrunk.Run(NewStatistics()).Kind)
+		originalCount, shrunkCount = originalCount+len(history.steps), shrunkCount+len(shrunk.steps)
+	}
+	require.Less(t, shrunkCount, originalCount/2)
+}
+
+func TestOracleImportsNoPartOfTheStateMachineOrTheAgent(t *testing.T) {
+	const module = "github.com/quorate/quorate/"
+	allowed := []string{"api", "certificate", "internal/state", "internal/wire/statepb", "internal/wire/workerpb"}
+	description, err := build.ImportDir(".", 0)
+	require.NoError(t, err)
+	for _, path := range description.Imports {
+		if name, isOwn := strings.CutPrefix(path, module); isOwn {
+			require.Contains(t, allowed, name)
+		}
+	}
+}
