@@ -12,8 +12,8 @@ type scenario struct{ *world }
 
 func (s scenario) wait() { s.waitUntilQuiet(maxWaitRounds) }
 
-func (s scenario) deploy(spec *api.ServiceSpec, removedNames ...string) {
-	d := &deployment{specs: []*api.ServiceSpec{spec}, removedNames: removedNames}
+func (s scenario) deploy(spec *api.ServiceSpec) {
+	d := &deployment{specs: []*api.ServiceSpec{spec}}
 	s.submitRemedy(advice{}, d, func() *api.Result { return s.submitDeployment(d) })
 	s.wait()
 }
@@ -26,19 +26,20 @@ func (s scenario) deployOn(workerName string, spec *api.ServiceSpec) {
 	s.deploy(spec)
 }
 
-func (s scenario) scale(name string, replicas uint32) {
-	s.submitRemedy(advice{}, nil, func() *api.Result { return s.submitScale(replicas, name) })
+// scale scales the service "a".
+func (s scenario) scale(replicas uint32) {
+	s.submitRemedy(advice{}, nil, func() *api.Result { return s.submitScale(replicas, "a") })
 	s.wait()
 }
 
-// scaleDownTo scales the service name from 2 replicas to 1 while the machine of the other slot than keptSlot is off.
-func (s scenario) scaleDownTo(name string, keptSlot uint32) {
+// keepSlot2 scales the service "a" from 2 replicas to 1 while the machine of slot 1 is off.
+func (s scenario) keepSlot2() {
 	m := findFirst(s.machines, func(m *machine) bool {
-		return findFirst(m.processes, func(t *task) bool { return t.assigned.Slot != keptSlot }) != nil
+		return findFirst(m.processes, func(t *task) bool { return t.assigned.Slot == 1 }) != nil
 	})
 	m.turnOff()
 	s.runRounds(3, fullPace)
-	s.submitScale(1, name)
+	s.submitScale(1, "a")
 	m.isOff = false
 	s.wait()
 }
@@ -50,12 +51,12 @@ var knownIssues = []struct {
 	run          func(scenario)
 }{
 	{"LOSS-25 rename with a generated volume", EmptyStart, func(s scenario) {
-		spec := buildSpec("a", 1, imageTarget)
+		spec := buildSpec("a", imageTarget)
 		s.deploy(spec)
 		s.deploy(renameSpec(spec, "b"))
 	}},
 	{"LOSS-25 rename with a host path and another command", SecondWriter, func(s scenario) {
-		spec := buildSpec("a", 1, pathTarget)
+		spec := buildSpec("a", pathTarget)
 		setConstraint(spec, "w1")
 		s.deploy(spec)
 		renamed := renameSpec(spec, "b")
@@ -63,21 +64,21 @@ var knownIssues = []struct {
 		s.deploy(renamed)
 	}},
 	{"LOSS-31 backup with a second volume before its database", EmptyStart, func(s scenario) {
-		reader, database := buildSpec("a", 1, namedTarget, secondTarget), buildSpec("b", 1, namedTarget)
+		reader, database := buildSpec("a", namedTarget, secondTarget), buildSpec("b", namedTarget)
 		setReadOnly(listMounts(reader)[0])
 		s.deployOn("w1", reader)
 		setConstraint(database, "w2")
 		s.deploy(database)
 	}},
 	{"LOSS-53 another machine under the name of a removed worker", SecondWriter, func(s scenario) {
-		s.deployOn("w1", buildSpec("a", 1, sharedTarget))
+		s.deployOn("w1", buildSpec("a", sharedTarget))
 		s.machines[0].isUnreachable = true
 		s.submitWorkerRemoval("w1", true)
 		s.joinMachine(s.addMachine(), "w1")
 		s.runRounds(30, fullPace)
 	}},
 	{"LOSS-60 scale-up after a global service has become replicated", EmptyStart, func(s scenario) {
-		global, replicated := buildSpec("a", 1, namedTarget), buildSpec("a", 1, namedTarget)
+		global, replicated := buildSpec("a", namedTarget), buildSpec("a", namedTarget)
 		setMode(global, true, false, 0)
 		s.deploy(global)
 		s.joinNewMachine()
@@ -88,16 +89,16 @@ var knownIssues = []struct {
 		s.submitAvailability("w3", api.Availability_AVAILABILITY_DRAIN)
 		s.submitAvailability("w4", api.Availability_AVAILABILITY_ACTIVE)
 		s.wait()
-		s.scale("a", 2)
+		s.scale(2)
 	}},
 	{"LOSS-62 update that receives the host path of a stopped service", EmptyStart, func(s scenario) {
-		s.deployOn("w1", buildSpec("a", 1, pathTarget))
-		s.scale("a", 0)
-		s.deployOn("w2", buildSpec("b", 1, namedTarget))
-		s.deploy(buildSpec("b", 1, namedTarget, pathTarget))
+		s.deployOn("w1", buildSpec("a", pathTarget))
+		s.scale(0)
+		s.deployOn("w2", buildSpec("b", namedTarget))
+		s.deploy(buildSpec("b", namedTarget, pathTarget))
 	}},
 	{"LOSS-64 restore of a backup from before the first start", EmptyStart, func(s scenario) {
-		spec := buildSpec("a", 1, namedTarget)
+		spec := buildSpec("a", namedTarget)
 		spec.Task.Command = []string{missingProgram}
 		s.submitDeployment(&deployment{specs: []*api.ServiceSpec{spec}})
 		s.takeBackup()
@@ -110,17 +111,17 @@ var knownIssues = []struct {
 		s.wait()
 	}},
 	{"LOSS-66 mount that returns in a slot with an earlier copy", OutdatedStart, func(s scenario) {
-		spec := buildSpec("a", 1, namedTarget)
+		spec := buildSpec("a", namedTarget)
 		changeToSlot2 := func() {
-			s.deploy(buildSpec("a", 1))
-			s.scale("a", 2)
-			s.scaleDownTo("a", 2)
+			s.deploy(buildSpec("a"))
+			s.scale(2)
+			s.keepSlot2()
 			s.deploy(spec)
 		}
 		s.deploy(spec)
 		changeToSlot2()
-		s.scale("a", 0)
-		s.scale("a", 1)
+		s.scale(0)
+		s.scale(1)
 		s.submitTaskMove(spec, 1, "w3")
 		s.wait()
 		changeToSlot2()

@@ -70,7 +70,9 @@ func (w *world) listWaitingSlots() (messages []string) {
 			continue
 		}
 		tasks := w.cluster.runQuery(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: service.Spec.Name}).Tasks
-		if info := findFirst(tasks, func(info *api.TaskInfo) bool { return info.State == api.TaskState_TASK_STATE_PENDING }); info != nil {
+		if info := findFirst(tasks, func(info *api.TaskInfo) bool {
+			return info.State == api.TaskState_TASK_STATE_PENDING || info.State == api.TaskState_TASK_STATE_ASSIGNED && info.Message != ""
+		}); info != nil {
 			messages = append(messages, fmt.Sprintf("%s.%d: %s", info.Service, info.Slot, info.Message))
 		} else {
 			messages = append(messages, fmt.Sprintf("%s: %d of %d tasks run, and none is pending", service.Spec.Name, service.RunningTasks, service.DesiredTasks))

@@ -20,6 +20,8 @@ type directory struct {
 	hasData, isDestroyed, hasLostMarker bool
 	// isFromLevel4 is set if a task has mounted it at feature level 4, at which the replicas on one worker share it.
 	isFromLevel4 bool
+	// isOnUnknownStore is set if an administrator can adopt it for another instance than its own: see recordUnknownStore.
+	isOnUnknownStore bool
 }
 
 func (d *directory) String() string { return d.name }
@@ -76,10 +78,7 @@ func (m *machine) createDirectory(name string) *directory {
 	return &directory{name: fmt.Sprintf("%s in store %d", name, m.storeID), storeID: m.storeID}
 }
 
-func (m *machine) createEngineVolume(name string) *directory {
-	m.engineVolumes[name] = m.createDirectory(name)
-	return m.engineVolumes[name]
-}
+func (m *machine) createEngineVolume(name string) { m.engineVolumes[name] = m.createDirectory(name) }
 
 // findCopyDirectory returns nil if the marker or the data of the copy is absent.
 func (m *machine) findCopyDirectory(copyID uint64) *directory {

@@ -39,8 +39,9 @@ func init() {
 	add(`'quorate volume rm (\S+) --copy (\w+)'`, (*world).followCopyRemoval)
 	add(`with 'quorate volume rm( --copy)?'|remove that one first|move or remove an instance`, (*world).removeUnusedInstances)
 	add(`(\S+)/(\w+) is there and has the same source; move that()`, (*world).followMove)
-	add(`(\S+)/(\w+) is there and has the same source; move that`, (*world).removeOccupant)
-	add(`worker "?(\w+).* an instance of another stack`, (*world).moveUnnamedOccupant)
+	add(`(\S+)/(\w+) is there and has the same source; .* remove it`, (*world).removeOccupant)
+	add(`worker "?(\w+).* an instance of another stack.* remove it`, (*world).removeUnnamedOccupant)
+	add(`worker "?(\w+).* an instance of another stack.*; move that`, (*world).moveUnnamedOccupant)
 	add(`^(\w+).*the update has failed$`, (*world).repeatUpdate)
 	add(`volume (\S+) needs an instance on worker (\w+), .* exclude the worker with a constraint`, (*world).excludeWorker)
 	add(`'quorate node rm ([\w@]+)'`, func(w *world, a advice) bool { return isApplied(w.submitWorkerRemoval(a.groups[1], false)) })
@@ -64,6 +65,7 @@ func init() {
 	add(`state 'volume: NAME'`, (*world).stateVolumes)
 	add(`with "(:\S+)" to keep the data`, (*world).stateLevel4Path)
 	add(`service "(\w+)" writes volume`, (*world).resolveWriters)
+	add(`^(\w+)\..*complete the update with another deploy`, (*world).repeatUpdate)
 	add(`service "(\w+)" has an unfinished update`, (*world).repeatUpdate)
 	add(`service "(\w+)" has slot .* scale it to (\d+) now`, func(w *world, a advice) bool {
 		return isApplied(w.submitScale(parseInstanceNumber(a.groups[2]), a.groups[1]))
@@ -189,10 +191,26 @@ func (w *world) removeUnusedInstances(advice) (hasRemoved bool) {
 
 var userPattern = regexp.MustCompile(`service "(\w+)" uses volume .*; remove that service`)
 
-// removeOccupant removes an instance. A global service uses every instance, so the operator removes that first, as the rejection says.
-func (w *world) removeOccupant(a advice) (hasRemoved bool) {
-	for _, instance := range w.cluster.listInstances() {
-		if instance.Volume != a.groups[1] || instance.Number != parseInstanceNumber(a.groups[2]) || w.findUser(w.getInstanceName(instance)) != nil {
+func (w *world) removeOccupant(a advice) bool {
+	return w.removeInstances(func(instance *api.VolumeInstanceInfo) bool {
+		return instance.Volume == a.groups[1] && instance.Number == parseInstanceNumber(a.groups[2])
+	})
+}
+
+func (w *world) removeUnnamedOccupant(a advice) bool {
+	return w.removeInstances(func(instance *api.VolumeInstanceInfo) bool { return getWorkerName(instance) == a.groups[1] })
+}
+
+func getWorkerName(instance *api.VolumeInstanceInfo) string {
+	current, _ := instance.SplitCopies()
+	return current.GetWorker()
+}
+
+// removeInstances removes those that isSelected accepts and no replica uses. As the rejection says, the operator first removes
+// the global services that use them.
+func (w *world) removeInstances(isSelected func(*api.VolumeInstanceInfo) bool) (hasRemoved bool) {
+	for _, instance := range filterValues(w.cluster.listInstances(), isSelected) {
+		if w.findUser(w.getInstanceName(instance)) != nil {
 			continue
 		}
 		removal := buildInstanceRemoval(instance)
@@ -211,8 +229,7 @@ func (w *world) removeOccupant(a advice) (hasRemoved bool) {
 // moveUnnamedOccupant moves an instance away from a worker.
 func (w *world) moveUnnamedOccupant(a advice) bool {
 	instance := chooseValue(w.random, filterValues(w.cluster.listInstances(), func(instance *api.VolumeInstanceInfo) bool {
-		current, _ := instance.SplitCopies()
-		return instance.Number != 0 && current.GetWorker() == a.groups[1]
+		return instance.Number != 0 && getWorkerName(instance) == a.groups[1]
 	})...)
 	return instance != nil && w.followMove(advice{groups: []string{"", instance.Volume, strconv.Itoa(int(instance.Number)), ""}, depth: a.depth})
 }

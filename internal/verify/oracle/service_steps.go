@@ -46,11 +46,11 @@ func (d *deployment) deleteSpec(name string) {
 	d.specs = slices.DeleteFunc(d.specs, func(spec *api.ServiceSpec) bool { return spec.Name == name })
 }
 
-// buildSpec returns a service with writable mounts at targets, and with timeouts of a few blocks.
-func buildSpec(name string, replicas uint32, targets ...string) *api.ServiceSpec {
+// buildSpec returns a service with one replica, with writable mounts at targets, and with timeouts of a few blocks.
+func buildSpec(name string, targets ...string) *api.ServiceSpec {
 	policy := &api.UpdatePolicy{Parallelism: new(uint32(1)), MonitorMs: new(uint32(2 * blockIntervalMs)), ProgressDeadlineMs: 10 * blockIntervalMs}
 	spec := &api.ServiceSpec{
-		Name: name, Stack: getStack(name), Replicas: &replicas, Update: policy, Rollback: policy.CloneVT(),
+		Name: name, Stack: getStack(name), Replicas: new(uint32(1)), Update: policy, Rollback: policy.CloneVT(),
 		Restart: &api.RestartPolicy{DelayMs: new(uint32(100))},
 		Task: &api.TaskSpec{
 			Image: "database@sha256:" + strings.Repeat("0", 64), Command: []string{workingProgram}, Runtime: new(api.Runtime_RUNTIME_CONTAINER),
@@ -128,7 +128,7 @@ func (w *world) chooseFreeName(d *deployment, stack string) string {
 }
 
 func (w *world) generateSpec(name string) *api.ServiceSpec {
-	spec := buildSpec(name, 1)
+	spec := buildSpec(name)
 	w.generateMode(spec)
 	w.generateMounts(spec)
 	if w.drawEvent(w.profile.constraintProbability) {
@@ -200,7 +200,7 @@ func (w *world) listMeantVolumes(spec *api.ServiceSpec, mount *api.Mount) (names
 		if hasSlotSource(mount) {
 			name = definition.Pattern
 		}
-		if isSameOrigin && name != "" && !(hasSlotSource(mount) && spec.Global) {
+		if isSameOrigin && name != "" && (!hasSlotSource(mount) || !spec.Global) {
 			names = append(names, name)
 		}
 	}

@@ -8,9 +8,9 @@ import (
 )
 
 func (w *world) findStore(info *api.VolumeCopyInfo) *machine {
-	if len(info.StoreKey) == 0 {
+	if len(info.GetStoreKey()) == 0 {
 		// Since the raise, a worker's key stands for its store until it has reported one.
-		return w.level4Machines[info.Worker]
+		return w.level4Machines[info.GetWorker()]
 	}
 	return findFirst(w.machines, func(m *machine) bool { return bytes.Equal(m.storeKey, info.StoreKey) })
 }

@@ -73,10 +73,26 @@ func (w *world) findFreeWorkerName(preferred string) string {
 // joinMachine gives the agent of m a new identity. The processes of its earlier one continue until it stops them.
 func (w *world) joinMachine(m *machine, workerName string) *api.Result {
 	m.disconnect()
+	w.recordUnknownStore(m, workerName)
 	w.createIdentity(m, workerName)
 	m.isOff, m.isUnreachable = false, false
 	w.logStep("! %v joins", m)
 	return w.submitCommand(buildAddWorker(m.workerName, m.workerKey))
+}
+
+// recordUnknownStore applies a limit of the raise to m, which joins as workerName. If the cluster has never learned its store's key,
+// it cannot tell that m has the directories of a removed worker, and finds them only by their names.
+func (w *world) recordUnknownStore(m *machine, workerName string) {
+	for _, instance := range w.cluster.listInstances() {
+		current, _ := instance.SplitCopies()
+		name := w.getInstanceName(instance)
+		if d := w.ledger.expected[name]; d != nil && current != nil && len(current.StoreKey) == 0 && w.findStore(current) == m {
+			d.isOnUnknownStore = true
+			if strings.Contains(name.volume, nodePlaceholder) && workerName != current.Worker {
+				w.ledger.releaseInstance(name, m.storeID)
+			}
+		}
+	}
 }
 
 // joinNewMachine returns nil if there are maxMachines.

@@ -161,8 +161,8 @@ func (w *world) recordExistingInstances() {
 	instances := w.cluster.listInstances()
 	for _, instance := range instances {
 		name := w.getInstanceName(instance)
-		if instance.Number != 0 {
-			w.ledger.recordExistingInstance(name, w.getStoreID(instance))
+		if current, _ := instance.SplitCopies(); instance.Number != 0 {
+			w.ledger.recordExistingInstance(name, w.findDirectory(current))
 		}
 		if statepb.IsMigratedCopy(instance.CopyId) &&
 			slices.ContainsFunc(instances, func(other *api.VolumeInstanceInfo) bool { return other != instance && other.CopyId == instance.CopyId }) {
