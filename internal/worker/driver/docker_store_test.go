@@ -235,3 +235,17 @@ func TestDockerFailsACheckedTaskWithAnUnprotectedVolumePath(t *testing.T) {
 		}
 	}
 }
+
+func TestDockerRunsNoTaskOnTheReplacedDirectoryOfACopy(t *testing.T) {
+	f := newStoreFixture(t)
+	require.NoError(t, f.executeOrder(&statepb.CopyOrder{MayCreate: true}))
+	// Task 1 keeps the directory mounted, as the wrong count of a restarted Docker 20.10 does.
+	f.writeFile()
+	directory := filepath.Join(f.storeDirectory, api.FormatCopyID(1), "data")
+	require.NoError(t, os.Rename(directory, directory+".old"))
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	task := lo.Must(f.resolveTask(2, f.createSpec("wait")))
+	require.ErrorContains(t, f.Prepare(t.Context(), task), "a previous directory")
+	f.removeContainer(1)
+	require.NoError(t, f.Prepare(t.Context(), task))
+}

@@ -16,7 +16,8 @@ type VolumeEngine interface {
 	HasVolume(ctx context.Context, mount *api.Mount) (bool, error)
 	// CreateVolume creates the engine's volume of mount unless it exists. It fails if the volume has another driver or other options.
 	CreateVolume(ctx context.Context, mount *api.Mount) error
-	// RemoveVolume removes the engine's volume with name, if it exists. It fails while a container has the volume.
+	// RemoveVolume removes the engine's volume with name, if it exists. It fails while a container has the volume. It keeps
+	// a volume that all engines have in common, because a copy on another worker may be the same data.
 	RemoveVolume(ctx context.Context, name string) error
 	// GetContainerRoot returns the host's IDs of a container's root user.
 	GetContainerRoot(ctx context.Context) (uid, gid int, _ error)

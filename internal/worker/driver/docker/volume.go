@@ -115,7 +115,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error 
 		return request.missingError
 	case existing != nil && isReplaceable(existing, request):
 		if _, err := d.getEngine().VolumeRemove(ctx, request.Source, client.VolumeRemoveOptions{}); ignoreNotFound(err) != nil {
-			return err
+			return explainActiveMounts(err)
 		}
 		existing = nil
 	}
@@ -130,7 +130,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error 
 	case !matchesMount(existing, request.Mount):
 		return errors.New("it exists with another driver or other options; mark it as external to use its data, or use another name")
 	}
-	return nil
+	return checkBoundDirectory(existing)
 }
 
 // findVolume returns nil if the engine has no volume with name, or only a substitute.

@@ -13,6 +13,9 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
+// globalVolumeScope is the scope of a plugin for which one name is the same volume on every engine.
+const globalVolumeScope = "global"
+
 // volumeEngine implements driver.VolumeEngine.
 type volumeEngine struct{ *Driver }
 
@@ -44,7 +47,15 @@ func (e volumeEngine) RemoveVolume(ctx context.Context, name string) error {
 	e.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	_, err := e.getEngine().VolumeRemove(ctx, name, client.VolumeRemoveOptions{})
+	inspected, err := e.getEngine().VolumeInspect(ctx, name, client.VolumeInspectOptions{})
+	if err != nil {
+		return shortenEngineError(ignoreNotFound(err))
+	}
+	if inspected.Volume.Scope == globalVolumeScope {
+		e.config.Logger.Warn("keeping a plugin's volume, which another worker may use; remove it with `docker volume rm` if none does", "volume", name)
+		return nil
+	}
+	_, err = e.getEngine().VolumeRemove(ctx, name, client.VolumeRemoveOptions{})
 	if err != nil && strings.Contains(err.Error(), activeMountsMessage) {
 		// The engine has found no container with the volume, which only defines a device.
 		e.config.Logger.Warn("the engine keeps the definition of a deleted volume; remove it after the engine's next restart", "volume", name)

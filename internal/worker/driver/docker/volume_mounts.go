@@ -1,11 +1,14 @@
 package docker
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
+	"github.com/moby/moby/api/types/volume"
 	"github.com/moby/sys/mountinfo"
 
 	"github.com/quorate/quorate/api"
@@ -13,10 +16,39 @@ import (
 
 // The engine mounts the device of a volume over an empty directory, and counts the containers that use it. Docker 20.10 loses that count
 // when it restarts with --live-restore. The exit of one container can then unmount the device while another starts, which gets the
-// empty directory. See journal/volume-store.md.
+// empty directory. The device can also stay mounted after the last container. See journal/volume-store.md.
 
 // activeMountsMessage is that engine's refusal to remove a volume whose count is wrong.
 const activeMountsMessage = "volume has active mounts"
+
+// errOutdatedMount is the error for a volume whose mount point shows another directory than its mount specifies.
+var errOutdatedMount = errors.New("the engine still has a previous directory of it mounted; stop the containers that use it, or else restart the engine")
+
+// explainActiveMounts adds the remedy to the engine's refusal to remove the previous definition of a volume.
+func explainActiveMounts(err error) error {
+	if strings.Contains(err.Error(), activeMountsMessage) {
+		return errOutdatedMount
+	}
+	return err
+}
+
+// checkBoundDirectory fails if existing binds a directory that has been replaced since the engine mounted it, as by a restore from a
+// backup. A new container would get the previous directory. A path that the agent cannot inspect passes.
+func checkBoundDirectory(existing *volume.Volume) error {
+	options := strings.Split(existing.Options["o"], ",")
+	if existing.Driver != "local" || !slices.Contains(options, "bind") && !slices.Contains(options, "rbind") {
+		return nil
+	}
+	// The two tests of the mount point exclude a mount or an unmount by the engine around its Stat.
+	wasMounted, _ := mountinfo.Mounted(existing.Mountpoint)
+	mounted, mountedErr := os.Stat(existing.Mountpoint)
+	isMounted, _ := mountinfo.Mounted(existing.Mountpoint)
+	device, deviceErr := os.Stat(existing.Options["device"])
+	if wasMounted && isMounted && mountedErr == nil && deviceErr == nil && !os.SameFile(mounted, device) {
+		return errOutdatedMount
+	}
+	return nil
+}
 
 // listDeviceVolumes returns the names of the volumes of spec that mount a device.
 func listDeviceVolumes(spec *api.TaskSpec) (names []string) {

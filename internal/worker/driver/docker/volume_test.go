@@ -129,3 +129,27 @@ func TestSubstituteOfARemovedVolumeIsNotAdopted(t *testing.T) {
 	})
 	require.ErrorContains(t, e.Prepare(t.Context(), request), "its data is missing")
 }
+
+func TestRemovalOfACopyKeepsAVolumeThatAllEnginesHave(t *testing.T) {
+	e := newFakeEngine(t)
+	e.configure(func() {
+		e.volumes["attached"] = volume.Volume{Driver: "blockstore", Scope: "global"}
+		e.volumes["logical"] = volume.Volume{Driver: "lvm", Scope: "local"}
+	})
+	for _, name := range []string{"attached", "logical", "absent"} {
+		require.NoError(t, e.GetTraits().Volumes.RemoveVolume(t.Context(), name))
+	}
+	e.configure(func() { require.Equal(t, []string{"attached"}, lo.Keys(e.volumes)) })
+}
+
+func TestMovedStoreNamesTheRemedyForActiveMounts(t *testing.T) {
+	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data", VolumeOptions: []*api.Label{{Key: "device", Value: "/new/1/data"}}})
+	request.AdoptedVolumeMask, request.StoreCopyMask = 1, 1
+	e.configure(func() {
+		e.volumes["data"] = volume.Volume{Driver: "local", Options: map[string]string{"device": "/old/1/data"}}
+		e.routes["DELETE /volumes/{name}"] = func(*http.Request) (int, any) {
+			return http.StatusInternalServerError, "remove data: " + activeMountsMessage
+		}
+	})
+	require.ErrorContains(t, e.Prepare(t.Context(), request), "restart the engine")
+}

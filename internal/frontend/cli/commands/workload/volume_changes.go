@@ -106,7 +106,7 @@ func newVolumeRemoveCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{
 		Use: "rm VOLUME[/INSTANCE]...", Aliases: []string{"remove"}, Args: cobra.MinimumNArgs(1),
 		Short: "Remove unused volumes, instances or copies, and delete their data",
-		Long:  "Remove unused volumes, instances or copies, and delete their data. Host paths and external volumes keep theirs.",
+		Long:  "Remove unused volumes, instances or copies, and delete their data. Host paths, and external, shared and global plugin volumes keep theirs.",
 		Example: "  quorate volume rm shop_data\n  quorate volume rm shop_data/3\n" +
 			"  quorate volume rm shop_data --copy 4f1c09a2b7d3e865",
 	}
