@@ -386,6 +386,10 @@ func (sc *Scheduler) DescribeSeparation(first, second *statepb.InstanceRecord) s
 	if getStore(first).IsDetached {
 		target = "WORKER"
 	}
+	secondName := getStore(second).WorkerName
+	if secondName == getStore(first).WorkerName {
+		secondName = "an earlier " + secondName
+	}
 	return fmt.Sprintf("volumes %s and %s are mounted together, but are on the workers %s and %s; mount them separately, or give up one with 'quorate volume move %s --without-data --to %s'",
-		c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key), getStore(first).WorkerName, getStore(second).WorkerName, c.FormatInstanceName(second.Key), target)
+		c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key), getStore(first).WorkerName, secondName, c.FormatInstanceName(second.Key), target)
 }
