@@ -91,7 +91,7 @@ func TestLastAdminCannotBeRemoved(t *testing.T) {
 func TestNoKeyHasTwoKindsOfRights(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildAddWorker("w0"), c.buildCreateToken("token", 9))
-	c.replaceManager(3, "m4")
+	c.replaceManager(3)
 	c.stageReplacement(0, "m5")
 	for _, keyName := range []string{"root", "w0", "token", "m3/1", "m1/2", "m1/3", "m5/3"} {
 		key := derivePublicKey(keyName)

@@ -411,9 +411,9 @@ func (c *cluster) stageReplacement(index uint32, learnerName string) *api.Manage
 	return c.state.Replacement().StagedManagers
 }
 
-func (c *cluster) replaceManager(index uint32, learnerName string) {
+func (c *cluster) replaceManager(index uint32) {
 	c.t.Helper()
-	staged := c.stageReplacement(index, learnerName)
+	staged := c.stageReplacement(index, "m4")
 	c.applyOperations(append(c.buildReshares(staged), c.buildComplete())...)
 	c.state = c.state.EnterEpoch(staged)
 	c.advanceTime(500)

@@ -115,14 +115,14 @@ func TestReplacementThatRisksTheQuorumIsRefused(t *testing.T) {
 
 func TestLearnerNeedsFreshKeysAndItsOwnName(t *testing.T) {
 	c := newCluster(t)
-	c.replaceManager(3, "m4")
+	c.replaceManager(3)
 	c.expectResult("root", codeConflict, "a manager of epoch 1", buildBegin(3, deriveManager("m3", 1)))
 	c.expectResult("root", codeConflict, "which stays", buildBegin(3, deriveManager("m0", 9)))
 	c.expectResult("root", codeInvalid, "index is 4", buildBegin(4, deriveManager("m5", 3)))
 	learner := deriveManager("m5", 3)
 	learner.Address = "no-port"
 	c.expectResult("root", codeInvalid, "host:port", buildBegin(3, learner))
-	c.replaceManager(3, "m4")
+	c.replaceManager(3)
 	require.Equal(t, uint64(3), c.state.Managers().Epoch, "epoch")
 }
 

@@ -32,7 +32,7 @@ func TestReportsSetAndLowerRoundTripsButNeverRaiseThem(t *testing.T) {
 	require.Equal(t, uint32(20_000), c.state.GetRoundTrips().Get(1, 0), "after both ends have measured less")
 	require.Equal(t, c.state.GetRoundTrips(), reloadState(t, c.state).GetRoundTrips(), "after a snapshot")
 
-	c.replaceManager(1, "m4")
+	c.replaceManager(1)
 	require.Equal(t, roundtrip.Matrix{0, 30_000, 30_000, 0, 0, 30_000}, c.state.GetRoundTrips(), "after a replacement")
 }
 

@@ -16,7 +16,7 @@ func newPopulatedCluster(t testing.TB) *cluster {
 	c := newCluster(t)
 	c.applyOperations(buildAddWorker("w0"), buildAddWorker("w1"), buildAddWorker("w2"), buildAddOperator("alice", api.Role_ROLE_DEPLOYER, "w"))
 	c.applyOperations(c.buildCreateToken("token", 3), c.buildPutSecret("key", "one"), buildDeploy("web", 4, "key"))
-	c.replaceManager(3, "m4")
+	c.replaceManager(3)
 	c.settleTasks()
 	c.applyOperations(buildScale("web", 5))
 	c.executeReports(&statepb.Report{UnresponsiveWorkers: []uint32{2}}, 0, 1, 2)

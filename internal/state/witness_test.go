@@ -142,7 +142,7 @@ func TestClaimOfAReplacedManagerDoesNotPairWithALaterOne(t *testing.T) {
 	c, taskID := newClusterWithTask(t)
 	forged := &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true, ExitCode: 1}
 	c.reportStatusUpdate(forged, 3)
-	c.replaceManager(3, "m4")
+	c.replaceManager(3)
 	c.reportStatusUpdate(forged, 0)
 	require.Equal(t, api.TaskState_TASK_STATE_ASSIGNED, c.findTask(taskID).State, "task state")
 }
