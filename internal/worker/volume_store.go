@@ -20,8 +20,10 @@ type storeAccess struct {
 	opened    *volumestore.Store
 	wasOpened bool
 
-	isChecking bool
-	checkedAt  time.Time
+	isChecking, isHolding bool
+	// holdError is the last failure of holdVolumes that was logged.
+	holdError string
+	checkedAt time.Time
 	// usable is opened once the agent may state its key, and otherwise nil.
 	usable *volumestore.Store
 	// status is what the agent states: a key with possessionProof, a problem, or nil for nothing yet.
@@ -73,6 +75,10 @@ func (a *Agent) checkStore(hasStoppedPredecessors bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.store.isChecking, a.store.checkedAt, a.store.usable = false, time.Now(), store
+	if store != nil && a.running && !a.store.isHolding {
+		a.store.isHolding = true
+		a.background.Go(func() { a.holdVolumes(store) })
+	}
 	if status.EqualVT(a.store.status) {
 		if status == nil && !hasStoppedPredecessors && len(a.listOccupiedSources()) == 0 {
 			a.requestStoreCheck()
@@ -87,6 +93,18 @@ func (a *Agent) checkStore(hasStoppedPredecessors bool) {
 		a.config.Logger.Error("starting no task with a local volume", "error", err)
 	}
 	a.requestReconcile()
+}
+
+// holdVolumes runs apart from checkStore, which must not wait for the engine. It takes the mutex itself.
+func (a *Agent) holdVolumes(store *volumestore.Store) {
+	err := store.HoldVolumes(a.store.ctx)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.store.isHolding = false
+	if err != nil && a.store.ctx.Err() == nil && err.Error() != a.store.holdError {
+		a.store.holdError = err.Error()
+		a.config.Logger.Warn("cannot protect external and migrated volumes from a prune; retrying", "error", err)
+	}
 }
 
 func (a *Agent) openStore() (*volumestore.Store, error) {

@@ -1,4 +1,4 @@
-# LOSS-13: a prune in the restart delay deleted a volume (partly fixed)
+# LOSS-13: a prune in the restart delay deleted a volume (open below level 5)
 
 **Found by:** an independent tester of earlier leads (a model).
 
@@ -33,6 +33,9 @@ A running one protects it from both. Either makes `docker volume rm` fail, and t
 **Third fix,** from level 5: a new volume's data is in the worker's [store](../volume-store.md), which neither a prune nor `docker volume rm` reaches
 (`TestDockerCopyOutlastsAPruneAndTheRemovalOfItsVolume`, on Docker 20.10 and 29).
 
-**What remains:** The engine cannot add an option to an existing volume. Creating it again around its data would need writes in the engine's own directory,
-where a crash loses that data. A prune thus still deletes the unused volumes from below level 4, and those created by hand. The task does not start
-empty: its instance is lost. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.
+**Fourth fix,** from level 5, after a reviewer (a model) saw that the second objection no longer holds: a marker says when a volume is needed. One running container for each worker holds the external
+volumes and those from before level 4. Its image is imported on the worker, and has one program of a few instructions, whose arm64 version has never run. `docker volume rm` refuses these volumes until `quorate volume rm`.
+`TestDockerPruneKeepsAMigratedVolumeUntilItsDeletion` shows it on Docker 20.10 and 29, also across restarts of the engine, and `TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt` in a cluster.
+
+**What remains** below level 5: The engine cannot add an option to an existing volume, so a prune deletes the unused volumes from below level 4, and those created by hand. The task does not start
+empty. `TestDockerPruneKeepsAVolumeOfAnEarlierRelease` is expected to fail.

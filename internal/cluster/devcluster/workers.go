@@ -108,7 +108,8 @@ func (c *Cluster) areWorkersConnected(ctx context.Context) bool {
 	return managerCount >= certificate.Quorum
 }
 
-// stopLeftoverTasks stops the tasks of workers that were killed, and so could not stop them.
+// stopLeftoverTasks stops the tasks of workers that were killed, and so could not stop them. It also removes the containers that hold
+// volumes, which outlast their agents.
 func (c *Cluster) stopLeftoverTasks() error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
@@ -117,11 +118,14 @@ func (c *Cluster) stopLeftoverTasks() error {
 		group.Go(func() error {
 			directory := c.getWorkerDirectory(index)
 			options := bootstrap.DriverOptions{Name: bootstrap.SelectDriver(directory, "", true), StopsTasksOnClose: true}
-			_, closeDriver, err := bootstrap.OpenDriver(ctx, directory, options)
+			tasks, closeDriver, err := bootstrap.OpenDriver(ctx, directory, options)
 			if err != nil {
 				return err
 			}
-			return closeDriver(ctx)
+			if volumes := tasks.GetTraits().Volumes; volumes != nil {
+				err = volumes.HoldVolumes(ctx, nil)
+			}
+			return errors.Join(err, closeDriver(ctx))
 		})
 	}
 	return group.Wait()

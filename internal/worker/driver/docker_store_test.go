@@ -249,3 +249,40 @@ func TestDockerRunsNoTaskOnTheReplacedDirectoryOfACopy(t *testing.T) {
 	f.removeContainer(1)
 	require.NoError(t, f.Prepare(t.Context(), task))
 }
+
+func TestDockerPruneKeepsAMigratedVolumeUntilItsDeletion(t *testing.T) {
+	f := newStoreFixture(t)
+	lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: f.definition.Source}))
+	require.NoError(t, f.executeOrder(&statepb.CopyOrder{MayAdopt: true}))
+	holdVolumes := func() (holderID string) {
+		require.NoError(t, f.useStore(func(store *volumestore.Store) error { return store.HoldVolumes(t.Context()) }))
+		holders := lo.Must(shared.engine.ContainerList(t.Context(), client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("volume", f.definition.Source)}))
+		require.Len(t, holders.Items, 1)
+		return holders.Items[0].ID
+	}
+	pruneSystem := func() {
+		lo.Must(shared.engine.ContainerPrune(t.Context(), client.ContainerPruneOptions{}))
+		require.NotContains(t, f.pruneVolumes(), f.definition.Source)
+	}
+	holderID := holdVolumes()
+	f.writeFile()
+	f.removeContainer(1)
+	pruneSystem()
+	require.Equal(t, holderID, holdVolumes())
+
+	// Without live restore, the engine's shutdown ends the holder, as a reboot does.
+	arguments := shared.engine.Options.Arguments
+	for _, next := range [][]string{nil, arguments} {
+		require.NoError(t, shared.engine.Stop())
+		shared.engine.Options.Arguments = next
+		require.NoError(t, shared.engine.Start())
+		pruneSystem()
+	}
+	lo.Must(shared.engine.ContainerKill(t.Context(), holderID, client.ContainerKillOptions{}))
+	holdVolumes()
+	pruneSystem()
+	f.expectFile(2)
+
+	require.NoError(t, f.executeOrder(&statepb.CopyOrder{Deletes: true}))
+	require.False(t, lo.Must(f.GetTraits().Volumes.HasVolume(t.Context(), &api.Mount{Source: f.definition.Source})))
+}

@@ -21,6 +21,8 @@ type VolumeEngine interface {
 	RemoveVolume(ctx context.Context, name string) error
 	// GetContainerRoot returns the host's IDs of a container's root user.
 	GetContainerRoot(ctx context.Context) (uid, gid int, _ error)
+	// HoldVolumes protects the engine's volumes with names from a prune, and ends that protection for all others. It outlasts the agent.
+	HoldVolumes(ctx context.Context, names []string) error
 	// GetOwner returns the label that distinguishes this driver's containers from others on the engine.
 	GetOwner() string
 	// CountContainers returns the number of running containers that have the label owner.

@@ -57,6 +57,7 @@ func (s *Store) readMarker(copyID uint64) (*markerFile, error) {
 
 func (s *Store) writeMarker(copyID uint64, file *markerFile) error {
 	file.FormatVersion = formatVersion
+	s.held.recordCopy(copyID, file)
 	if err := storage.CreateDirectory(vfs.Default, s.getCopyDirectory(copyID)); err != nil {
 		return err
 	}

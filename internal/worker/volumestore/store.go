@@ -60,6 +60,7 @@ type Store struct {
 	holder holder
 	// sourceMutexes maps a source to the *sync.Mutex that serializes the orders for its copies, which may share data in place.
 	sourceMutexes sync.Map
+	held          heldVolumes
 }
 
 // holder identifies the worker whose tasks may have the store's copies mounted.

@@ -20,6 +20,8 @@ import (
 type fakeEngine struct {
 	names map[string]bool
 	owner string
+	// heldNames is the argument of the last HoldVolumes.
+	heldNames []string
 	// containerCounts is keyed by owner.
 	containerCounts map[string]int
 	// lookupError fails each lookup, createError each creation after its effect, and removeError each removal before its effect.
@@ -49,6 +51,11 @@ func (e *fakeEngine) RemoveVolume(_ context.Context, name string) error {
 
 func (e *fakeEngine) GetContainerRoot(context.Context) (uid, gid int, _ error) {
 	return os.Geteuid(), os.Getegid(), nil
+}
+
+func (e *fakeEngine) HoldVolumes(_ context.Context, names []string) error {
+	e.heldNames = names
+	return nil
 }
 
 func (e *fakeEngine) GetOwner() string { return e.owner }
@@ -361,4 +368,15 @@ func TestDefaultDirectoryFollowsTheStore(t *testing.T) {
 	require.NoError(t, f.reopenStore())
 	require.Equal(t, key, f.GetKey())
 	require.Equal(t, filepath.Join(parent, "second-volumes"), f.GetDirectory())
+}
+
+func TestEngineHoldsAVolumeInPlaceUntilItsLastCopyIsDeleted(t *testing.T) {
+	f := newFixture(t)
+	f.engine.names = map[string]bool{"data": true, "other": true, "/srv": true}
+	require.NoError(t, errors.Join(f.adoptCopy(1, plainVolume), f.adoptCopy(2, plainVolume), f.adoptCopy(3, hostPath), f.reopenStore()))
+	require.NoError(t, errors.Join(f.createCopy(4, &api.VolumeDefinition{Source: "other", External: true}), f.createCopy(5, plainVolume)))
+	require.NoError(t, errors.Join(f.deleteCopy(1), f.HoldVolumes(t.Context())))
+	require.Equal(t, []string{"data", "other"}, f.engine.heldNames)
+	require.NoError(t, f.deleteCopy(2))
+	require.Equal(t, []string{"other"}, f.engine.heldNames)
 }

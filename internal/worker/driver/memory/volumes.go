@@ -39,6 +39,9 @@ func (e *volumeEngine) GetContainerRoot(context.Context) (uid, gid int, _ error)
 	return os.Geteuid(), os.Getegid(), nil
 }
 
+// HoldVolumes does nothing, because nothing prunes these volumes.
+func (e *volumeEngine) HoldVolumes(context.Context, []string) error { return nil }
+
 func (e *volumeEngine) GetOwner() string { return "memory" }
 
 // CountContainers returns 0, because no other driver shares these tasks.

@@ -1,0 +1,41 @@
+package containers
+
+import (
+	"testing"
+
+	"github.com/moby/moby/client"
+	"github.com/moby/moby/client/pkg/versions"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+)
+
+func TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	t.Parallel()
+	f, _, machines := startMachines(t, 1, testcluster.Options{})
+	engine := machines[0].engine
+	pruneSystem := func() (deletedNames []string) {
+		// A prune fails while the agent removes a container.
+		_, _ = engine.ContainerPrune(t.Context(), client.ContainerPruneOptions{})
+		options := client.VolumePruneOptions{All: versions.GreaterThanOrEqualTo(engine.ClientVersion(), "1.42")}
+		return lo.Must(engine.VolumePrune(t.Context(), options)).Report.VolumesDeleted
+	}
+	countContainers := func(label string) int {
+		return len(lo.Must(engine.ContainerList(t.Context(), client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", label)})).Items)
+	}
+	lo.Must(engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: "records"}))
+	f.pushImage("web:1", "1")
+	f.writeFile("stack.yml", "services: {db: {image: 'REGISTRY/web:1', volumes: ['records:/data']}}\nvolumes: {records: {external: true}}")
+	f.expectSuccess("grant add shop_db external-volume:records", "")
+	f.expectSuccess("stack deploy -c stack.yml shop", "")
+	f.expectSuccess("stack rm shop", "")
+	f.waitUntil("the holder alone", func() bool { return countContainers("quorate.holder") == 1 && countContainers("quorate.task") == 0 })
+	require.Empty(t, pruneSystem())
+
+	f.expectSuccess("volume rm records", "")
+	f.waitUntil("the removal of the holder", func() bool { return countContainers("quorate.holder") == 0 })
+	require.Equal(t, []string{"records"}, pruneSystem())
+}
