@@ -101,7 +101,12 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 	}
 	instance, selected := c.GetInstance(store.MakeInstanceKey(v.Id, number)), c.GetCopy(copyID)
 	isUnnumbered := store.GetInstanceNumber(owner.Key) == 0
+	// After a restore, a numbered instance can list the copy of an unnumbered one. A second number would let two slots write it.
+	firstKey, _ := selected.InstanceKeys.Seek(store.MakeInstanceKey(v.Id, 0))
 	switch {
+	case number != 0 && store.GetInstanceNumber(firstKey) != 0 && !store.ListsCopy(instance, copyID):
+		return rejectConflict("copy %s belongs to %s; 'quorate volume select %[2]s --copy %[1]s' selects it for that instance, and 'quorate volume rm %[2]s' removes that instance",
+			api.FormatCopyID(copyID), c.FormatInstanceName(firstKey))
 	case number == 0 && isUnnumbered:
 		instance = owner
 	case number != 0 && instance == nil && isUnnumbered && owner.CopyId == copyID && !store.IsLost(owner):

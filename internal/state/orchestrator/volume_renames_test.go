@@ -102,3 +102,25 @@ func TestMoveKeepsTheVolumesOfAGroupOnOneCopy(t *testing.T) {
 	require.Equal(t, 4, s.fleet.store.Catalog.CountCopies())
 	require.True(t, s.getSlotTask("php", 1).IsReady() && s.getSlotTask("nginx", 1).IsReady())
 }
+
+func TestCopyThatGotANumberAfterTheBackupGetsNoSecondOne(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(convertToGlobal(makeMountingSpec("old", 0, namedText)))
+	copyID := s.getCopyOfSlot("old", 1)
+	s.backup = s.fleet
+	require.NoError(t, s.trySelectVolume("data", 1, copyID))
+	s.settleStores()
+	s.restoreBackup()
+	s.finishRestore()
+	s.requireRejection(s.trySelectVolume("data", 2, copyID), api.ResultCode_RESULT_CODE_CONFLICT, "belongs to data/1")
+	require.NoError(t, s.trySelectVolume("data", 1, copyID))
+}
+
+func TestSlotOfAWorkerThatNeverReportedItsStoreNamesTheAdoption(t *testing.T) {
+	s := newLevel4Simulation(t, 2)
+	s.deployTogether(makeMountingSpec("db", 1, namedText))
+	s.beginRaise()
+	s.runUntilSettled()
+	s.removeNamedWorker("worker-0", true)
+	s.requirePendingReason("db", "worker worker-0 was removed before it reported its store; add a worker on that machine")
+}

@@ -359,6 +359,10 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 	case store.IsLost(instance):
 		return fmt.Sprintf("%s; 'quorate volume select %s --copy ID' selects a copy that 'quorate volume ps' lists, and %s --to WORKER' starts with an empty one",
 			instance.Message, name, move)
+	case w == nil && len(vs.Key) == 0 && store.GetInstanceNumber(instance.Key) != 0:
+		// No agent can be recognized as the one with this store.
+		return fmt.Sprintf("worker %s was removed before it reported its store; add a worker on that machine, and an administrator's %s --to WORKER' adopts its volume; "+
+			"on another machine, that command starts with an empty copy", vs.WorkerName, move)
 	case w == nil:
 		return fmt.Sprintf("its store was last on worker %s, and no worker has it now; start an agent with that store, or else %s", vs.WorkerName, formatMoveCommand(name))
 	case instance.Message != "":
