@@ -78,7 +78,10 @@ func (o objectRules) stopTasksOfCopy(c *store.VolumeCopy, key uint64, cause *api
 	w := o.store.GetCopyWorker(c)
 	var ids []uint64
 	for t, mount := range w.ListMountsOf(c.Id) {
-		if mount.InstanceKey == key || key == 0 || !c.IsActive && !c.Order.GetMayCreate() {
+		// A task keeps the key that its instance had before a selection numbered it.
+		isNumberedSince := store.GetVolumeID(mount.InstanceKey) == store.GetVolumeID(key) && store.GetInstanceNumber(mount.InstanceKey) == 0 &&
+			o.store.Catalog.GetInstance(mount.InstanceKey).GetCopyId() != c.Id
+		if mount.InstanceKey == key || isNumberedSince || key == 0 || !c.IsActive && !c.Order.GetMayCreate() {
 			ids = append(ids, t.ID)
 		}
 	}

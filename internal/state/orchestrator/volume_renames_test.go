@@ -124,3 +124,18 @@ func TestSlotOfAWorkerThatNeverReportedItsStoreNamesTheAdoption(t *testing.T) {
 	s.removeNamedWorker("worker-0", true)
 	s.requirePendingReason("db", "worker worker-0 was removed before it reported its store; add a worker on that machine")
 }
+
+func TestGlobalTaskStopsWhenItsNumberedInstanceIsLost(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(convertToGlobal(makeMountingSpec("agent", 0, namedText)))
+	copyID, workerName := s.locateSlot("agent", 1)
+	taskID := s.getSlotTask("agent", 1).ID
+	require.NoError(t, s.trySelectVolume("data", 1, copyID))
+	s.settleStores()
+	s.backup = s.fleet
+	delete(s.markers[workerName], copyID)
+	s.restoreBackup()
+	s.finishRestore()
+	s.settleStores()
+	require.Nil(t, s.fleet.store.FindTask(taskID))
+}
