@@ -30,3 +30,6 @@ from it. A copy of the directory therefore causes no second writer (`TestAgentWi
 **What remains:** The managers cannot tell a copy from a move, and a worker stops nothing without a certificate. The original's tasks thus run beside their replacements until 15 s
 after it reaches three managers again. If a task is still assigned then, or the managers are of 0.3.0 and send no assignment, the agent exits and that task runs on.
 `TestAgentThatACopyHasDisplacedLeavesNoTaskRunning` is expected to fail.
+
+**Independent check.** A second reader (a model) agrees that a clone of the whole machine is an inherent limit, which [Volumes](../../docs/volumes.md#limits) states: it sends the same bytes as the original after a move.
+So is the time until the original has a certificate. But the original need not exit while it has assigned tasks. It could keep dialing, and stop each once a certificate omits it, so that part stays open.

@@ -20,3 +20,6 @@ Found by an independent tester of the driver (a model), in 3 of 3 runs with Dock
 can also leave it empty. Deleting the empty file lets the engine start.
 
 **Tests.** `TestOptionsOfANewVolumeAreSynced` fails without the fix. `TestOptionsOfANewVolumeAreSyncedOnAnInaccessibleFileSystem` is expected to fail.
+
+**Independent check.** A second reader (a model) found a gap, so this is no inherent limit. The defect is the engine's, and unavoidable for a volume whose spec has options. But the driver itself chooses the options of
+every other copy, and a [plain bind mount](../volume-store.md) would need none.

@@ -1,4 +1,4 @@
-# TEST-3: cluster tests used wall time without needing it
+# TEST-3: cluster tests used wall time without needing it, and tests of real processes still do (inherent)
 
 **Found by** an independent reviewer (a model), after two of five runs of CI had failed.
 
@@ -14,3 +14,6 @@ assertions. The remaining tests on wall time run in a [stage of their own](../te
 
 **What is inherent.** `testing/synctest` advances its clock only while every goroutine waits inside the process. A test of another process, of the kernel's network or
 of a browser therefore has real timeouts, and fails if the machine withholds CPU time for that long.
+
+**Independent check.** A second reader (a model) agrees. The timers of the kernel, the engine and the browser follow the machine's clock, and a test that replaces those programs no longer tests them.
+[Testing](../../docs/internals/testing.md) states what that stage needs.
