@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/verify/testcluster"
@@ -57,5 +58,41 @@ func TestRemovalOfALogReaderIsPushedToTheWorkers(t *testing.T) {
 		c.WaitUntil(func(context.Context) error {
 			return lo.Validate(hasEmptyNotice.Load(), "the worker has no notice of the restored rights")
 		})
+	})
+}
+
+func TestManagerThatStartsFromASnapshotListsARemovedLogReader(t *testing.T) {
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c, operatorKey := startLimitedKeyCluster(t, start), certificate.GenerateKey()
+		publicKey, sealingKey := operatorKey.Public(), lo.Must(secret.GenerateSealingKey()).PublicKey().Bytes()
+		c.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{Name: "reader", Key: publicKey[:], Role: api.Role_ROLE_DEPLOYER}}})
+		grant := &api.Operation{Kind: &api.Operation_GrantLogAccess{GrantLogAccess: &api.GrantLogAccess{Service: "web", ReaderKey: sealingKey}}}
+		require.NoError(t, c.Dial(client.Config{Key: operatorKey, Trust: c.Trust}).Execute(t.Context(), grant).Err)
+		c.Apply(&api.Operation{Kind: &api.Operation_RemoveOperator{RemoveOperator: &api.RemoveOperator{Name: "reader"}}})
+		// These writes outweigh the interval between snapshots.
+		for range 8 {
+			payload, shares, err := secret.Seal("large", make([]byte, 400<<10), c.Trust.Current(), sealingKey)
+			require.NoError(t, err)
+			c.applyOnFirstManager(&api.Operation{Kind: &api.Operation_PutSecret{PutSecret: &api.PutSecret{Name: "large", Payload: payload, Shares: shares}}})
+		}
+		c.Managers[0].Start()
+		c.Managers[0].WaitUntilReady()
+
+		stream, err := c.dialFirstManager(transport.ChannelWorker, c.workerKey)
+		require.NoError(t, err)
+		var reply atomic.Pointer[workerpb.HeartbeatReply]
+		go func() {
+			for response := new(workerpb.WorkerResponse); stream.Receive(response) == nil; response = new(workerpb.WorkerResponse) {
+				if response.Heartbeat.GetNumber() != 0 {
+					reply.CompareAndSwap(nil, response.Heartbeat)
+				}
+			}
+		}()
+		c.WaitUntil(func(context.Context) error {
+			stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1}})
+			return lo.Validate(reply.Load() != nil, "the worker has no heartbeat reply")
+		})
+		require.Equal(t, [][]byte{publicKey[:]}, reply.Load().RevokedLogReaders)
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
@@ -209,21 +208,4 @@ func (s *State) removeWorker(commandID certificate.Hash, operation *api.RemoveWo
 		s.witnesses.suspects.Delete(index)
 	}
 	return err
-}
-
-func (s *State) grantLogAccess(request *request, operation *api.GrantLogAccess) error {
-	if request.logGrant != nil {
-		return fmt.Errorf("a command may hold only one service.logs operation")
-	}
-	if !s.Fleet().HasService(operation.GetService()) {
-		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %.64q does not exist", operation.GetService())
-	}
-	if secret.ValidatePublicKey(operation.ReaderKey) != nil {
-		return fmt.Errorf("reader_key %.32x is not a valid X25519 key", operation.ReaderKey)
-	}
-	request.logGrant = &api.LogGrant{Service: operation.Service, ReaderKey: operation.ReaderKey, ExpiresAtMs: s.header.TimeMs + logGrantLifetimeMs}
-	if !s.IsBelowLevel4() {
-		request.logGrant.OperatorKey = request.signer.operator.Key
-	}
-	return nil
 }

@@ -83,6 +83,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	}
 	if !s.IsBelowLevel5() {
 		table.ReadSnapshot(reader, &s.witnesses.volumeClaims)
+		table.ReadSnapshot(reader, &s.logReaders)
 	}
 	if s.history = history.New(); !s.IsLevel1() {
 		copy(s.writesHash[:], reader.ReadBytes())
@@ -123,6 +124,11 @@ func (s *State) rebuildIndexes() (err error) {
 	for taskID, claims := range s.witnesses.claims.All() {
 		if len(claims.StatusUpdates) != certificate.ManagerCount {
 			return fmt.Errorf("task %d has %d claims, expected %d", taskID, len(claims.StatusUpdates), certificate.ManagerCount)
+		}
+	}
+	for key := range s.logReaders.All() {
+		if len(key) != len(certificate.PublicKey{}) {
+			return fmt.Errorf("the key of a log reader has %d bytes, expected %d", len(key), len(certificate.PublicKey{}))
 		}
 	}
 	for id, proposal := range s.proposals.All() {

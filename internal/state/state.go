@@ -42,6 +42,8 @@ type State struct {
 	proposals  table.Table[string, *api.Proposal]
 	joinTokens keyring[*api.JoinToken]
 	grants     table.Table[string, *api.Grant]
+	// logReaders is keyed by operator key. It is empty below feature level 5.
+	logReaders table.Table[string, *statepb.LogReader]
 	sessions   sessionStore
 	// cancellations is keyed by encodeCancellationKey.
 	cancellations table.Table[string, *statepb.Cancellation]
@@ -125,6 +127,7 @@ func (s *State) fork() *State {
 		operators:      s.operators.fork(),
 		joinTokens:     s.joinTokens.fork(),
 		grants:         s.grants.Fork(),
+		logReaders:     s.logReaders.Fork(),
 		sessions:       s.sessions.fork(),
 		secrets:        s.secrets.Fork(),
 		payloads:       s.payloads.Fork(),

@@ -26,8 +26,10 @@ push a list that has shrunk.
 
 **Open.** A token has no creator if its event is in a sealed segment, or if the raise starts at level 1. One whose creator was removed before the raise stays
 valid, because an upgrade would otherwise stop enrolments: `TestJoinTokenEndsWithACreatorThatLevel3HasRemoved` is expected to fail.
-The state holds no grants, so a manager that restarts forgets those below its
-snapshot. If two honest managers do, a faulty one can relay such a grant for the rest of its 10 minutes.
 
 **Release 0.5.0.** The client lists each usable token without a known creator, which includes those of a creator that was removed before level 4, and refuses the raise
 (`TestRaisePlanListsWhatEarlierLevelsHaveNotKept`).
+
+**Log grants.** Below level 5 the state holds no grants, so a manager that restarts forgets those below its snapshot. If two honest managers did, a faulty one could relay such a grant for the
+rest of its 10 minutes. From level 5, the state keeps the expiry of each operator's newest grant (`TestSnapshotKeepsALogReaderUntilItsGrantExpires`,
+`TestManagerThatStartsFromASnapshotListsARemovedLogReader`).

@@ -11,7 +11,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// logReaders holds the newest log grant of each operator, of those that have committed or been replayed since the start.
+// logReaders holds the newest log grant of each operator, of those that the state lists, or that have committed or been replayed
+// since the start. Below feature level 5, the state lists none.
 type logReaders struct {
 	// Only the goroutine that calls RecordLogGrants and PushRevocations uses grants.
 	grants map[certificate.PublicKey]*api.LogGrant
@@ -57,6 +58,9 @@ func (d *Dispatcher) PushRevocations() {
 		return
 	}
 	grants := d.logReaders.grants
+	for key, expiresAtMs := range committed.State.ListLogReaders() {
+		grants[key] = &api.LogGrant{OperatorKey: key[:], ExpiresAtMs: expiresAtMs}
+	}
 	maps.DeleteFunc(grants, func(_ certificate.PublicKey, grant *api.LogGrant) bool {
 		return grant.ExpiresAtMs <= committed.State.TimeMs()
 	})

@@ -392,6 +392,51 @@ func (x *Cancellation) GetExpiresAtMs() int64 {
 	return 0
 }
 
+// LogReader is the expiry of an operator's newest LogGrant. From feature level 5.
+type LogReader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExpiresAtMs   int64                  `protobuf:"varint,1,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogReader) Reset() {
+	*x = LogReader{}
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogReader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogReader) ProtoMessage() {}
+
+func (x *LogReader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogReader.ProtoReflect.Descriptor instead.
+func (*LogReader) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogReader) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 // ByteUsage is how much of its byte budget a key had used at one cluster time.
 type ByteUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -403,7 +448,7 @@ type ByteUsage struct {
 
 func (x *ByteUsage) Reset() {
 	*x = ByteUsage{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +460,7 @@ func (x *ByteUsage) String() string {
 func (*ByteUsage) ProtoMessage() {}
 
 func (x *ByteUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +473,7 @@ func (x *ByteUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteUsage.ProtoReflect.Descriptor instead.
 func (*ByteUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ByteUsage) GetByteCount() int64 {
@@ -459,7 +504,7 @@ type Secret struct {
 
 func (x *Secret) Reset() {
 	*x = Secret{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +516,7 @@ func (x *Secret) String() string {
 func (*Secret) ProtoMessage() {}
 
 func (x *Secret) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +529,7 @@ func (x *Secret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Secret.ProtoReflect.Descriptor instead.
 func (*Secret) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Secret) GetLabels() []*api.Label {
@@ -529,7 +574,7 @@ type SecretVersion struct {
 
 func (x *SecretVersion) Reset() {
 	*x = SecretVersion{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +586,7 @@ func (x *SecretVersion) String() string {
 func (*SecretVersion) ProtoMessage() {}
 
 func (x *SecretVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +599,7 @@ func (x *SecretVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersion.ProtoReflect.Descriptor instead.
 func (*SecretVersion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SecretVersion) GetVersion() uint64 {
@@ -610,7 +655,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +667,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +680,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reporter) GetSequence() uint64 {
@@ -725,7 +770,7 @@ type TimeSample struct {
 
 func (x *TimeSample) Reset() {
 	*x = TimeSample{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +782,7 @@ func (x *TimeSample) String() string {
 func (*TimeSample) ProtoMessage() {}
 
 func (x *TimeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +795,7 @@ func (x *TimeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSample.ProtoReflect.Descriptor instead.
 func (*TimeSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TimeSample) GetTimeMs() int64 {
@@ -771,7 +816,7 @@ type SuspectWorker struct {
 
 func (x *SuspectWorker) Reset() {
 	*x = SuspectWorker{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +828,7 @@ func (x *SuspectWorker) String() string {
 func (*SuspectWorker) ProtoMessage() {}
 
 func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +841,7 @@ func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectWorker.ProtoReflect.Descriptor instead.
 func (*SuspectWorker) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SuspectWorker) GetHeight() uint64 {
@@ -817,7 +862,7 @@ type TaskClaims struct {
 
 func (x *TaskClaims) Reset() {
 	*x = TaskClaims{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +874,7 @@ func (x *TaskClaims) String() string {
 func (*TaskClaims) ProtoMessage() {}
 
 func (x *TaskClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +887,7 @@ func (x *TaskClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskClaims.ProtoReflect.Descriptor instead.
 func (*TaskClaims) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskClaims) GetStatusUpdates() []*TaskStatusUpdate {
@@ -865,7 +910,7 @@ type VolumeUpdateClaims struct {
 
 func (x *VolumeUpdateClaims) Reset() {
 	*x = VolumeUpdateClaims{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +922,7 @@ func (x *VolumeUpdateClaims) String() string {
 func (*VolumeUpdateClaims) ProtoMessage() {}
 
 func (x *VolumeUpdateClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +935,7 @@ func (x *VolumeUpdateClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeUpdateClaims.ProtoReflect.Descriptor instead.
 func (*VolumeUpdateClaims) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VolumeUpdateClaims) GetHashes() [][]byte {
@@ -944,6 +989,8 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\x11executed_sequence\x18\x01 \x01(\x04R\x10executedSequence\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\"2\n" +
 	"\fCancellation\x12\"\n" +
+	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\"/\n" +
+	"\tLogReader\x12\"\n" +
 	"\rexpires_at_ms\x18\x01 \x01(\x03R\vexpiresAtMs\"?\n" +
 	"\tByteUsage\x12\x1d\n" +
 	"\n" +
@@ -995,36 +1042,37 @@ func file_internal_wire_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_state_proto_rawDescData
 }
 
-var file_internal_wire_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_statepb_state_proto_goTypes = []any{
 	(*StateHeader)(nil),        // 0: quorate.v1.StateHeader
 	(*Membership)(nil),         // 1: quorate.v1.Membership
 	(*RetiredKey)(nil),         // 2: quorate.v1.RetiredKey
 	(*Session)(nil),            // 3: quorate.v1.Session
 	(*Cancellation)(nil),       // 4: quorate.v1.Cancellation
-	(*ByteUsage)(nil),          // 5: quorate.v1.ByteUsage
-	(*Secret)(nil),             // 6: quorate.v1.Secret
-	(*SecretVersion)(nil),      // 7: quorate.v1.SecretVersion
-	(*Reporter)(nil),           // 8: quorate.v1.Reporter
-	(*TimeSample)(nil),         // 9: quorate.v1.TimeSample
-	(*SuspectWorker)(nil),      // 10: quorate.v1.SuspectWorker
-	(*TaskClaims)(nil),         // 11: quorate.v1.TaskClaims
-	(*VolumeUpdateClaims)(nil), // 12: quorate.v1.VolumeUpdateClaims
-	(*api.ManagerSet)(nil),     // 13: quorate.v1.ManagerSet
-	(*api.Replacement)(nil),    // 14: quorate.v1.Replacement
-	(*api.Label)(nil),          // 15: quorate.v1.Label
-	(*api.SecretShares)(nil),   // 16: quorate.v1.SecretShares
-	(*WorkerCondition)(nil),    // 17: quorate.v1.WorkerCondition
-	(*TaskStatusUpdate)(nil),   // 18: quorate.v1.TaskStatusUpdate
+	(*LogReader)(nil),          // 5: quorate.v1.LogReader
+	(*ByteUsage)(nil),          // 6: quorate.v1.ByteUsage
+	(*Secret)(nil),             // 7: quorate.v1.Secret
+	(*SecretVersion)(nil),      // 8: quorate.v1.SecretVersion
+	(*Reporter)(nil),           // 9: quorate.v1.Reporter
+	(*TimeSample)(nil),         // 10: quorate.v1.TimeSample
+	(*SuspectWorker)(nil),      // 11: quorate.v1.SuspectWorker
+	(*TaskClaims)(nil),         // 12: quorate.v1.TaskClaims
+	(*VolumeUpdateClaims)(nil), // 13: quorate.v1.VolumeUpdateClaims
+	(*api.ManagerSet)(nil),     // 14: quorate.v1.ManagerSet
+	(*api.Replacement)(nil),    // 15: quorate.v1.Replacement
+	(*api.Label)(nil),          // 16: quorate.v1.Label
+	(*api.SecretShares)(nil),   // 17: quorate.v1.SecretShares
+	(*WorkerCondition)(nil),    // 18: quorate.v1.WorkerCondition
+	(*TaskStatusUpdate)(nil),   // 19: quorate.v1.TaskStatusUpdate
 }
 var file_internal_wire_statepb_state_proto_depIdxs = []int32{
-	13, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
-	14, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
-	15, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
-	7,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
-	16, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
-	17, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	18, // 6: quorate.v1.TaskClaims.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	14, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
+	15, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
+	16, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
+	8,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
+	17, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
+	18, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	19, // 6: quorate.v1.TaskClaims.status_updates:type_name -> quorate.v1.TaskStatusUpdate
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1044,7 +1092,7 @@ func file_internal_wire_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_state_proto_rawDesc), len(file_internal_wire_statepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
