@@ -1556,8 +1556,12 @@ type SecretReference struct {
 	Mode uint32 `protobuf:"varint,8,opt,name=mode,proto3" json:"mode,omitempty"`
 	// The secret is a Docker config.json, with whose "auths" the worker pulls the image. The container gets no file.
 	RegistryCredentials bool `protobuf:"varint,9,opt,name=registry_credentials,json=registryCredentials,proto3" json:"registry_credentials,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Another version of the registry credentials, which the worker tries if the pull fails. Only the state machine sets these,
+	// for a revision that a rollback restores or may restore. From feature level 5.
+	AlternateVersion uint64 `protobuf:"varint,10,opt,name=alternate_version,json=alternateVersion,proto3" json:"alternate_version,omitempty"`
+	AlternateDigest  []byte `protobuf:"bytes,11,opt,name=alternate_digest,json=alternateDigest,proto3" json:"alternate_digest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SecretReference) Reset() {
@@ -1651,6 +1655,20 @@ func (x *SecretReference) GetRegistryCredentials() bool {
 		return x.RegistryCredentials
 	}
 	return false
+}
+
+func (x *SecretReference) GetAlternateVersion() uint64 {
+	if x != nil {
+		return x.AlternateVersion
+	}
+	return 0
+}
+
+func (x *SecretReference) GetAlternateDigest() []byte {
+	if x != nil {
+		return x.AlternateDigest
+	}
+	return nil
 }
 
 // Port is a port that a task listens on.
@@ -2853,7 +2871,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\binternal\x18\x03 \x01(\bR\binternal\"C\n" +
 	"\x05Grant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
-	"\vpermissions\x18\x02 \x03(\tR\vpermissions\"\xf8\x01\n" +
+	"\vpermissions\x18\x02 \x03(\tR\vpermissions\"\xd0\x02\n" +
 	"\x0fSecretReference\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x18\n" +
@@ -2863,7 +2881,10 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x03uid\x18\x06 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\a \x01(\rR\x03gid\x12\x12\n" +
 	"\x04mode\x18\b \x01(\rR\x04mode\x121\n" +
-	"\x14registry_credentials\x18\t \x01(\bR\x13registryCredentials\"r\n" +
+	"\x14registry_credentials\x18\t \x01(\bR\x13registryCredentials\x12+\n" +
+	"\x11alternate_version\x18\n" +
+	" \x01(\x04R\x10alternateVersion\x12)\n" +
+	"\x10alternate_digest\x18\v \x01(\fR\x0falternateDigest\"r\n" +
 	"\x04Port\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x1c\n" +
 	"\tpublished\x18\x02 \x01(\rR\tpublished\x12\x1a\n" +

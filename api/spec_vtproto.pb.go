@@ -389,10 +389,16 @@ func (m *SecretReference) CloneVT() *SecretReference {
 	r.Gid = m.Gid
 	r.Mode = m.Mode
 	r.RegistryCredentials = m.RegistryCredentials
+	r.AlternateVersion = m.AlternateVersion
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
+	}
+	if rhs := m.AlternateDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.AlternateDigest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1398,6 +1404,12 @@ func (this *SecretReference) EqualVT(that *SecretReference) bool {
 		return false
 	}
 	if this.RegistryCredentials != that.RegistryCredentials {
+		return false
+	}
+	if this.AlternateVersion != that.AlternateVersion {
+		return false
+	}
+	if string(this.AlternateDigest) != string(that.AlternateDigest) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2980,6 +2992,18 @@ func (m *SecretReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AlternateDigest) > 0 {
+		i -= len(m.AlternateDigest)
+		copy(dAtA[i:], m.AlternateDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AlternateDigest)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.AlternateVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AlternateVersion))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RegistryCredentials {
 		i--
 		if m.RegistryCredentials {
@@ -4406,6 +4430,13 @@ func (m *SecretReference) SizeVT() (n int) {
 	}
 	if m.RegistryCredentials {
 		n += 2
+	}
+	if m.AlternateVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AlternateVersion))
+	}
+	l = len(m.AlternateDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7919,6 +7950,59 @@ func (m *SecretReference) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RegistryCredentials = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlternateVersion", wireType)
+			}
+			m.AlternateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AlternateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AlternateDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AlternateDigest = append(m.AlternateDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.AlternateDigest == nil {
+				m.AlternateDigest = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

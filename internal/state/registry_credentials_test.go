@@ -83,3 +83,20 @@ func TestRollbackToAnotherRegistryKeepsTheCredentialsOfASecretUpdateWithALabel(t
 		require.Equal(t, expectedVersion, c.completeWebRollout(buildWebRollback(1)), key)
 	}
 }
+
+func TestRollbackToAnotherRepositoryOffersItsCredentialsToTheWorker(t *testing.T) {
+	c := newCluster(t)
+	c.completeWebRollout(buildAddContainerWorker("w0"), c.buildRegistryAuthWrite("for old"), buildPrivateDeploy("registry.example/old"))
+	c.completeWebRollout(buildPrivateDeploy("registry.example/new"), c.buildRegistryAuthWrite("for new"))
+	c.completeWebRollout(c.buildRegistryAuthWrite("for new, rotated"))
+	require.Equal(t, []uint64{1, 3}, c.listSecretVersions(webRegistrySecret))
+	_, _, err := c.state.GetSecretForWorker(0, webRegistrySecret, 1, 0)
+	require.ErrorContains(t, err, "no task of the worker uses")
+
+	c.applyOperations(buildWebRollback(1))
+	c.state = reloadState(t, c.state)
+	for _, version := range []uint64{1, 3} {
+		_, _, err = c.state.GetSecretForWorker(0, webRegistrySecret, version, 0)
+		require.NoError(t, err, "version %d", version)
+	}
+}

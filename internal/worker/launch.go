@@ -78,8 +78,8 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 	}
 	var fetches []*secretFetch
 	if err == nil {
-		fetches = a.fetchSecrets(request.Spec.Secrets)
-		request.Secrets, err = listSecretValues(fetches)
+		fetches = a.fetchSecrets(request.Spec.ListSecretVersions())
+		request.Secrets, err = listSecretValues(fetches, len(request.Spec.Secrets))
 	}
 	isImmediate := a.launcher.traits.IsImmediate
 	if err == nil && (len(request.Secrets) < len(fetches) || (isImmediate && (isSlotOccupied || assigned.Held))) {

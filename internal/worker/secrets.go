@@ -60,11 +60,12 @@ func (a *Agent) fetchSecrets(references []*api.SecretReference) []*secretFetch {
 	return fetches
 }
 
-// listSecretValues returns the values of the fetches that have completed, or the first failure.
-func listSecretValues(fetches []*secretFetch) ([][]byte, error) {
+// listSecretValues returns the values of the fetches that have completed, or the first failure among the first
+// requiredCount. A later fetch that has failed gives an empty value.
+func listSecretValues(fetches []*secretFetch, requiredCount int) ([][]byte, error) {
 	var values [][]byte
-	for _, fetch := range fetches {
-		if fetch.err != nil {
+	for index, fetch := range fetches {
+		if fetch.err != nil && index < requiredCount {
 			return nil, fmt.Errorf("secret %q, version %d: %w", fetch.key.name, fetch.key.version, fetch.err)
 		}
 		if fetch.isDone {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -124,4 +125,13 @@ func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
 		}
 		c.expectStarts()
 	})
+}
+
+func TestOnlyAlternateCredentialsMayBeUnavailable(t *testing.T) {
+	fetches := []*secretFetch{{isDone: true, value: []byte("selected")}, {isDone: true, err: secret.ErrTooFewShares}}
+	values, err := listSecretValues(fetches, 1)
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{[]byte("selected"), nil}, values)
+	_, err = listSecretValues(fetches, 2)
+	require.ErrorIs(t, err, secret.ErrTooFewShares)
 }

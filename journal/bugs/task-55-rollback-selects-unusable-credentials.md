@@ -1,4 +1,4 @@
-# TASK-55: a rollback selects registry credentials that cannot pull (open)
+# TASK-55: a rollback selects registry credentials that cannot pull
 
 Found by a developer (a model), from the conflicting cases that two independent testers (models) reported for TASK-29.
 
@@ -17,5 +17,12 @@ No rule of the state machine can select the version: `TestRollbackUndoesTheRegis
 only in which encrypted password works. A second reference in the spec was reviewed and not built. The driver and `ClearCredentialsVersion` read only the first one,
 `stack deploy` inherits each, and `setSecretVersion` and `resolveSecrets` select versions by name.
 
-**Tests.** `TestRollbackKeepsARotationThatCameWithItsUpdate` is an expected failure. So is `TestSharedCredentialsForOneRegistryReachNoRevisionInAnother`,
-in which a `--registry-secret` is rewritten for only the new registry during a failed update.
+**Fix.** From feature level 5, the reference has an alternate version, and the driver repeats a failed pull with it. The earlier rules now only decide the order. The alternate is a field of the
+same reference, so no client inherits it by accident, and everything that selects versions by name is unchanged. The newest version for each repository stays stored, and `stack deploy` writes
+credentials after the spec, so that the fallback keeps the earlier ones. An alternate without shares, as after a restore, fails no task.
+
+**Tests.** `TestRollbackKeepsARotationThatCameWithItsUpdate`, `TestAutomaticRollbackKeepsARotationThatCameWithItsUpdate`, `TestRollbackKeepsTheSharedCredentialsFromBeforeItsUpdate`,
+`TestRollbackToAnotherRepositoryOffersItsCredentialsToTheWorker` and, on a real engine, `TestDockerPullsWithEitherVersionOfTheCredentials`.
+
+**Cost.** Until the next write of the secret, each pull after such a rollback may begin with a failed login. Versions between the two are not tried, and a `--registry-secret` that is rewritten after
+an update has completed keeps no earlier version.

@@ -45,6 +45,8 @@ type Stack struct {
 	externalNetworks []string
 	// undeclaredSecrets holds the names that AddUsedSecret has added.
 	undeclaredSecrets []string
+	// hasAlternateCredentials is set if a rollback in the cluster tries the registry credentials from both before and after a deploy.
+	hasAlternateCredentials bool
 }
 
 // Clone returns a copy that a deploy can adapt to the cluster without changing s.

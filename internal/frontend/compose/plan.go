@@ -120,7 +120,7 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 		}
 		plan.Preconditions.ExpectService(desired.Name, existing)
 		plan.addService(desired.CloneVT(), existing.GetSpec(), newestVersions)
-		if existing != nil && existing.Spec.Task.GetRepository() != desired.Task.GetRepository() && !s.pullsCurrentImage(desired.Name) {
+		if existing != nil && (s.hasAlternateCredentials || existing.Spec.Task.GetRepository() != desired.Task.GetRepository()) && !s.pullsCurrentImage(desired.Name) {
 			plan.deferCredentialsWrite(existing.Spec.Task, desired.Task)
 		}
 	}
@@ -205,6 +205,7 @@ func flattenSpec(service *api.ServiceSpec) map[string]string {
 	}
 	for _, reference := range task.Secrets {
 		reference.Digest = nil
+		reference.SetAlternate(nil)
 	}
 	service.Name, service.Stack, service.Labels, task.Env = "", "", nil, nil
 	flattenMessage(values, "", service.ProtoReflect())

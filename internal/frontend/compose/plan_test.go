@@ -137,6 +137,21 @@ func TestCredentialsOfAnotherRegistryAreWrittenAfterTheDeploy(t *testing.T) {
 	}
 }
 
+func TestCredentialsOfTheSameRepositoryAreWrittenAfterTheDeployFromLevel5(t *testing.T) {
+	const name = "shop_web" + api.RegistrySecretSuffix
+	current := []*api.ServiceInfo{{Spec: &api.ServiceSpec{Name: "shop_web", Stack: "shop", Task: &api.TaskSpec{
+		Image: "registry.example/web:1", Secrets: []*api.SecretReference{{Name: name, RegistryCredentials: true}},
+	}}}}
+	for level, expectedIndex := range map[uint32]int{4: 0, 5: 1} {
+		stack := &Stack{Name: "shop", Services: []*api.ServiceSpec{current[0].Spec.CloneVT()}, Secrets: []Secret{{Name: name, Value: []byte("token")}}}
+		stack.Services[0].Task.Image = "registry.example/web:2"
+		stack.AdaptToCluster(current, &api.ClusterInfo{FeatureLevel: level})
+		plan, err := stack.PlanDeploy(current, nil, newSealer(t), false)
+		require.NoError(t, err)
+		require.NotNil(t, plan.Operations[expectedIndex].GetPutSecret(), "level %d", level)
+	}
+}
+
 func TestCredentialsThatPullTheCurrentImageAreWrittenBeforeTheDeploy(t *testing.T) {
 	const name = "shop_web" + api.RegistrySecretSuffix
 	current := &api.ServiceSpec{Name: "shop_web", Stack: "shop", Task: &api.TaskSpec{

@@ -80,6 +80,7 @@ func (s *Stack) AdaptToCluster(current []*api.ServiceInfo, cluster *api.ClusterI
 	if cluster.GetFeatureLevel() >= api.VolumeObjectsFeatureLevel {
 		s.noteDetachedReaders(notices)
 	}
+	s.hasAlternateCredentials = cluster.GetFeatureLevel() >= 5
 	lines := notices.formatLines()
 	s.Notices = append(s.Notices, lines...)
 	return lines

@@ -16,6 +16,7 @@ func setSecretVersion(current *api.ServiceSpec, name string, version uint64, dig
 	for _, secret := range next.GetTask().GetSecrets() {
 		if secret.GetName() == name {
 			secret.Version, secret.Digest = version, digest
+			secret.SetAlternate(nil)
 		}
 	}
 	return next
@@ -29,17 +30,21 @@ func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, ver
 	}
 	hasBegunRollout := bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId)
 	// Credentials that come with a new spec may be wrong or limited to its image, so its rollback undoes them.
-	if hasBegunRollout && o.isSpecReplacedInBlock(s) {
-		return 0
-	}
+	comesWithSpec := hasBegunRollout && o.isSpecReplacedInBlock(s)
 	current := s.Config.Spec.GetTask()
 	rollSpec := func(earlier *api.ServiceSpec) (_ *api.ServiceSpec, isChanged bool) {
-		// Credentials that retry an update may be limited to its repository, and the service's own secret holds only its registry.
-		if hasBegunRollout && earlier.GetTask().GetRepository() != current.GetRepository() ||
-			name == s.GetName()+api.RegistrySecretSuffix && earlier.GetTask().GetRegistryHost() != current.GetRegistryHost() {
+		// The service's own secret holds only its registry.
+		if name == s.GetName()+api.RegistrySecretSuffix && earlier.GetTask().GetRegistryHost() != current.GetRegistryHost() {
 			return earlier, false
 		}
-		rolled := setSecretVersion(earlier, name, version, digest)
+		var rolled *api.ServiceSpec
+		// Credentials that retry an update may be limited to its repository.
+		if comesWithSpec || hasBegunRollout && earlier.GetTask().GetRepository() != current.GetRepository() {
+			rolled = earlier.CloneVT()
+			o.offerAlternateCredentials(rolled.GetTask(), &api.SecretReference{Name: name, Version: version, Digest: digest})
+		} else if rolled = setSecretVersion(earlier, name, version, digest); earlier.GetTask().FindCredentials().GetName() == name {
+			o.offerAlternateCredentials(rolled.GetTask(), findOldestCredentials(earlier.GetTask()))
+		}
 		if rolled.EqualVT(earlier) || store.ReplacesTasks(earlier, rolled) {
 			return earlier, false
 		}
@@ -87,9 +92,7 @@ func (o *Orchestrator) preferTargetCredentials(
 		return secrets
 	}
 	credentials := s.FindRegistryCredentials(host)
-	if !slices.ContainsFunc(storedCredentials, func(stored *statepb.SecretVersion) bool {
-		return stored.Version == credentials.GetVersion() && bytes.Equal(stored.Digest, credentials.GetDigest())
-	}) {
+	if !isVersionStored(credentials, storedCredentials) {
 		return secrets
 	}
 	return preferSecretsOf(&api.ServiceSpec{Task: &api.TaskSpec{Secrets: []*api.SecretReference{credentials}}}, secrets)

@@ -1,13 +1,11 @@
 package orchestrator
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestNewRegistryCredentialsReachTheRevisionsBeforeAnUnfinishedUpdate(t *testing.T) {
@@ -58,11 +56,39 @@ func TestRollbackUndoesTheRegistryCredentialsThatCameWithItsUpdate(t *testing.T)
 func TestRollbackKeepsARotationThatCameWithItsUpdate(t *testing.T) {
 	s, service := newCredentialsSimulation(t, 3)
 	s.deployWithCredentials(service, "v1:next")
-	var violation error
-	if version := s.rollBackAndGetCredentialsVersion(); version != 2 {
-		violation = fmt.Errorf("the rollback pulls with the revoked version %d, expected 2", version)
+	s.requireNoError(s.rollBackWeb(0))
+	require.Equal(t, []uint64{1, 2}, s.listCredentialsVersions())
+	s.runUntilSettled()
+	require.True(t, s.fleet.store.IsSecretVersionUsed("key", 2))
+
+	// A deploy of the spec that was read from the service keeps both, whatever alternate it states.
+	revision, read := s.getService("web").Revision, s.getService("web").Spec.CloneVT()
+	read.Task.Secrets[0].AlternateVersion = 9
+	s.deployService(read)
+	require.Equal(t, revision, s.getService("web").Revision)
+	require.Equal(t, []uint64{1, 2}, s.listCredentialsVersions())
+
+	require.Empty(t, s.updateSecret().TaskChanges)
+	require.Equal(t, []uint64{3}, s.listCredentialsVersions())
+	require.False(t, s.fleet.store.IsSecretVersionUsed("key", 2))
+}
+
+// listCredentialsVersions returns the versions with which a new task of web pulls, in order.
+func (s *simulation) listCredentialsVersions() (versions []uint64) {
+	for _, reference := range s.getService("web").Spec.Task.ListSecretVersions() {
+		versions = append(versions, reference.Version)
 	}
-	knownissue.ExpectFailure(t, "TASK-55", violation)
+	return versions
+}
+
+func TestAutomaticRollbackKeepsARotationThatCameWithItsUpdate(t *testing.T) {
+	s, service := newCredentialsSimulation(t, 3)
+	service.Update = &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK}
+	s.deployWithCredentials(service, "v1:next")
+	s.failTaskOfImage("v1:next")
+	s.runUntilSettled()
+	s.requireCounts(s.countImages(), map[string]int{"v1": 3})
+	require.Equal(t, []uint64{1, 2}, s.listCredentialsVersions())
 }
 
 func TestRegistryCredentialsOfARetryReachOnlyTheSameRepository(t *testing.T) {

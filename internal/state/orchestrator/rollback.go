@@ -39,6 +39,7 @@ func (o *Orchestrator) RollbackService(
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
 	}
+	o.offerRollbackCredentials(s, next, storedCredentials, preferred, s.Config.Spec)
 	if err := o.volumes.checkRollback(s, next, false); err != nil {
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"service %q cannot return to revision %d: %s", s.GetName(), target.GetRevision(), err.Error())
@@ -74,6 +75,7 @@ func (o *Orchestrator) RestoreFallback(
 	if cmp.Or(resolveSecrets(target.Spec, secrets), o.store.CheckPortsAndNames(s, target.Spec)) != nil || !isAllowed(target.Spec) {
 		return
 	}
+	o.offerRollbackCredentials(s, target.Spec, storedCredentials, previous, current)
 	s = o.store.EditService(s.GetIndex())
 	next := *s.Config
 	next.Fallback = target

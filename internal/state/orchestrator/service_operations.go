@@ -38,6 +38,9 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
+	if existing != nil {
+		o.inheritAlternateCredentials(existing.Config.Spec, next)
+	}
 	if err := o.volumes.checkDeploy(existing, next, replicas, operation); err != nil {
 		return 0, err
 	}
@@ -114,6 +117,7 @@ func keepStatedSecrets(current, requested *api.ServiceSpec, newest SecretResolve
 // resolveSecrets sets the secret references of next to the versions that secrets selects.
 func resolveSecrets(next *api.ServiceSpec, secrets SecretResolver) error {
 	for _, secret := range next.GetTask().GetSecrets() {
+		secret.SetAlternate(nil)
 		var found bool
 		if secret.Version, secret.Digest, found = secrets(secret.GetName()); !found {
 			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "service %q: secret %q does not exist", next.GetName(), secret.GetName())

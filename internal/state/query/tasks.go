@@ -37,7 +37,7 @@ func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bo
 func (q *Reader) WorkerUsesSecret(index uint32, name string, version uint64) bool {
 	w := q.store.Workers.Get(index)
 	return w != nil && slices.ContainsFunc(w.Tasks, func(t *store.Task) bool {
-		return !t.IsStopping() && slices.ContainsFunc(t.Template.Spec.GetSecrets(), func(secret *api.SecretReference) bool {
+		return !t.IsStopping() && slices.ContainsFunc(t.Template.Spec.ListSecretVersions(), func(secret *api.SecretReference) bool {
 			return secret.GetName() == name && secret.GetVersion() == version
 		})
 	})
@@ -49,7 +49,7 @@ func (q *Reader) ListSecretsOfNewTasks(index uint32, lastTaskID uint64) (referen
 	if w := q.store.Workers.Get(index); w != nil {
 		for _, t := range w.Tasks {
 			if t.ID > lastTaskID && !t.IsStopping() {
-				references = append(references, t.Template.Spec.GetSecrets()...)
+				references = append(references, t.Template.Spec.ListSecretVersions()...)
 			}
 		}
 	}

@@ -1,10 +1,6 @@
 package spec
 
-import (
-	"slices"
-
-	"github.com/quorate/quorate/api"
-)
+import "github.com/quorate/quorate/api"
 
 // EqualsExceptSecretVersions reports whether two task specs differ at most in the versions of their secrets.
 func EqualsExceptSecretVersions(a, b *api.TaskSpec) bool {
@@ -29,15 +25,17 @@ func clearSecretVersions(task *api.TaskSpec) *api.TaskSpec {
 	task = task.CloneVT()
 	for _, reference := range task.GetSecrets() {
 		reference.Version, reference.Digest = 0, nil
+		reference.SetAlternate(nil)
 	}
 	return task
 }
 
-// ClearCredentialsVersion returns task if it has no registry credentials, and otherwise a copy without their version.
+// ClearCredentialsVersion returns task if it has no registry credentials, and otherwise a copy without their versions.
 func ClearCredentialsVersion(task *api.TaskSpec) *api.TaskSpec {
-	if index := slices.IndexFunc(task.GetSecrets(), (*api.SecretReference).GetRegistryCredentials); index >= 0 {
+	if index := task.FindCredentialsIndex(); index >= 0 {
 		task = task.CloneVT()
 		task.Secrets[index].Version, task.Secrets[index].Digest = 0, nil
+		task.Secrets[index].SetAlternate(nil)
 	}
 	return task
 }

@@ -9,16 +9,29 @@ import (
 
 // FindRegistryCredentials returns the newest version of the service's own registry secret that was written for host, or nil.
 // A version was written for the registry of the first revision that has it. Later revisions may have inherited it.
-func (s *Service) FindRegistryCredentials(host string) (newest *api.SecretReference) {
+func (s *Service) FindRegistryCredentials(host string) *api.SecretReference {
+	return s.findWrittenCredentials(func(task *api.TaskSpec) bool { return task.GetRegistryHost() == host })
+}
+
+// FindRepositoryCredentials is FindRegistryCredentials for one repository, to which credentials may be limited.
+func (s *Service) FindRepositoryCredentials(repository string) *api.SecretReference {
+	return s.findWrittenCredentials(func(task *api.TaskSpec) bool { return task.GetRepository() == repository })
+}
+
+func (s *Service) findWrittenCredentials(isMatch func(*api.TaskSpec) bool) (newest *api.SecretReference) {
 	name := s.name + api.RegistrySecretSuffix
 	var seen []*api.SecretReference
 	for _, revision := range s.Config.Revisions {
 		task := revision.GetSpec().GetTask()
 		for _, reference := range task.GetSecrets() {
+			if reference.AlternateVersion != 0 {
+				reference = reference.CloneVT()
+				reference.SetAlternate(nil)
+			}
 			if !reference.GetRegistryCredentials() || reference.GetName() != name || slices.ContainsFunc(seen, reference.EqualVT) {
 				continue
 			}
-			if seen = append(seen, reference); task.GetRegistryHost() == host {
+			if seen = append(seen, reference); isMatch(task) {
 				newest = reference
 			}
 		}
@@ -26,7 +39,8 @@ func (s *Service) FindRegistryCredentials(host string) (newest *api.SecretRefere
 	return newest
 }
 
-// isNeededForRollback reports whether a rollback to another registry would pull with this version of a secret.
+// isNeededForRollback reports whether a rollback to another registry or, from feature level 5, to another repository may pull
+// with this version of a secret.
 func (st *Store) isNeededForRollback(name string, version uint64) bool {
 	serviceName, hasSuffix := strings.CutSuffix(name, api.RegistrySecretSuffix)
 	if !hasSuffix || st.IsBelowLevel4() {
@@ -34,6 +48,8 @@ func (st *Store) isNeededForRollback(name string, version uint64) bool {
 	}
 	s := st.LookUpService(serviceName)
 	return s != nil && slices.ContainsFunc(s.Config.Revisions, func(revision *api.Revision) bool {
-		return s.FindRegistryCredentials(revision.GetSpec().GetTask().GetRegistryHost()).GetVersion() == version
+		task := revision.GetSpec().GetTask()
+		return s.FindRegistryCredentials(task.GetRegistryHost()).GetVersion() == version ||
+			!st.IsBelowLevel5() && s.FindRepositoryCredentials(task.GetRepository()).GetVersion() == version
 	})
 }

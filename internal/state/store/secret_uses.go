@@ -9,7 +9,7 @@ import (
 
 // retainSecrets counts the references of a service to the secret versions in taskSpec, which may be nil.
 func (st *Store) retainSecrets(serviceID uint64, taskSpec *api.TaskSpec, delta int) {
-	for _, secret := range taskSpec.GetSecrets() {
+	for _, secret := range taskSpec.ListSecretVersions() {
 		key := string(binary.BigEndian.AppendUint64([]byte(makeSecretKey(secret.GetName(), secret.GetVersion())), serviceID))
 		if count, _ := st.SecretUses.Get(key); count+delta == 0 {
 			st.SecretUses.Delete(key)
@@ -68,7 +68,7 @@ func (st *Store) findSecretUser(key string) *Service {
 // whose tasks all run. Only a pull reads credentials.
 func (s *Service) countFinishedPulls(name string, version uint64) (count int) {
 	for _, use := range s.Uses {
-		for _, secret := range use.Template.Spec.GetSecrets() {
+		for _, secret := range use.Template.Spec.ListSecretVersions() {
 			count += CountIf(use.running == use.assigned && secret.GetRegistryCredentials() && secret.GetName() == name && secret.GetVersion() == version)
 		}
 	}

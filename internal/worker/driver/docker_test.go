@@ -240,6 +240,27 @@ func TestDockerPullsWithCredentialsFromASecret(t *testing.T) {
 	f.expectOutput(4, "private")
 }
 
+func TestDockerPullsWithEitherVersionOfTheCredentials(t *testing.T) {
+	f, registry := newParallelDockerFixture(t), dockertest.StartRegistry(t)
+	registry.Credentials.Store(&authn.Basic{Username: "user", Password: "password"})
+	formatConfig := func(password string) string {
+		return fmt.Sprintf(`{"auths": {%q: {"username": "user", "password": %q}}}`, registry.Address, password)
+	}
+	valid, revoked := formatConfig("password"), formatConfig("revoked")
+	for index, versions := range [][]string{{revoked, valid}, {valid, revoked}, {valid, ""}, {revoked, ""}} {
+		taskID, output := uint64(1+index), fmt.Sprint("either", index)
+		f.launchTask(taskID, &api.TaskSpec{
+			Image:   lo.Must(registry.PushProgram(output+":1", v1.Config{Cmd: []string{"print=" + output}})),
+			Secrets: []*api.SecretReference{{Name: "login", RegistryCredentials: true, Version: 1, AlternateVersion: 2}},
+		}, versions...)
+		if lo.Contains(versions, valid) {
+			f.expectOutput(taskID, output)
+		} else {
+			f.expectExit(taskID, anyFailure, "pull ")
+		}
+	}
+}
+
 func TestDockerPullIsCancellableAndShared(t *testing.T) {
 	f, registry := newParallelDockerFixture(t), dockertest.StartRegistry(t)
 	spec := &api.TaskSpec{Image: lo.Must(registry.PushProgram("slow:1", v1.Config{Cmd: []string{"print=slow"}}))}

@@ -77,7 +77,8 @@ type Task struct {
 	Identity
 	// Spec is shared between tasks and must not be modified.
 	Spec *api.TaskSpec
-	// Secrets holds the value of each of Spec.Secrets. The driver must not retain the values, which the caller erases.
+	// Secrets holds the value of each of Spec.ListSecretVersions, which is empty for unavailable alternate credentials.
+	// The driver must not retain the values, which the caller erases.
 	Secrets [][]byte
 	// Address is that of workerpb.AssignedTask.
 	Address uint32

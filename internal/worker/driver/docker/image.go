@@ -19,7 +19,6 @@ import (
 	registrytypes "github.com/moby/moby/api/types/registry"
 	"github.com/moby/moby/client"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/spec/registry"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -57,6 +56,21 @@ func findOrigin(inspected imagetypes.InspectResponse) imageOrigin {
 		return originLocal
 	}
 	return originUnknown
+}
+
+// ensureImageWithEitherCredentials repeats a failed ensureImage with the task's alternate credentials, if it has any.
+func (d *Driver) ensureImageWithEitherCredentials(ctx context.Context, request driver.Task) (*localImage, error) {
+	image, err := d.ensureImage(ctx, request)
+	alternateIndex := len(request.Spec.Secrets)
+	if err == nil || ctx.Err() != nil || len(request.Secrets) == alternateIndex {
+		return image, err
+	}
+	request.Secrets = slices.Clone(request.Secrets)
+	request.Secrets[request.Spec.FindCredentialsIndex()] = request.Secrets[alternateIndex]
+	if image, alternateErr := d.ensureImage(ctx, request); alternateErr == nil {
+		return image, nil
+	}
+	return nil, err
 }
 
 // ensureImage pulls the task's image, unless the engine has its digest and the registry has admitted the service to it
@@ -238,7 +252,7 @@ func (d *Driver) requestPull(ctx context.Context, name reference.Named, credenti
 
 // findCredentials returns the task's credentials for its image, which are zero for an anonymous pull.
 func findCredentials(name reference.Named, request driver.Task) (authn.AuthConfig, error) {
-	index := slices.IndexFunc(request.Spec.Secrets, (*api.SecretReference).GetRegistryCredentials)
+	index := request.Spec.FindCredentialsIndex()
 	if index < 0 {
 		return authn.AuthConfig{}, nil
 	}

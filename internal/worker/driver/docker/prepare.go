@@ -63,10 +63,10 @@ func (d *Driver) waitForEarlierContainer(ctx context.Context, taskID uint64) (is
 }
 
 func (d *Driver) prepareContainer(ctx context.Context, request driver.Task, engineInstance string) error {
-	if len(request.Secrets) != len(request.Spec.Secrets) {
-		return fmt.Errorf("the task has %d secret values, expected %d", len(request.Secrets), len(request.Spec.Secrets))
+	if count := len(request.Spec.ListSecretVersions()); len(request.Secrets) != count {
+		return fmt.Errorf("the task has %d secret values, expected %d", len(request.Secrets), count)
 	}
-	image, err := d.ensureImage(ctx, request)
+	image, err := d.ensureImageWithEitherCredentials(ctx, request)
 	if err != nil {
 		return err
 	}
