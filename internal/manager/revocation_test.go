@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -76,6 +77,7 @@ func TestManagerThatStartsFromASnapshotListsARemovedLogReader(t *testing.T) {
 			require.NoError(t, err)
 			c.applyOnFirstManager(&api.Operation{Kind: &api.Operation_PutSecret{PutSecret: &api.PutSecret{Name: "large", Payload: payload, Shares: shares}}})
 		}
+		c.metrics = prometheus.NewRegistry()
 		c.Managers[0].Start()
 		c.Managers[0].WaitUntilReady()
 
