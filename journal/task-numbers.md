@@ -25,10 +25,13 @@ Only the last one was built.
 - The number replaces content and not the ports. VXLAN derives its outer port from them, so the announcement could otherwise take another path, and arrive after its datagram.
 - Announcements have TTL 1, so a router of 0.4.0 delivers none. Senders can therefore always send them, and no moment exists at which a receiver requires what a sender does not yet send.
 - The first version checked the number before the tag. It dropped datagrams that the tag had refused with an ICMP error, which `TestOutdatedEndpointDoesNotLeadToAnotherTask` showed.
+- `dup` sets the DF flag, and current kernels refuse a rule that clears it. The announcement of an ingress datagram whose fragments exceeded the tunnel's MTU was therefore dropped, and with it
+  the datagram, which `TestFirstDatagramsBetweenMachinesArriveExactlyOnce` showed. The uplink now has the MTU of the tunnel and the tasks.
 - A worker's own copies can disagree about an address, as can an endpoint and a local task. Such an address gets no new flow until they agree.
 
 ## Cost and limits
 
 - A pair of tasks that exchanges datagrams sends up to four more a second in each direction. Each endpoint has one more element in the router's table. The kernel needs `nft_dup_ipv4`.
 - If a pair's first announcement is lost, its datagrams are dropped for up to 250 ms. Under VXLAN, so is a first datagram with under 8 bytes of content that overtakes its announcement.
+- A task keeps its MTU if the machine's falls later. If its first datagram is too large, that is dropped, and an ICMP error tells the task the new MTU.
 - A worker that still runs 0.4.0, and any worker below feature level 5, is checked by its tags alone.

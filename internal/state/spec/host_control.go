@@ -27,7 +27,7 @@ func checkReadOnlyBindKind(kind, source string) error {
 	case kind == expected:
 		return nil
 	case expected == permissionBindHostControl:
-		return fmt.Errorf("a read-only mount of %s can control the host and other containers; to allow that, grant %s", Quote(source), Quote(expected+source))
+		return fmt.Errorf("a read-only mount of %s can control the host and other containers, so its permission is %s", Quote(source), Quote(expected+source))
 	default:
 		return fmt.Errorf("a read-only mount of %s needs only %s", Quote(source), Quote(expected+source))
 	}

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -259,6 +260,10 @@ func (d *dataPath) writeTable(ctx context.Context) error {
 		d.table.SetRules(text)
 	}
 	_, err := d.table.Write(ctx)
+	// That is how nft reports an expression that the kernel lacks.
+	if err != nil && strings.Contains(err.Error(), "No such file or directory") {
+		return fmt.Errorf("check that the kernel has the modules of nftables, nft_dup_ipv4 included: %w", err)
+	}
 	return err
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
+	"github.com/quorate/quorate/internal/worker/network/wireguard"
 )
 
 // uplink is the veth pair between the router and the host, with the host's part of the data path. It carries the
@@ -83,9 +84,8 @@ func (u *uplink) ensureLink() error {
 		}
 	}
 	if err == nil && hostEnd != nil && routerEnd != nil {
-		mtu, address := int(
-			u.site.linkMTU.Load(),
-		), netip.PrefixFrom(
+		// With the MTU of the tunnel, no fragment from the host is too large for an announcement, on which dup sets the DF flag.
+		mtu, address := wireguard.GetMTU(int(u.site.linkMTU.Load())), netip.PrefixFrom(
 			u.site.getUplinkAddress(hostOffset),
 			uplinkPrefixLength,
 		)
