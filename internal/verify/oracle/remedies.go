@@ -46,8 +46,8 @@ func init() {
 	add(`volume (\S+) needs an instance on worker (\w+), .* exclude the worker with a constraint`, (*world).excludeWorker)
 	add(`'quorate node rm ([\w@]+)'`, func(w *world, a advice) bool { return isApplied(w.submitWorkerRemoval(a.groups[1], false)) })
 	add(`restore finish`, func(w *world, _ advice) bool { return w.finishRestore(0).isApplied() })
-	add(`start an agent with that store`, (*world).rejoinMachines)
-	add(`add a worker|add workers|the cluster has no workers|insufficient`, func(w *world, _ advice) bool { return isApplied(w.joinNewMachine()) })
+	add(`start an agent with that store|add a worker on that machine`, (*world).rejoinMachines)
+	add(`add a worker,|add workers|the cluster has no workers|insufficient`, func(w *world, _ advice) bool { return isApplied(w.joinNewMachine()) })
 	add(`drained|draining|is unavailable`, (*world).activateWorkers)
 	add(`constraints|constraint "`, (*world).relaxConstraints)
 	add(`insufficient`, func(w *world, a advice) bool {

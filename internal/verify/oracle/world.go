@@ -210,7 +210,9 @@ func (w *world) registerTask(m *machine, assigned *workerpb.AssignedTask) {
 	w.describeTask(t, m, assigned)
 	for _, other := range w.listProcesses() {
 		service := findFirst(w.services, func(service *api.ServiceInfo) bool { return service.Id == other.serviceID })
-		if !t.isFromLevel4 && (service == nil || !hasReplicas(service.Spec)) {
+		// An automatic rollback to 0 replicas can follow the assignment within one block.
+		isRollback := service.GetRolloutState() >= api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+		if !t.isFromLevel4 && (service == nil || !hasReplicas(service.Spec) && !isRollback) {
 			t.predecessors = append(t.predecessors, other)
 		}
 	}
