@@ -591,7 +591,7 @@ func (a *volumeAdmission) checkFreeStores(demand storeDemand) error {
 		}
 		if freeCount < neededCount {
 			return rejectService(s, "volume %s needs %d new instances, and a worker holds only one instance of a source, which leaves %d of %d admitted workers; add workers, "+
-				"use {{.Task.Slot}} in the name, state 'instance: 1' or 'instance: worker' to share the data, or remove unused instances with 'quorate volume rm'",
+				"use {{.Task.Slot}} in the name, mount it read-only, state 'instance: 1' or 'instance: worker' to share the data, or remove unused instances with 'quorate volume rm'",
 				spec.Quote(instance.Volume.GetName()), neededCount, freeCount, admitted.Count())
 		}
 	}

@@ -495,6 +495,21 @@ func TestLocalVolumeWaitsForItsStoreAndNotForAName(t *testing.T) {
 	s.requireContains(s.fleet.store.Workers.Get(s.getWorkerIndex("clone")).StoreStatus.GetProblem(), "worker successor has this store")
 }
 
+func TestReplicaWithoutAUsableStoreIsToldHowToKeepItsData(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	service := makeMountingSpec("db", 1, namedText)
+	s.deployTogether(service)
+	_, workerName := s.locateSlot("db", 1)
+	s.runBlock(func(o *Orchestrator) {
+		key := o.store.Workers.Get(s.getWorkerIndex(workerName)).Spec.GetKey()
+		o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: key, VolumeStore: &api.VolumeStoreStatus{Problem: "the disk is unmounted"}})
+	})
+	service = service.CloneVT()
+	service.Task.Image += "-next"
+	s.deployTogether(service)
+	s.requirePendingReason("db", "to keep the data, correct the problem that 'quorate node ls' describes")
+}
+
 func TestForcedRemovalFencesASharedVolume(t *testing.T) {
 	for name, release := range map[string]func(*simulation){
 		"removal without force": func(s *simulation) { s.removeNamedWorker("worker-0", false) },

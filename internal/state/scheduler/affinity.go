@@ -108,10 +108,15 @@ func (sc *Scheduler) ExplainRefusal(w *store.Worker, r *store.ParsedRevision, nu
 			return "does not satisfy the constraint " + spec.Quote(constraint.Expression)
 		}
 	}
-	if kind := sc.FindShortage(w, r, number); kind != ShortageNone {
+	switch kind := sc.FindShortage(w, r, number); {
+	case kind == ShortageNone:
+		return "is paused"
+	case kind != ShortageStore:
 		return "has no room: " + shortageDescriptions[kind]
+	case w.StoreStatus == nil:
+		return "has not reported its volume store; to keep the data, upgrade its agent if that is of an earlier release"
 	}
-	return "is paused"
+	return "cannot use its volume store; to keep the data, correct the problem that 'quorate node ls' describes"
 }
 
 // IsPinnedTask reports whether t is assigned to a worker that is draining or down, and stays there because of its data.
