@@ -36,6 +36,8 @@ func TestContradictoryAndUnsupportedKeysAreRefused(t *testing.T) {
 		"deploy: {resources: {reservations: {devices: [{capabilities: [gpu]}]}}}": "reservations.devices: devices, GPUs",
 		"deploy: {resources: {reservations: {generic_resources: [{discrete_resource_spec: {kind: gpu, value: 1}}]}}}": "generic_resources: devices, GPUs",
 		"tmpfs: ['/a:size=50%']": "is a percentage",
+		"volumes: ['aa:/data', {type: volume, source: aa, target: /data}, '/b:/b', {type: bind, source: /b, target: /b}]": "",
+		"secrets: [a, {source: a}], configs: [a, {source: a}]":                                                            "",
 		"volumes: ['aa:/data', 'aa:/data'], environment: [A=1, A=1], ports: ['0.0.0.0:80:80', '[::]:80:80'], devices: []": "",
 	} {
 		_, err := loadBesideFiles(t, declarations+"services: {web: {image: a, "+keys+"}}")
@@ -147,6 +149,20 @@ environment: {ESCAPED: xy$$z1, CALLER: null, COPY: $CALLER}, labels: {ab: c$$d},
 		actual, err := Load(t.Context(), "shop", []File{{source.Path, document}}, environment)
 		require.NoError(t, err)
 		require.True(t, actual.Services[0].EqualVT(expected.Services[0]), "%s", document)
+	}
+}
+
+func TestExtraHostOfTwoFilesIsListedOnce(t *testing.T) {
+	files := []File{
+		{"base.yml", []byte("services: {web: {image: a, extra_hosts: ['db:192.0.2.1']}}")},
+		{"override.yml", []byte("services: {web: {extra_hosts: {cache: 192.0.2.2, db: 192.0.2.1}}}")},
+	}
+	document, _, err := Merge(t.Context(), files, nil, false)
+	require.NoError(t, err)
+	for _, input := range [][]File{files, {{"merged.yml", document}}} {
+		stack, err := Load(t.Context(), "shop", input, nil)
+		require.NoError(t, err)
+		require.Equal(t, []string{"db:192.0.2.1", "cache:192.0.2.2"}, stack.Services[0].Task.Container.ExtraHosts)
 	}
 }
 

@@ -108,7 +108,14 @@ func expandEntry(entry any, keys []string) []any {
 	}
 	// An entry that cannot be parsed has a variable, and stays without interpolation.
 	document, _ := transform.Canonical(mapping{keys[0]: mapping{keys[1]: mapping{keys[2]: []any{entry}}}}, false)
-	return getList(document, keys)
+	entries := getList(document, keys)
+	for _, expanded := range entries {
+		// The library adds this option and empty mappings to the short syntax of a mount.
+		settings, _ := expanded.(mapping)
+		delete(getMapping(settings, "bind"), "create_host_path")
+		maps.DeleteFunc(settings, func(_ string, value any) bool { return reflect.DeepEqual(value, mapping{}) })
+	}
+	return entries
 }
 
 func getList(parent mapping, keys []string) []any {

@@ -12,6 +12,7 @@ import (
 	"github.com/compose-spec/compose-go/v2/loader"
 	"github.com/compose-spec/compose-go/v2/tree"
 	"github.com/compose-spec/compose-go/v2/types"
+	"github.com/samber/lo"
 	"go.yaml.in/yaml/v3"
 )
 
@@ -45,6 +46,8 @@ func (p *project) decodeModel(model mapping) error {
 			hosts, _ := types.NewHostsList([]string{fmt.Sprint(entry)})
 			p.extraHosts[name] = append(p.extraHosts[name], hosts.AsList(":")...)
 		}
+		// The merge can repeat an entry, which no single file may.
+		p.extraHosts[name] = lo.Uniq(p.extraHosts[name])
 	}
 	var err error
 	p.Project, err = decoded.WithProfiles(nil)
@@ -104,6 +107,7 @@ func (p *project) formatDocument(isInterpolated bool) ([]byte, error) {
 	}
 	for name, entries := range p.extraHosts {
 		if list := findNode(document.Content[0], "services", name, "extra_hosts"); list != nil {
+			list.Content = list.Content[:len(entries)]
 			for index, entry := range entries {
 				list.Content[index].SetString(strings.Replace(entry, ":", "=", 1))
 			}
