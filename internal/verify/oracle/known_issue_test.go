@@ -1,0 +1,39 @@
+package oracle
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+)
+
+// The generated histories exempt this case: see recordUnknownStore.
+func TestGlobalTaskFindsItsDataOnAStoreWhoseKeyTheBackupLacks(t *testing.T) {
+	var transcript bytes.Buffer
+	violation := runGuarded(profile{level: 4, raisesLevel: true, workerCount: 2}, NewStatistics(), &transcript, func(w *world) {
+		s, spec, m := scenario{w}, buildSpec("a", namedTarget), w.machines[0]
+		w.judgesUnknownStores = true
+		setMode(spec, true, false, 0)
+		s.deploy(spec)
+		m.isUnreachable = true
+		require.True(t, w.raiseLevel().isApplied())
+		require.Equal(t, uint32(api.VolumeObjectsFeatureLevel), w.cluster.state.ActiveFeatureLevel())
+		w.takeBackup()
+		m.isUnreachable = false
+		s.wait()
+		w.restoreBackup()
+		w.submitWorkerRemoval("w1", false)
+		w.joinMachine(m, "w1")
+		w.finishRestore(0)
+		s.wait()
+	})
+	var err error
+	if violation != nil {
+		require.Equal(t, EmptyStart, violation.Kind, "%s%v", &transcript, violation)
+		err = violation
+	}
+	knownissue.ExpectFailure(t, "LOSS-69", err)
+}
