@@ -27,7 +27,8 @@ func TestGlobalTaskFindsItsDataOnAStoreWhoseKeyTheBackupLacks(t *testing.T) {
 		w.restoreBackup()
 		w.submitWorkerRemoval("w1", false)
 		w.joinMachine(m, "w1")
-		w.finishRestore(0)
+		s.wait()
+		require.True(t, isApplied(w.submitCommand(&api.Operation{Kind: &api.Operation_FinishRestore{FinishRestore: &api.FinishRestore{}}})))
 		s.wait()
 	})
 	var err error
@@ -35,5 +36,5 @@ func TestGlobalTaskFindsItsDataOnAStoreWhoseKeyTheBackupLacks(t *testing.T) {
 		require.Equal(t, EmptyStart, violation.Kind, "%s%v", &transcript, violation)
 		err = violation
 	}
-	knownissue.ExpectFailure(t, "LOSS-69", err)
+	knownissue.ExpectFailure(t, "LOSS-71", err)
 }

@@ -66,7 +66,7 @@ func init() {
 	add(`with "(:\S+)" to keep the data`, (*world).stateLevel4Path)
 	add(`service "(\w+)" writes volume`, (*world).resolveWriters)
 	add(`^(\w+)\..*complete the update with another deploy`, (*world).repeatUpdate)
-	add(`service "(\w+)" has an unfinished update`, (*world).repeatUpdate)
+	add(`service "(\w+)" has (?:an unfinished update|a task with the volumes of an earlier revision)`, (*world).repeatUpdate)
 	add(`service "(\w+)" has slot .* scale it to (\d+) now`, func(w *world, a advice) bool {
 		return isApplied(w.submitScale(parseInstanceNumber(a.groups[2]), a.groups[1]))
 	})

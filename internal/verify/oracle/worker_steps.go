@@ -82,7 +82,7 @@ func (w *world) joinMachine(m *machine, workerName string) *api.Result {
 
 // recordUnknownStore applies a limit of the raise to m, which joins as workerName. If the cluster has never learned its store's key,
 // it cannot tell that m has the directories of a removed worker, and finds them only by their names. It misses one that
-// has a marker, or the worker's earlier name in its own. A global task then starts empty, which is the known issue LOSS-69.
+// has a marker, or the worker's earlier name in its own. A global task then starts empty, which is the known issue LOSS-71.
 func (w *world) recordUnknownStore(m *machine, workerName string) {
 	for _, instance := range w.cluster.listInstances() {
 		current, _ := instance.SplitCopies()
