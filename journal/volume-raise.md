@@ -47,3 +47,9 @@ carry it, because the responses of released levels are fixed. Two managers must 
 - The same checker found that a global reader waits on a worker that was down during the raise. Nothing in the state tells its volume from a foreign one, so the plan warns of it.
 - In 1 of 15,000 generated raises, the replicas of one revision preempted each other forever. The cause was in rule 7, and is fixed there.
 - A faster path for scaling let such commands apply during the conversion (`TestCommandWithVolumesWaitsForTheConversionAndOthersDoNot`).
+- An independent tester of volumes (a model) finished a restore without a worker, and deployed its newer volume again after its return. It started empty, and nothing listed the old copy.
+  Such a store now reports late (`TestStoreThatHasMissedTheRestoreReportsItsCopiesBeforeItCreatesOne`). Making a ready instance lost then was rejected, because any new worker could stop any replica.
+- The checker of volumes found five more. The end of an inventory was refused after a marker had vanished. A marker dropped the name of a lost instance, so a second restore used the older copy.
+  The raise stopped a task that a completed update had left running. A read-only mount drew a pending replica to a worker that could not take it. Unused claims became ready on a directory
+  that another volume had taken. Each has a test in `volume_restore_test.go` or `level4_migration_test.go`.
+- **Open.** The store of a worker that was removed before its first report has no key. Attaching it by the IDs in its markers would need a copy to change its store.

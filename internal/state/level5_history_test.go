@@ -48,8 +48,8 @@ func (g *historyGenerator) addVolumeReports(report *statepb.Report) {
 
 func (g *historyGenerator) listStoreUpdates(w *store.Worker) (updates []*statepb.VolumeUpdate) {
 	catalog := &g.state.getStore().Catalog
-	if catalog.GetRestoreID() == 0 {
-		assignment, _, _ := g.state.Fleet().GetAssignment(w.Index)
+	assignment, _, _ := g.state.Fleet().GetAssignment(w.Index)
+	if assignment.RestoreId == 0 {
 		for _, order := range assignment.CopyOrders {
 			outcome := statepb.CopyOutcome_COPY_OUTCOME_DONE
 			if g.drawOneIn(20) {
@@ -70,9 +70,9 @@ func (g *historyGenerator) listStoreUpdates(w *store.Worker) (updates []*statepb
 		}
 		marked := &statepb.MarkedVolume{Definition: catalog.GetVolume(store.GetVolumeID(instance.Key)).Definition, Numbers: []uint32{store.GetInstanceNumber(instance.Key)}}
 		marker := &statepb.CopyMarker{CopyId: id, Version: 2, IsActive: variant != 1, Volumes: []*statepb.MarkedVolume{marked}}
-		updates = append(updates, &statepb.VolumeUpdate{RestoreId: catalog.GetRestoreID(), CopyId: id, Marker: marker})
+		updates = append(updates, &statepb.VolumeUpdate{RestoreId: assignment.RestoreId, CopyId: id, Marker: marker})
 	}
-	return append(updates, &statepb.VolumeUpdate{RestoreId: catalog.GetRestoreID(), MarkerCount: uint32(len(updates))})
+	return append(updates, &statepb.VolumeUpdate{RestoreId: assignment.RestoreId, MarkerCount: uint32(len(updates))})
 }
 
 func (g *historyGenerator) drawVolumeOperation(worker string) *api.Operation {

@@ -221,8 +221,7 @@ func (m *migration) convertTask(t *store.Task) {
 	s, w := m.store.FindService(t.Template.ServiceID), m.store.GetWorkerOf(t.ID)
 	bindings := s.Config.Bindings
 	if !slices.EqualFunc(t.Template.Spec.GetContainer().GetMounts(), s.Config.Template.Spec.GetContainer().GetMounts(), (*api.Mount).EqualVT) || len(bindings) == 0 {
-		current := s.Config.Spec
-		bindings = store.ListBindings(&api.ServiceSpec{Name: s.GetName(), Stack: current.GetStack(), Global: s.IsGlobal(), Job: current.GetJob(), Task: t.Template.Spec})
+		bindings = listTaskBindings(s, t.Template)
 	}
 	mounts, hasInstances := make([]*statepb.TaskMountRecord, len(bindings)), true
 	for index := range bindings {

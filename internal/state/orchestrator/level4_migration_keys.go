@@ -69,7 +69,9 @@ func (m *migration) listKeyCandidates(s *store.Service, b *store.Binding, copyID
 	}
 	// Replicas that share a directory can add further ones only with "instance: worker".
 	candidates := []mountKeys{{}, {mode: own.mode}}
-	if isWriter && len(ids) < slotCount {
+	// One instance for all slots would draw a slot without a directory to the worker of another, which its other volumes forbid.
+	separatesSlots := slices.ContainsFunc(s.Config.Bindings, func(other store.Binding) bool { return !other.IsShared && other.Instance == 0 })
+	if isWriter && len(ids) < slotCount || !isWriter && separatesSlots && len(copyIDs) > 1 && slotCount < len(copyIDs) {
 		candidates = candidates[1:]
 	}
 	if len(ids) == 1 && m.store.Catalog.GetCopy(ids[0]) != nil {

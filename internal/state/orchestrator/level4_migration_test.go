@@ -465,3 +465,34 @@ func TestRaiseFromEachEarlierLevelKeepsTheVolumes(t *testing.T) {
 		s.requireUpdatesInPlace()
 	}
 }
+
+func TestTaskThatAnUpdateOfItsVolumesHasLeftRunningIsAnObstacle(t *testing.T) {
+	s := newLevel4Simulation(t, 2)
+	const otherText = `source: "other"`
+	s.deployTogether(makeMountingSpec("db", 1, namedText, otherText))
+	s.setAvailability("worker-0", drain)
+	s.deployTogether(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText, otherText)))
+	s.deployTogether(constrainToWorker("worker-1", makeMountingSpec("db", 1, otherText)))
+	s.scaleService("db", 2)
+	s.runFor(60)
+	require.Contains(t, strings.Join(s.fleet.Fork().ListRaiseObstacles(), "\n"), "volumes of an earlier revision on worker worker-0")
+}
+
+func TestReadOnlyVolumeDrawsNoPendingReplicaToTheWorkerOfAnother(t *testing.T) {
+	s := newLevel4Simulation(t, 2)
+	s.setAvailability("worker-1", drain)
+	service := makeMountingSpec("db", 2, namedText, `source: "config" read_only: true`)
+	service.Placement = &api.Placement{MaxReplicasPerWorker: 1}
+	s.deployTogether(service)
+	s.raiseWithoutChanges()
+	s.setAvailability("worker-1", active)
+	s.runUntilSettled()
+	require.Len(t, s.listAssignedTasks("db"), 2)
+}
+
+func TestUnusedDirectoryThatAnotherVolumeHasTakenSinceTheRaiseIsLost(t *testing.T) {
+	s := newRaisedSimulationWithout(t, makeMountingSpec("db", 1, namedText))
+	s.deployTogether(constrainToWorker("worker-1", makeMountingSpec("other", 1, namedText+` volume: "other"`)))
+	s.deployTogether(makeMountingSpec("db", 1, namedText+` volume: "data"`))
+	s.requirePendingReason("db", "other/1 has used its source on worker worker-1")
+}

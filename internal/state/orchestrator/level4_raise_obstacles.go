@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -25,19 +26,45 @@ func (o *Orchestrator) ListRaiseObstacles() (obstacles []string) {
 		}
 		obstacles = append(obstacles, stable.Sprintf("the tasks of the removed worker %q may still write a shared volume: %s", claim.WorkerName, remedy))
 	}
+	earlierTasks := o.describeEarlierTasks()
 	for _, index := range o.store.ServicesByName.All() {
 		s := o.store.Services.Get(index)
-		if obstacle := o.findRaiseObstacle(s); obstacle != "" {
+		if obstacle := cmp.Or(o.findRaiseObstacle(s), earlierTasks[s.ID]); obstacle != "" {
 			obstacles = append(obstacles, stable.Sprintf("service %q %s", s.GetName(), obstacle))
 		}
 	}
 	return obstacles
 }
 
-func (o *Orchestrator) findRaiseObstacle(s *store.Service) string {
-	bindsEqually := func(a, b store.Binding) bool {
-		return a.Index == b.Index && a.Pattern == b.Pattern && a.Instance == b.Instance && a.Mount.EqualVT(b.Mount)
+func bindsEqually(a, b store.Binding) bool {
+	return a.Index == b.Index && a.Pattern == b.Pattern && a.Instance == b.Instance && a.Mount.EqualVT(b.Mount)
+}
+
+// listTaskBindings returns the bindings of template, which may be of any revision of s.
+func listTaskBindings(s *store.Service, template *store.Template) []store.Binding {
+	current := s.Config.Spec
+	return store.ListBindings(&api.ServiceSpec{Name: s.GetName(), Stack: current.GetStack(), Global: s.IsGlobal(), Job: current.GetJob(), Task: template.Spec})
+}
+
+// describeEarlierTasks returns an obstacle, by service ID, for the tasks that an update of their volumes has left running.
+func (o *Orchestrator) describeEarlierTasks() map[uint64]string {
+	obstacles, isChecked := map[uint64]string{}, map[*store.Template]bool{}
+	for _, w := range o.store.Workers.Ascend(0) {
+		for _, t := range w.Tasks {
+			if t.IsStopping() || isChecked[t.Template] || !o.store.ClassifyData(t.Template).HasVolumes {
+				continue
+			}
+			isChecked[t.Template] = true
+			if s := o.store.FindService(t.Template.ServiceID); obstacles[s.ID] == "" && !slices.EqualFunc(listTaskBindings(s, t.Template), s.Config.Bindings, bindsEqually) {
+				obstacles[s.ID] = stable.Sprintf("has a task with the volumes of an earlier revision on worker %s: "+
+					"let it be replaced, as 'quorate service ps' explains, or scale the service down", w.Spec.GetName())
+			}
+		}
 	}
+	return obstacles
+}
+
+func (o *Orchestrator) findRaiseObstacle(s *store.Service) string {
 	for _, earlier := range s.Config.Retained {
 		if !slices.EqualFunc(earlier.Bindings, s.Config.Bindings, bindsEqually) {
 			return "has an unfinished update of its volumes: let the update complete, or roll it back"

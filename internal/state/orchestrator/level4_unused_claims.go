@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // A claim has only a hash of its volume's name. The claims of removed services and of dropped mounts are therefore converted
@@ -84,6 +85,28 @@ func (m *migration) addUnusedDirectories(v *store.VolumeObject, claims []*store.
 		// The service that has taken a directory over may have a volume of its own.
 		if d := getDirectory(c); c.IsCurrent() || m.store.Catalog.GetCopy(d.getCopyID(v.Definition.Source)) == nil {
 			m.addUnnumberedInstance(v, d)
+		}
+	}
+	for _, c := range claims {
+		m.loseOccupiedDirectory(v, getDirectory(c))
+	}
+}
+
+// loseOccupiedDirectory makes the instances of v in d lost, if a volume with another name has got that source there since the raise.
+func (m *migration) loseOccupiedDirectory(v *store.VolumeObject, d level4Directory) {
+	catalog := &m.store.Catalog
+	converted := catalog.GetCopy(d.getCopyID(v.Definition.Source))
+	if converted == nil {
+		return
+	}
+	for other := range catalog.ListCopiesOn(v, converted.StoreId) {
+		if key, _ := other.InstanceKeys.Min(); other.Id != converted.Id && key != 0 && !other.IsForeign && store.GetVolumeID(key) != v.Id {
+			m.rewriteNamingInstances(converted, func(instance *statepb.InstanceRecord) bool {
+				instance.State = api.InstanceState_INSTANCE_STATE_LOST
+				instance.Message = catalog.FormatInstanceName(key) + " has used its source on worker " + d.workerName + " since the raise to feature level 5"
+				return store.GetVolumeID(instance.Key) == v.Id
+			})
+			return
 		}
 	}
 }

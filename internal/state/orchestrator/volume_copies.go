@@ -287,6 +287,7 @@ func (o objectRules) detachStore(w *store.Worker) {
 
 func (o objectRules) deleteUnusedStore(id uint32) {
 	if vs := o.store.Catalog.GetStore(id); vs.IsDetached && vs.CopyCount == 0 && o.store.Catalog.GetRestoreID() == 0 {
+		o.store.DeleteReportedMarkers(id)
 		o.store.WriteStore(&statepb.VolumeStoreRecord{Id: id})
 	}
 }

@@ -44,12 +44,39 @@ func (o objectRules) applyInventoryUpdate(update *statepb.VolumeUpdate) {
 	vs := o.store.Catalog.GetStore(o.store.Workers.Get(update.WorkerIndex).StoreID)
 	if update.Marker != nil {
 		isMissing := update.Outcome == statepb.CopyOutcome_COPY_OUTCOME_MISSING
-		o.store.WriteReportedMarker(&statepb.ReportedMarkerRecord{StoreId: vs.Id, CopyId: update.CopyId, Marker: update.Marker, IsMissing: isMissing})
+		reported := &statepb.ReportedMarkerRecord{StoreId: vs.Id, CopyId: update.CopyId, Marker: update.Marker, IsMissing: isMissing}
+		if o.store.WriteReportedMarker(reported); o.isLate() {
+			o.listLateCopy(reported)
+		}
 		return
+	}
+	if o.isLate() {
+		o.store.DeleteReportedMarkers(vs.Id)
 	}
 	next := vs.CloneVT()
 	next.ReportedRestoreId = update.RestoreId
 	o.store.WriteStore(next)
+}
+
+// isLate reports whether the restore has finished before the current inventory.
+func (o objectRules) isLate() bool { return o.store.Catalog.GetRestoreID() == 0 }
+
+// listLateCopy lists a copy that the cluster does not know. The instances of the known copies of its store are already lost.
+func (o objectRules) listLateCopy(reported *statepb.ReportedMarkerRecord) {
+	catalog := &o.store.Catalog
+	if catalog.GetCopy(reported.CopyId) != nil {
+		return
+	}
+	o.listReportedCopy(reported)
+	o.correctOrder(reported)
+	if c := catalog.GetCopy(reported.CopyId); c != nil && c.IsActive {
+		key, _ := c.InstanceKeys.Min()
+		o.effects.emitEvent("volume.copy-found", catalog.GetVolume(store.GetVolumeID(key)).GetName(), fmt.Sprintf(
+			"%s: worker %s has the copy %s from before the restore", catalog.FormatInstanceName(key), catalog.GetStore(c.StoreId).WorkerName, api.FormatCopyID(c.Id)))
+		if c.InstanceKeys.Len() == 1 && !store.IsLost(catalog.GetInstance(key)) {
+			o.store.OrderMarker(c.Id, false, false)
+		}
+	}
 }
 
 // FinishRestore begins the comparison of the markers, once every worker has reported them or is stated to be off.
@@ -190,7 +217,8 @@ func (o objectRules) listOtherCopy(instance *statepb.InstanceRecord, copyID uint
 	if !store.ListsCopy(next, copyID) && (len(next.OtherCopyIds) < store.MaxInstanceCopies-1 || isActive && isFirstOfStore()) {
 		next.OtherCopyIds = append(next.OtherCopyIds, copyID)
 	}
-	if isActive && !store.IsLost(instance) {
+	// After the restore, tasks have run with the copy of a ready instance, and a new worker must not be able to stop them.
+	if isActive && !store.IsLost(instance) && (!o.isLate() || store.IsCreating(instance)) {
 		o.loseRestoredInstance(next, "worker "+workerName+" has an active copy that is not the one of the backup")
 	} else if !next.EqualVT(instance) {
 		o.store.WriteInstance(next)

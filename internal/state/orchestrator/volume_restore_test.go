@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -58,8 +59,9 @@ func (s *restoreSimulation) restoreBackup() {
 }
 
 func (s *restoreSimulation) makeInventory(workerName string) (updates []*statepb.VolumeUpdate) {
+	assignment, _, _ := newReader(s.fleet).GetAssignment(s.getWorkerIndex(workerName))
 	end := &statepb.VolumeUpdate{
-		WorkerIndex: s.getWorkerIndex(workerName), StoreKeyPrefix: binary.BigEndian.Uint64(makeStoreKey(workerName)), RestoreId: s.fleet.store.Catalog.GetRestoreID(),
+		WorkerIndex: s.getWorkerIndex(workerName), StoreKeyPrefix: binary.BigEndian.Uint64(makeStoreKey(workerName)), RestoreId: assignment.RestoreId,
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.markers[workerName])) {
 		update := end.CloneVT()
@@ -271,4 +273,57 @@ func TestInstanceThatHasJoinedACopySinceTheBackupIsLost(t *testing.T) {
 	require.Empty(t, s.settleStores())
 	require.Equal(t, "data/1@1 data/2@1(lost)", s.formatInstances())
 	require.NoError(t, s.trySelectVolume("data", 2, s.getCopyOfSlot("db", 1)))
+}
+
+func TestStoreThatHasMissedTheRestoreReportsItsCopiesBeforeItCreatesOne(t *testing.T) {
+	for workerName, expected := range map[string]string{"worker-1": "data/1@1(lost)", "worker-2": "data/1@2"} {
+		s := newRestoreSimulation(t)
+		s.backup = s.fleet
+		s.deployAndSettle(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText)))
+		copyID := s.getCopyOfSlot("db", 1)
+		s.restoreBackup()
+		s.finishRestore("worker-1")
+		require.NoError(t, s.tryDeploy(constrainToWorker(workerName, makeMountingSpec("db", 1, namedText))))
+		s.runFor(5)
+		inventory := s.makeInventory("worker-1")
+		require.NotZero(t, inventory[0].RestoreId, "the restore ID in the assignment")
+		s.applyVolumeUpdates(inventory[0])
+		s.fleet = lo.Must(reloadFleet(s.fleet))
+		s.applyVolumeUpdates(inventory[1])
+		require.Zero(t, s.makeInventory("worker-1")[0].RestoreId, "the restore ID after the inventory")
+		require.Zero(t, s.fleet.store.Catalog.GetReportedMarkers().Len())
+		s.settleStores()
+		// The marker stops no task that has run on another worker meanwhile.
+		require.Equal(t, expected, s.formatInstances())
+		s.deployAndSettle(makeMountingSpec("db", 0, namedText))
+		require.NoError(t, s.trySelectVolume("data", 1, copyID))
+		s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+		require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
+	}
+}
+
+func TestInventoryEndsAfterAReportedMarkerHasVanished(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+	s.backup = s.fleet
+	s.restoreBackup()
+	s.applyVolumeUpdates(s.makeInventory("worker-0")[0])
+	clear(s.markers["worker-0"])
+	s.finishRestore()
+}
+
+func TestSecondRestoreFindsAnInstanceThatHasMovedToAnotherCopyOfItsVolume(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(makeMountingSpec("db", 4, namedText+byWorkerText))
+	s.backup = s.fleet
+	require.NoError(t, s.tryMoveVolume("data", 4, "worker-1", false))
+	s.settleStores()
+	for range 2 {
+		s.restoreBackup()
+		s.finishRestore()
+		// A scale-up orders the markers of the copies that it joins.
+		s.deployAndSettle(makeMountingSpec("db", 9, namedText+byWorkerText))
+		require.Contains(t, s.formatInstances(), "data/4@0(lost)")
+		require.Contains(t, s.markers["worker-1"][s.getCopyOfSlot("db", 2)].Volumes[0].Numbers, uint32(4))
+	}
 }

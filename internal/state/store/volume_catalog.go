@@ -22,10 +22,10 @@ type volumeCatalog struct {
 	fences  table.Map[string, *statepb.VolumeFenceRecord]
 	markers table.Map[string, *statepb.ReportedMarkerRecord]
 
-	// These are the fields of statepb.VolumeFleetRecord. SetRestoreID sets restoreID.
-	copySequence, restoreID         uint64
-	IsFinishingRestore, IsMigrating bool
-	RestoreCursor, MigrationCursor  string
+	// These are the fields of statepb.VolumeFleetRecord. SetRestoreID sets both restore IDs.
+	copySequence, restoreID, lastRestoreID uint64
+	IsFinishingRestore, IsMigrating        bool
+	RestoreCursor, MigrationCursor         string
 
 	// Derived.
 
@@ -60,6 +60,9 @@ func (c *volumeCatalog) GetRestoreID() uint64 { return c.restoreID }
 // SetRestoreID begins or, with 0, ends the period after a restore. It changes every assignment.
 func (st *Store) SetRestoreID(id uint64) {
 	st.Catalog.restoreID, st.Block.HasAffinityChange = id, true
+	if id != 0 {
+		st.Catalog.lastRestoreID = id
+	}
 	for index := range st.WorkerSets.All.All() {
 		st.MarkAssignmentChanged(st.EditWorker(index))
 	}

@@ -187,12 +187,14 @@ func (st *Store) OrderMarker(id uint64, mayCreate, mayAdopt bool) {
 	isNamed := false
 	for instance := range st.Catalog.ListNamingInstances(c) {
 		isNamed, marker.IsActive = true, marker.IsActive || instance.State == api.InstanceState_INSTANCE_STATE_READY
-		st.Catalog.markInstance(marker, instance.Key)
 	}
-	if !isNamed {
-		for key := range c.InstanceKeys.Ascend(0) {
+	for key := range c.InstanceKeys.Ascend(0) {
+		// A lost instance may have its data in any of its copies, which another restore must find.
+		if instance := st.Catalog.GetInstance(key); !isNamed || instance.CopyId == id || IsLost(instance) {
 			st.Catalog.markInstance(marker, key)
 		}
+	}
+	if !isNamed {
 		next.DeadlineClockMs = 0
 	}
 	st.Block.Cost += c.InstanceKeys.Len()
@@ -239,7 +241,7 @@ func (st *Store) NeedsVolumeUpdate(update *statepb.VolumeUpdate) bool {
 	if key := st.Catalog.GetStore(w.StoreID).Key; len(key) < 8 || binary.BigEndian.Uint64(key) != update.GetStoreKeyPrefix() {
 		return false
 	}
-	if update.GetRestoreId() != 0 || st.Catalog.restoreID != 0 {
+	if update.GetRestoreId() != 0 || st.Catalog.getInventoryID(w) != 0 {
 		return st.needsInventoryUpdate(w, update)
 	}
 	c := st.Catalog.GetCopy(update.GetCopyId())

@@ -16,6 +16,10 @@ const (
 	maxMarkerBytes = 64 << 10
 	// maxInventoryBytes bounds the markers of one store together.
 	maxInventoryBytes = 64 << 20
+	// maxLateInventoryBytes replaces maxInventoryBytes after the restore has finished, when any new worker can report markers.
+	maxLateInventoryBytes = 16 << 20
+	// markedInstanceBytes is what each instance of a marker adds to its size, because it can add a record.
+	markedInstanceBytes = 64
 )
 
 // ListStores iterates over all stores, by ID.
@@ -38,18 +42,40 @@ func (st *Store) AwaitsInventory(w *Worker) bool {
 	return vs.ReportedRestoreId != st.Catalog.restoreID
 }
 
-// needsInventoryUpdate is NeedsVolumeUpdate during a restore, for an update from the store of w.
+// getInventoryID returns the ID of the restore for which w reports its markers instead of carrying out orders, or 0. A store that
+// was off during the last restore, or is new to the cluster, may have copies that are newer than the backup.
+func (c *volumeCatalog) getInventoryID(w *Worker) uint64 {
+	if vs := c.GetStore(w.StoreID); c.restoreID == 0 && vs != nil && len(vs.Key) > 0 && vs.ReportedRestoreId != c.lastRestoreID {
+		return c.lastRestoreID
+	}
+	return c.restoreID
+}
+
+// needsInventoryUpdate is NeedsVolumeUpdate for an update from the store of w, if that has a restore ID or should have one.
 func (st *Store) needsInventoryUpdate(w *Worker, update *statepb.VolumeUpdate) bool {
-	c := &st.Catalog
-	if update.RestoreId != c.restoreID || c.IsFinishingRestore || !st.AwaitsInventory(w) {
+	c, vs := &st.Catalog, st.Catalog.GetStore(w.StoreID)
+	if update.RestoreId != c.getInventoryID(w) || c.IsFinishingRestore || vs.ReportedRestoreId == update.RestoreId {
 		return false
 	}
-	vs := c.GetStore(w.StoreID)
+	isLate := c.restoreID == 0
+	hasRoom := vs.reportedCount < 2*vs.CopyCount+maxUnknownMarkers && vs.reportedBytes < maxInventoryBytes && (!isLate || vs.reportedBytes < maxLateInventoryBytes)
 	if update.Marker == nil {
-		return update.CopyId == 0 && int(update.MarkerCount) == vs.reportedCount
+		// A marker can vanish after its report. An operator cannot end a late inventory that exceeds the limits.
+		return update.CopyId == 0 && (int(update.MarkerCount) <= vs.reportedCount || isLate && !hasRoom)
 	}
-	hasRoom := vs.reportedCount < 2*vs.CopyCount+maxUnknownMarkers && vs.reportedBytes < maxInventoryBytes
 	return hasRoom && !c.markers.Has(MakeMarkerKey(vs.Id, update.CopyId)) && update.CopyId == update.Marker.CopyId && isValidMarker(update.Marker)
+}
+
+// DeleteReportedMarkers deletes the markers that the store with storeID has reported.
+func (st *Store) DeleteReportedMarkers(storeID uint32) {
+	for {
+		_, reported, _ := st.Catalog.markers.Seek(MakeMarkerKey(storeID, 0))
+		if reported.GetStoreId() != storeID {
+			return
+		}
+		st.Block.Cost++
+		st.WriteReportedMarker(&statepb.ReportedMarkerRecord{StoreId: storeID, CopyId: reported.CopyId})
+	}
 }
 
 func isValidMarker(marker *statepb.CopyMarker) bool {
@@ -71,5 +97,8 @@ func (st *Store) countReportedMarker(reported *statepb.ReportedMarkerRecord, del
 		vs := st.editStore(reported.StoreId)
 		vs.reportedCount += delta
 		vs.reportedBytes += delta * reported.Marker.SizeVT()
+		for _, marked := range reported.Marker.Volumes {
+			vs.reportedBytes += delta * markedInstanceBytes * len(marked.Numbers)
+		}
 	}
 }

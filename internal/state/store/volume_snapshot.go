@@ -14,7 +14,7 @@ func (c *volumeCatalog) makeFleetRecord() *statepb.VolumeFleetRecord {
 		CopySequence: c.copySequence, VolumeCount: uint64(c.volumes.Len()), InstanceCount: uint64(c.instances.Len()),
 		CopyCount: uint64(c.copies.Len()), StoreCount: uint64(c.stores.Len()), FenceCount: uint64(c.fences.Len()), MarkerCount: uint64(c.markers.Len()),
 		RestoreId: c.restoreID, IsFinishingRestore: c.IsFinishingRestore, RestoreCursor: []byte(c.RestoreCursor),
-		IsMigrating: c.IsMigrating, MigrationCursor: []byte(c.MigrationCursor),
+		IsMigrating: c.IsMigrating, MigrationCursor: []byte(c.MigrationCursor), LastRestoreId: c.lastRestoreID,
 	}
 	if record.SizeVT() == 0 {
 		return nil
@@ -63,7 +63,7 @@ func readRecords[R any, P interface {
 func (st *Store) ReadCatalog(reader *table.Reader, fleet *statepb.VolumeFleetRecord) {
 	c := &st.Catalog
 	c.copySequence, c.restoreID, c.IsFinishingRestore, c.IsMigrating = fleet.GetCopySequence(), fleet.GetRestoreId(), fleet.GetIsFinishingRestore(), fleet.GetIsMigrating()
-	c.RestoreCursor, c.MigrationCursor = string(fleet.GetRestoreCursor()), string(fleet.GetMigrationCursor())
+	c.RestoreCursor, c.MigrationCursor, c.lastRestoreID = string(fleet.GetRestoreCursor()), string(fleet.GetMigrationCursor()), fleet.GetLastRestoreId()
 	readRecords(reader, "store", fleet.GetStoreCount(), st.isValidStore, st.WriteStore)
 	readRecords(reader, "volume", fleet.GetVolumeCount(), func(v *statepb.VolumeRecord) bool {
 		return v.Id != 0 && v.Id < 1<<volumeIDBits && c.GetVolume(v.Id) == nil && v.Definition != nil && c.FindVolume(v.Definition.Name) == nil

@@ -92,7 +92,7 @@ func (st *Store) WriteStore(record *statepb.VolumeStoreRecord) {
 
 // fillAssignment overwrites the fields of assignment that concern the store of w. hasCopies is set if one of its tasks mounts a copy.
 func (c *volumeCatalog) fillAssignment(assignment *workerpb.Assignment, w *Worker, hasCopies bool) {
-	assignment.StoreKey, assignment.CopyOrders, assignment.RestoreId = nil, assignment.CopyOrders[:0], c.restoreID
+	assignment.StoreKey, assignment.CopyOrders, assignment.RestoreId = nil, assignment.CopyOrders[:0], c.getInventoryID(w)
 	if w.StoreID == 0 {
 		return
 	}

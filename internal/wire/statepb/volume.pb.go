@@ -426,8 +426,10 @@ type VolumeFleetRecord struct {
 	// The raise is converting claims, and continues at migration_cursor.
 	IsMigrating     bool   `protobuf:"varint,12,opt,name=is_migrating,json=isMigrating,proto3" json:"is_migrating,omitempty"`
 	MigrationCursor []byte `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last restore_id that was not 0. A store that has missed that restore reports its markers later.
+	LastRestoreId uint64 `protobuf:"varint,14,opt,name=last_restore_id,json=lastRestoreId,proto3" json:"last_restore_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeFleetRecord) Reset() {
@@ -542,6 +544,13 @@ func (x *VolumeFleetRecord) GetMigrationCursor() []byte {
 		return x.MigrationCursor
 	}
 	return nil
+}
+
+func (x *VolumeFleetRecord) GetLastRestoreId() uint64 {
+	if x != nil {
+		return x.LastRestoreId
+	}
+	return 0
 }
 
 // VolumeRecord is a volume. A record with only an ID is a deletion.
@@ -1278,7 +1287,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\a \x01(\x04R\trestoreId\x12.\n" +
 	"\x06marker\x18\b \x01(\v2\x16.quorate.v1.CopyMarkerR\x06marker\x12!\n" +
-	"\fmarker_count\x18\t \x01(\rR\vmarkerCount\"\xcc\x03\n" +
+	"\fmarker_count\x18\t \x01(\rR\vmarkerCount\"\xf4\x03\n" +
 	"\x11VolumeFleetRecord\x12#\n" +
 	"\rcopy_sequence\x18\x01 \x01(\x06R\fcopySequence\x12\x1f\n" +
 	"\vfence_count\x18\x03 \x01(\x04R\n" +
@@ -1296,7 +1305,8 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	" \x01(\bR\x12isFinishingRestore\x12%\n" +
 	"\x0erestore_cursor\x18\v \x01(\fR\rrestoreCursor\x12!\n" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
-	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\"\xb8\x01\n" +
+	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12&\n" +
+	"\x0flast_restore_id\x18\x0e \x01(\x04R\rlastRestoreId\"\xb8\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12<\n" +
 	"\n" +

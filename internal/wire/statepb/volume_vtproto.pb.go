@@ -129,6 +129,7 @@ func (m *VolumeFleetRecord) CloneVT() *VolumeFleetRecord {
 	r.RestoreId = m.RestoreId
 	r.IsFinishingRestore = m.IsFinishingRestore
 	r.IsMigrating = m.IsMigrating
+	r.LastRestoreId = m.LastRestoreId
 	if rhs := m.RestoreCursor; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -558,6 +559,9 @@ func (this *VolumeFleetRecord) EqualVT(that *VolumeFleetRecord) bool {
 		return false
 	}
 	if string(this.MigrationCursor) != string(that.MigrationCursor) {
+		return false
+	}
+	if this.LastRestoreId != that.LastRestoreId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1207,6 +1211,11 @@ func (m *VolumeFleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastRestoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRestoreId))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.MigrationCursor) > 0 {
 		i -= len(m.MigrationCursor)
@@ -2069,6 +2078,9 @@ func (m *VolumeFleetRecord) SizeVT() (n int) {
 	l = len(m.MigrationCursor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastRestoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRestoreId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3276,6 +3288,25 @@ func (m *VolumeFleetRecord) UnmarshalVT(dAtA []byte) error {
 				m.MigrationCursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRestoreId", wireType)
+			}
+			m.LastRestoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRestoreId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
