@@ -49,3 +49,5 @@ images, and those must keep their volumes. A service with a `VOLUME` path that m
 stacks would reject every second database of a cluster. Stating `volume` avoids both.
 
 **Tests.** `TestRenameWithoutRemovalIsRejectedWhateverItsProgram`, `TestAmbiguousCommandsAreRejectedWithTheirRemedy`.
+
+**Independent check.** A second reader (a model) agrees with both limits. The managers see only the operations, and any rule that rejects these also rejects the harmless commands that equal them.
