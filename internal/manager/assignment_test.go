@@ -119,6 +119,20 @@ func TestRefusalOfADuplicateAgentCarriesItsAssignment(t *testing.T) {
 	})
 }
 
+func TestDisplacedAgentIsRefusedEvenIfTheKeyIsUnused(t *testing.T) {
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := startProbedCluster(t, start)
+		cluster.deployOnFirstManager(2)
+		cluster.WaitUntil(func(context.Context) error {
+			request := &workerpb.WorkerRequest{Agent: &workerpb.AgentDescription{InstanceId: 1, IsDisplaced: true}}
+			return cluster.sendProbe(0, newWorkerProbe(request, func(response *workerpb.WorkerResponse) bool {
+				return response.IsDuplicateAgent && response.AssignmentUpdate != nil
+			}), time.Second)
+		})
+	})
+}
+
 func TestSpecIsSentOnlyForATaskThatHasNotStarted(t *testing.T) {
 	t.Parallel()
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {

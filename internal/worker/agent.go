@@ -10,6 +10,7 @@
 //   - stream.go passes the messages of one manager to the guard, and peer.go bounds what they can cost.
 //   - reconcile.go and launch.go are the only code that stops or starts a task. They ask the guard before each action.
 //   - volume_orders.go is the only code that changes the store of volumes, and asks the guard in the same way.
+//   - final_stops.go and displaced.go stop the omitted tasks of an agent that has lost its key to another.
 //   - unknown_key.go also stops the writers of shared volumes if three managers do not know the worker.
 //   - secrets.go combines secret shares, and logs.go verifies the grant of each log request.
 //   - enrolment.go and succession.go decide when the worker gives up its key or moves to a restored cluster.
@@ -244,7 +245,7 @@ func (a *Agent) Run(parent context.Context) error {
 	a.discardFetches(nil)
 	a.mutex.Unlock()
 	if errors.Is(context.Cause(ctx), ErrDuplicateAgent) {
-		a.stopReplacedTasks(parent, endedAt)
+		a.retireDisplacedAgent(parent, endedAt)
 	}
 	a.saveMark()
 	if cause := context.Cause(ctx); errors.Is(cause, ErrRemoved) || errors.Is(cause, ErrDuplicateAgent) {

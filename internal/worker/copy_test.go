@@ -145,3 +145,42 @@ func TestFinalStopsTimeOutAfterTheGracePeriod(t *testing.T) {
 		require.True(t, c.hasRunReturned.Load())
 	})
 }
+
+func TestDisplacedAgentStopsEachTaskWhenALaterAssignmentOmitsIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		displacedAt := time.Now().Add(time.Minute)
+		for _, manager := range c.managers {
+			manager.tamper = func(response *workerpb.WorkerResponse) bool {
+				if response.Heartbeat != nil {
+					response.Heartbeat.FeatureLevel = displacedAgentFeatureLevel
+				}
+				if response.IsDuplicateAgent = time.Now().After(displacedAt); response.IsDuplicateAgent {
+					response.AssignmentUpdate = manager.update
+				}
+				return true
+			}
+		}
+		c.expectedRunError = ErrDuplicateAgent
+		c.startAgent()
+		c.commit(1, 2)
+		advanceClock(10 * time.Minute)
+		c.expectRunning(1, 2)
+		requests := c.listRequests(0)
+		require.True(t, requests[len(requests)-1].Agent.IsDisplaced)
+
+		c.setReachable(false, 2, 3)
+		advanceClock(time.Minute)
+		c.commit(2, 3)
+		advanceClock(time.Minute)
+		c.expectRunning(1, 2)
+		c.setReachable(true, 2)
+		advanceClock(time.Minute)
+		c.expectRunning(2)
+		require.False(t, c.hasRunReturned.Load())
+
+		c.commit(3)
+		advanceClock(time.Minute)
+		c.expectRunning()
+		require.True(t, c.hasRunReturned.Load())
+	})
+}

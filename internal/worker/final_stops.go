@@ -37,10 +37,9 @@ func (a *Agent) awaitsFinalAssignment(now time.Time) bool {
 }
 
 // stopReplacedTasks stops the tasks of a displaced agent that the worker's assignment omits, and waits for their exits.
-// The agent has closed its streams at endedAt.
-func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) {
+// The refusals must be recent at endedAt. It returns the number of the other running tasks.
+func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) (remainingCount int) {
 	var replaced []*task
-	remainingCount := 0
 	a.mutex.Lock()
 	assignment, err := a.guard.AuthorizeFinalStops(a.refusals, endedAt)
 	for _, known := range a.tasks {
@@ -58,16 +57,13 @@ func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) {
 		}
 	}
 	a.mutex.Unlock()
-	if remainingCount > 0 {
-		a.config.Logger.Error("no certificate allows this agent to stop its tasks, so they keep running until this machine "+
-			"joins under another name, or an agent with --stop-tasks-on-exit has run", "task_count", remainingCount)
-	}
 	var stops sync.WaitGroup
 	for _, known := range replaced {
 		a.config.Logger.Warn("stopping a task that was replaced after another agent took over", "task", known.ID, "service", known.Service)
 		stops.Go(func() { a.stopReplacedTask(ctx, known) })
 	}
 	stops.Wait()
+	return remainingCount
 }
 
 // stopReplacedTask stops t after its stop delay, and waits for its exit. The end of ctx ends both waits.

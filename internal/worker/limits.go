@@ -24,6 +24,9 @@ const (
 	copyDelay = 3 * time.Second
 	// duplicateAgentTimeout is how long two managers refuse an agent as a duplicate before it exits.
 	duplicateAgentTimeout = 15 * time.Second
+	// A displaced agent asks each manager for the assignment every displacedPollInterval, and waits displacedResponseTimeout for it.
+	displacedPollInterval    = 2 * time.Second
+	displacedResponseTimeout = 5 * time.Second
 	// unknownKeyTimeout is how long three managers refuse the worker's key before it stops the writers of shared volumes.
 	unknownKeyTimeout = 10 * time.Second
 	// finalStatusTimeout is how long a removed worker tries to tell three managers that its tasks have stopped.

@@ -234,6 +234,9 @@ func (m *fakeManager) handleRequest(request *workerpb.WorkerRequest) {
 		}
 		m.send(response)
 	}
+	if request.Agent.GetIsDisplaced() {
+		m.send(&workerpb.WorkerResponse{IsDuplicateAgent: true, AssignmentUpdate: m.update})
+	}
 	if request.Secret != nil && m.respondToSecretRequest != nil {
 		m.send(&workerpb.WorkerResponse{Secret: m.respondToSecretRequest(request.Secret)})
 	}

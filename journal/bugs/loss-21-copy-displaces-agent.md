@@ -1,4 +1,4 @@
-# LOSS-21: a copied directory displaced the real agent (partly fixed)
+# LOSS-21: a copied directory displaced the real agent (open below level 5)
 
 **Found by:** an independent tester of earlier leads (a model).
 
@@ -27,9 +27,13 @@ delay, and the wait ends 5 minutes after the grace period (`TestFinalStopsFollow
 **Fourth fix,** from level 5: Volumes are in a [store](../volume-store.md) outside the data directory. An agent without it starts no task with a local volume, and the managers accept no exit of a task with volumes
 from it. A copy of the directory therefore causes no second writer (`TestAgentWithoutTheStoreConfirmsNoExit`). A clone of the whole machine has the store's key too, and nothing that it can sign differs.
 
+**Fifth fix,** from level 5, after a reviewer (a model) noted that the exit was a choice: A displaced agent with running tasks keeps asking for the assignment, and stops each task that it omits
+(`TestDisplacedAgentStopsEachTaskWhenALaterAssignmentOmitsIt`). Dialing as before would give it the key whenever the other agent pauses, and it may be the outdated clone. It therefore states
+`is_displaced`, for which managers always refuse it (`TestDisplacedAgentIsRefusedEvenIfTheKeyIsUnused`).
+
 **What remains:** The managers cannot tell a copy from a move, and a worker stops nothing without a certificate. The original's tasks thus run beside their replacements until 15 s
-after it reaches three managers again. If a task is still assigned then, or the managers are of 0.3.0 and send no assignment, the agent exits and that task runs on.
-`TestAgentThatACopyHasDisplacedLeavesNoTaskRunning` is expected to fail.
+after it reaches three managers again, and a task that both machines run stays until it is replaced. Below level 5, the agent exits, and a task that is still assigned runs on.
+`TestAgentThatACopyHasDisplacedLeavesNoTaskRunning` is expected to fail for that.
 
 **Independent check.** A second reader (a model) agrees that a clone of the whole machine is an inherent limit, which [Volumes](../../docs/volumes.md#limits) states: it sends the same bytes as the original after a move.
-So is the time until the original has a certificate. But the original need not exit while it has assigned tasks. It could keep dialing, and stop each once a certificate omits it, so that part stays open.
+So is the time until the original has a certificate.

@@ -61,7 +61,10 @@ func (d *Dispatcher) admitAgent(ctx context.Context, worker *workerStream, recei
 		return nil, err
 	}
 	worker.instanceID = request.Agent.GetInstanceId()
-	if err = d.waitForEarlierStream(ctx, worker); err == nil {
+	if request.Agent.GetIsDisplaced() {
+		err = witness.ErrDuplicateAgent
+		d.config.Witness.RecordDuplicateAgent(worker.stream.PeerKey(), time.Now())
+	} else if err = d.waitForEarlierStream(ctx, worker); err == nil {
 		err = d.config.Witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now())
 	}
 	if errors.Is(err, witness.ErrDuplicateAgent) {

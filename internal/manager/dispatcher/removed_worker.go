@@ -35,14 +35,14 @@ func (d *Dispatcher) serveRemovedWorker(ctx context.Context, receiver *workerRec
 			return err
 		}
 		committed := d.config.States.GetLatest()
-		if request.Heartbeat == nil || !committed.CanServeReads() || committed.Checkpoint.Epoch != epoch || !d.config.Freshness.IsCurrent(epoch) {
+		if request.Heartbeat == nil && !request.Agent.GetIsDisplaced() || !committed.CanServeReads() || committed.Checkpoint.Epoch != epoch || !d.config.Freshness.IsCurrent(epoch) {
 			continue
 		}
 		if assignment, path := committed.State.Fleet().GetFinalAssignment(stream.PeerKey()); assignment != nil {
 			stream.Send(&workerpb.WorkerResponse{
 				AssignmentUpdate: &workerpb.AssignmentUpdate{Assignment: assignment, Path: path, Certificate: committed.Certificate},
 				Heartbeat: &workerpb.HeartbeatReply{
-					Number: request.Heartbeat.Number, Epoch: epoch, ChangeCounter: math.MaxUint64, ClockMs: d.config.Now().UnixMilli(),
+					Number: request.Heartbeat.GetNumber(), Epoch: epoch, ChangeCounter: math.MaxUint64, ClockMs: d.config.Now().UnixMilli(),
 					FeatureLevel: committed.State.ActiveFeatureLevel(),
 				},
 			})

@@ -606,7 +606,9 @@ type AgentDescription struct {
 	Runtime   *api.Runtime      `protobuf:"varint,5,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
 	Tunnel    *api.WorkerTunnel `protobuf:"bytes,6,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	// WorkerSpec.architecture.
-	Architecture  string `protobuf:"bytes,7,opt,name=architecture,proto3" json:"architecture,omitempty"`
+	Architecture string `protobuf:"bytes,7,opt,name=architecture,proto3" json:"architecture,omitempty"`
+	// The agent has lost the key to another, and only asks for a refusal with the assignment. From feature level 5.
+	IsDisplaced   bool `protobuf:"varint,8,opt,name=is_displaced,json=isDisplaced,proto3" json:"is_displaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +690,13 @@ func (x *AgentDescription) GetArchitecture() string {
 		return x.Architecture
 	}
 	return ""
+}
+
+func (x *AgentDescription) GetIsDisplaced() bool {
+	if x != nil {
+		return x.IsDisplaced
+	}
+	return false
 }
 
 // WorkerResponse is a message to a worker. Any combination of fields may be set.
@@ -1352,7 +1361,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\fVolumeStatus\x123\n" +
 	"\x05store\x18\x01 \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\x05store\x12)\n" +
 	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x122\n" +
-	"\aupdates\x18\x03 \x03(\v2\x18.quorate.v1.VolumeUpdateR\aupdates\"\xa1\x02\n" +
+	"\aupdates\x18\x03 \x03(\v2\x18.quorate.v1.VolumeUpdateR\aupdates\"\xc4\x02\n" +
 	"\x10AgentDescription\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
 	"instanceId\x12\x1d\n" +
@@ -1363,7 +1372,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x122\n" +
 	"\aruntime\x18\x05 \x01(\x0e2\x13.quorate.v1.RuntimeH\x00R\aruntime\x88\x01\x01\x120\n" +
 	"\x06tunnel\x18\x06 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x12\"\n" +
-	"\farchitecture\x18\a \x01(\tR\farchitectureB\n" +
+	"\farchitecture\x18\a \x01(\tR\farchitecture\x12!\n" +
+	"\fis_displaced\x18\b \x01(\bR\visDisplacedB\n" +
 	"\n" +
 	"\b_runtime\"\x98\x04\n" +
 	"\x0eWorkerResponse\x128\n" +

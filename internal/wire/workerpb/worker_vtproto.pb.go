@@ -244,6 +244,7 @@ func (m *AgentDescription) CloneVT() *AgentDescription {
 	r.Address = m.Address
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Architecture = m.Architecture
+	r.IsDisplaced = m.IsDisplaced
 	if rhs := m.Runtime; rhs != nil {
 		tmpVal := *rhs
 		r.Runtime = &tmpVal
@@ -759,6 +760,9 @@ func (this *AgentDescription) EqualVT(that *AgentDescription) bool {
 		return false
 	}
 	if this.Architecture != that.Architecture {
+		return false
+	}
+	if this.IsDisplaced != that.IsDisplaced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1625,6 +1629,16 @@ func (m *AgentDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDisplaced {
+		i--
+		if m.IsDisplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Architecture) > 0 {
 		i -= len(m.Architecture)
 		copy(dAtA[i:], m.Architecture)
@@ -2485,6 +2499,9 @@ func (m *AgentDescription) SizeVT() (n int) {
 	l = len(m.Architecture)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDisplaced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4364,6 +4381,26 @@ func (m *AgentDescription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Architecture = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
