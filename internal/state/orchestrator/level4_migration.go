@@ -236,13 +236,17 @@ func (m *migration) convertTask(t *store.Task) {
 		if mounts[index] = mount; b.IsShared {
 			continue
 		}
+		mount.CopyId = statepb.MakeMigratedCopyID(w.Spec.GetKey(), v.Definition.Source)
+		if t.IsStopping() && b.IsWritable && b.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH && m.store.Catalog.GetCopy(mount.CopyId) == nil {
+			// The next writer of the path can wait for the task only if that mounts a copy.
+			m.addUnnumberedInstance(v, level4Directory{workerKey: w.Spec.GetKey(), workerName: w.Spec.GetName()})
+		}
 		if s.IsGlobal() {
 			mount.InstanceKey = store.MakeUnnumberedKey(v.Id, m.ensureStore(w.Spec.GetKey(), w.Spec.GetName()))
 			if local := m.store.Catalog.FindInstanceOn(v, m.store.GetWorkerOf(t.ID).StoreID); local != nil {
 				mount.InstanceKey = local.Key
 			}
 		}
-		mount.CopyId = statepb.MakeMigratedCopyID(w.Spec.GetKey(), v.Definition.Source)
 		hasInstances = hasInstances && m.store.Catalog.GetInstance(mount.InstanceKey).GetCopyId() == mount.CopyId
 	}
 	next := *t

@@ -496,3 +496,15 @@ func TestUnusedDirectoryThatAnotherVolumeHasTakenSinceTheRaiseIsLost(t *testing.
 	s.deployTogether(makeMountingSpec("db", 1, namedText+` volume: "data"`))
 	s.requirePendingReason("db", "other/1 has used its source on worker worker-1")
 }
+
+func TestHostPathOfATaskThatIsStoppingDuringTheRaiseGetsACopy(t *testing.T) {
+	s := newLevel4Simulation(t, 2)
+	s.deployTogether(constrainToWorker("worker-1", addToStack("shop", makeMountingSpec("web", 1, hostPathText))))
+	s.deployTogether(addToStack("shop", setImage("other", makeMountingSpec("shop_web", 0, hostPathText))))
+	stoppingID := s.getSlotTask("web", 1).ID
+	s.removeNamedService("web")
+	s.beginRaise()
+	s.reportStores()
+	mount := s.fleet.store.FindTask(stoppingID).Volumes.ListMounts()[0]
+	require.NotNil(t, s.fleet.store.Catalog.GetCopy(mount.CopyId), "the copy of the stopping task")
+}

@@ -242,12 +242,21 @@ func (o objectRules) verifyInstance(instance *statepb.InstanceRecord) {
 		// The backup precedes the markers of the raise, and no store has one that contradicts it.
 	case reported == nil || reported.IsMissing:
 		o.loseRestoredInstance(next, copyName+" is missing")
-	case !reported.Marker.IsActive:
+	case !reported.Marker.IsActive || !o.marksInstance(reported.Marker, instance.Key):
 		o.loseRestoredInstance(next, copyName+" is not active")
 	case store.IsCreating(instance) || instance.Message != "":
 		next.State, next.Message, next.FailedStoreIds = api.InstanceState_INSTANCE_STATE_READY, "", nil
 		o.store.WriteInstance(next)
 	}
+}
+
+// marksInstance is false if the instance with key has left the copy of marker, which can stay active for other instances.
+func (o objectRules) marksInstance(marker *statepb.CopyMarker, key uint64) bool {
+	name := o.store.Catalog.GetVolume(store.GetVolumeID(key)).GetName()
+	return slices.ContainsFunc(marker.Volumes, func(marked *statepb.MarkedVolume) bool {
+		o.store.Block.Cost += len(marked.Numbers) / store.RowsPerScanCost
+		return marked.Definition.Name == name && slices.Contains(marked.Numbers, store.GetInstanceNumber(key))
+	})
 }
 
 // loseRestoredInstance stores next as lost, and stops its tasks. Its markers stay as they are.

@@ -327,3 +327,14 @@ func TestSecondRestoreFindsAnInstanceThatHasMovedToAnotherCopyOfItsVolume(t *tes
 		require.Contains(t, s.markers["worker-1"][s.getCopyOfSlot("db", 2)].Volumes[0].Numbers, uint32(4))
 	}
 }
+
+func TestInstanceThatHasLeftASharedCopyForAWorkerThatIsOffIsLost(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(makeMountingSpec("db", 4, namedText+byWorkerText))
+	s.backup = s.fleet
+	require.NoError(t, s.tryMoveVolume("data", 4, "worker-1", false))
+	s.settleStores()
+	s.restoreBackup()
+	s.finishRestore("worker-1")
+	require.Equal(t, "data/1@0 data/2@1(lost) data/3@2 data/4@0(lost)", s.formatInstances())
+}
