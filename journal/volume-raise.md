@@ -53,5 +53,5 @@ carry it, because the responses of released levels are fixed. Two managers must 
   The raise stopped a task that a completed update had left running. A read-only mount drew a pending replica to a worker that could not take it. Unused claims became ready on a directory
   that another volume had taken. Each has a test in `volume_restore_test.go` or `level4_migration_test.go`.
 - It also found a second writer beside a stopping task whose host path had no copy, and an instance that stayed ready on a shared copy that it had left. Both are fixed.
-- **Open.** A marker is active or not as a whole. So two restores of one backup, with a move between them and no selection, can make a lost instance ready on a shared copy (1 of 15,000 histories).
+- A marker is active or not as a whole. Writing a lost instance back into the marker of a shared copy that it had left let a second restore make it ready there. `left_copy_id` prevents that.
 - **Open.** The store of a worker that was removed before its first report has no key. Attaching it by the IDs in its markers would need a copy to change its store.

@@ -229,20 +229,28 @@ func (o objectRules) listOtherCopy(instance *statepb.InstanceRecord, copyID uint
 func (o objectRules) verifyInstance(instance *statepb.InstanceRecord) {
 	catalog := &o.store.Catalog
 	named := catalog.GetCopy(instance.CopyId)
-	if named == nil || store.IsLost(instance) {
+	if named == nil {
 		return
 	}
 	vs := catalog.GetStore(named.StoreId)
 	reported, _ := catalog.GetReportedMarkers().Get(store.MakeMarkerKey(vs.Id, named.Id))
 	next, copyName := instance.CloneVT(), "the copy of the backup on worker "+vs.WorkerName
+	hasLeft := reported != nil && (!reported.Marker.IsActive || !o.marksInstance(reported.Marker, instance.Key))
+	if next.LeftCopyId = 0; hasLeft {
+		next.LeftCopyId = named.Id
+	}
 	switch {
+	case store.IsLost(instance):
+		if next.LeftCopyId != instance.LeftCopyId {
+			o.store.WriteInstance(next)
+		}
 	case vs.ReportedRestoreId != catalog.GetRestoreID():
 		o.loseRestoredInstance(next, "worker "+vs.WorkerName+" has not reported its store since the restore")
 	case reported == nil && statepb.IsMigratedCopy(named.Id) && named.Order.GetMayAdopt():
 		// The backup precedes the markers of the raise, and no store has one that contradicts it.
 	case reported == nil || reported.IsMissing:
 		o.loseRestoredInstance(next, copyName+" is missing")
-	case !reported.Marker.IsActive || !o.marksInstance(reported.Marker, instance.Key):
+	case hasLeft:
 		o.loseRestoredInstance(next, copyName+" is not active")
 	case store.IsCreating(instance) || instance.Message != "":
 		next.State, next.Message, next.FailedStoreIds = api.InstanceState_INSTANCE_STATE_READY, "", nil

@@ -325,6 +325,7 @@ func TestSecondRestoreFindsAnInstanceThatHasMovedToAnotherCopyOfItsVolume(t *tes
 		s.deployAndSettle(makeMountingSpec("db", 9, namedText+byWorkerText))
 		require.Contains(t, s.formatInstances(), "data/4@0(lost)")
 		require.Contains(t, s.markers["worker-1"][s.getCopyOfSlot("db", 2)].Volumes[0].Numbers, uint32(4))
+		require.NotContains(t, s.markers["worker-0"][s.getCopyOfSlot("db", 1)].Volumes[0].Numbers, uint32(4))
 	}
 }
 

@@ -190,7 +190,8 @@ func (st *Store) OrderMarker(id uint64, mayCreate, mayAdopt bool) {
 	}
 	for key := range c.InstanceKeys.Ascend(0) {
 		// A lost instance may have its data in any of its copies, which another restore must find.
-		if instance := st.Catalog.GetInstance(key); !isNamed || instance.CopyId == id || IsLost(instance) {
+		instance := st.Catalog.GetInstance(key)
+		if IsLost(instance) && (instance.LeftCopyId != id || !marker.IsActive) || !IsLost(instance) && (!isNamed || instance.CopyId == id) {
 			st.Catalog.markInstance(marker, key)
 		}
 	}

@@ -834,8 +834,10 @@ type InstanceRecord struct {
 	Message string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
 	// The stores on which its creation has failed.
 	FailedStoreIds []uint32 `protobuf:"varint,6,rep,packed,name=failed_store_ids,json=failedStoreIds,proto3" json:"failed_store_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A restore has found that the instance had left this copy. While it is lost, no active marker of that copy lists it.
+	LeftCopyId    uint64 `protobuf:"fixed64,7,opt,name=left_copy_id,json=leftCopyId,proto3" json:"left_copy_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InstanceRecord) Reset() {
@@ -908,6 +910,13 @@ func (x *InstanceRecord) GetFailedStoreIds() []uint32 {
 		return x.FailedStoreIds
 	}
 	return nil
+}
+
+func (x *InstanceRecord) GetLeftCopyId() uint64 {
+	if x != nil {
+		return x.LeftCopyId
+	}
+	return 0
 }
 
 // CopyRecord is a copy. A record with only an ID is a deletion.
@@ -1331,14 +1340,16 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"service_id\x18\x02 \x01(\x04R\tserviceId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\xd6\x01\n" +
+	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\xf8\x01\n" +
 	"\x0eInstanceRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.quorate.v1.InstanceStateR\x05state\x12\x17\n" +
 	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\x12$\n" +
 	"\x0eother_copy_ids\x18\x04 \x03(\x06R\fotherCopyIds\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12(\n" +
-	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\"\x9d\x02\n" +
+	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\x12 \n" +
+	"\fleft_copy_id\x18\a \x01(\x06R\n" +
+	"leftCopyId\"\x9d\x02\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +

@@ -262,6 +262,7 @@ func (m *InstanceRecord) CloneVT() *InstanceRecord {
 	r.State = m.State
 	r.CopyId = m.CopyId
 	r.Message = m.Message
+	r.LeftCopyId = m.LeftCopyId
 	if rhs := m.OtherCopyIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -749,6 +750,9 @@ func (this *InstanceRecord) EqualVT(that *InstanceRecord) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LeftCopyId != that.LeftCopyId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1572,6 +1576,12 @@ func (m *InstanceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftCopyId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeftCopyId))
+		i--
+		dAtA[i] = 0x39
+	}
 	if len(m.FailedStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.FailedStoreIds {
@@ -2210,6 +2220,9 @@ func (m *InstanceRecord) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LeftCopyId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4175,6 +4188,16 @@ func (m *InstanceRecord) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FailedStoreIds", wireType)
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftCopyId", wireType)
+			}
+			m.LeftCopyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeftCopyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
