@@ -66,9 +66,6 @@ func (r *runner) runAttempt(ctx context.Context, script script) (outcome, string
 	if script.oldCommit != "" {
 		command.Env = append(command.Env, "OLD_BIN_DIR="+r.oldBinaryDirectories[script.oldCommit])
 	}
-	if script.variable != "" {
-		command.Env = append(command.Env, script.variable)
-	}
 	output, err := command.CombinedOutput()
 	result := classifyExit(command.ProcessState.ExitCode(), output)
 	if result == inconclusive {

@@ -13,8 +13,6 @@ type knownIssue struct {
 type script struct {
 	// path is relative to testdata.
 	path string
-	// variable is an optional NAME=VALUE for the script's environment.
-	variable string
 	// oldCommit is the earlier release that the script expects in $OLD_BIN_DIR, if any.
 	oldCommit string
 	// dependsOnTiming marks a race, which can exit with 0 although the bug exists.
