@@ -8,7 +8,6 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [HALT-36: catch-up fetches a short gap from several peers](halt-36-duplicate-catch-up-blocks.md)
 - [SEC-14: a deployer can flush three event streams](sec-14-streams-without-budget.md)
 - [TASK-25: a worker without a lease gets tasks while a manager is down](task-25-worker-without-lease.md)
-- [TASK-55: a rollback selects registry credentials that cannot pull](task-55-rollback-selects-unusable-credentials.md)
 - [TEST-5: short stalls depose honest leaders](test-5-stalls-depose-leaders.md)
 
 ## Partly fixed
@@ -16,8 +15,6 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [HALT-14: raised limits sheltered a slow leader](halt-14-raised-limits.md)
 - [HALT-17: commits stall on very slow or lossy links](halt-17-slow-and-lossy-links.md)
 - [HALT-23: gaps in the judgment of a leader](halt-23-leader-policy-gaps.md)
-- [LOSS-13: a prune in the restart delay deleted a volume](loss-13-pruned-volume.md)
-- [LOSS-21: a copied directory displaced the real agent](loss-21-copy-displaces-agent.md)
 - [NET-32: undoing a change of the tunnel interrupts traffic](net-32-undone-tunnel-change.md)
 - [NET-39: names resolve differently than in Docker, and the engine shows no traffic](net-39-names-differ-from-docker.md)
 - [SEC-7: rights outlasted a removed key](sec-7-rights-of-a-removed-key.md)
@@ -29,6 +26,8 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [CLIENT-34: the check for renames refuses an unrelated service](client-34-second-stack-file-refused.md)
 - [HALT-7: No manager could restart from its snapshot after the raise to level 3](halt-7-snapshot-after-raise.md)
 - [HALT-38: volume checks that no budget counted stopped all commits](halt-38-volume-checks-stop-commits.md)
+- [LOSS-13: a prune in the restart delay deleted a volume](loss-13-pruned-volume.md)
+- [LOSS-21: a copied directory displaced the real agent](loss-21-copy-displaces-agent.md)
 - [LOSS-25: a rename without `--prune` can start on an empty volume](loss-25-rename-without-prune.md)
 - [LOSS-27: the data in an image's `VOLUME` path is removed with its task](loss-27-anonymous-volumes.md)
 - [LOSS-31: nine gaps in the volume claims gave an empty volume or two writers](loss-31-gaps-in-volume-claims.md)
@@ -44,6 +43,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TASK-15: a job that completed while the agent was down ran again](task-15-completed-job-reruns.md)
 - [TASK-37: an exchange of volumes stalls with several replicas each](task-37-exchange-with-replicas.md)
 - [TASK-42: the rules of volume transfers blocked services that share a volume on purpose](task-42-transfer-rules-block-sharing.md)
+- [TASK-55: a rollback selects registry credentials that cannot pull](task-55-rollback-selects-unusable-credentials.md)
 - [TASK-56: a rename waits because of a removed sibling](task-56-rename-beside-removed-sibling.md)
 - [TASK-62: an update that adopts the host path of a removed canary waits](task-62-update-adopts-host-path-of-canary.md)
 - [TASK-69: a stopped service that shared a volume waits after the raise](task-69-stopped-sibling-waits-after-raise.md)
@@ -66,6 +66,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [SEC-15: orders of a replaced manager set stay valid for one lease](sec-15-orders-of-a-replaced-set.md)
 - [TASK-7: workers that had long returned were evicted after an outage](task-7-eviction-after-outage.md)
 - [TASK-58: an exit with 0 after `docker stop` does not show whether the job has finished](task-58-stopped-job-counts-as-complete.md)
+- [TEST-3: cluster tests used wall time without needing it, and tests of real processes still do](test-3-needless-wall-time.md)
 
 ## Fixed
 
@@ -328,7 +329,6 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TEST-3: a test read from an engine that had not yet paused](test-3-engine-pause.md)
 - [TEST-3: the floods failed beside other packages' tests](test-3-floods-share-cores.md)
 - [TEST-3: a test of health checks could give two tasks one port](test-3-free-port-twice.md)
-- [TEST-3: cluster tests used wall time without needing it](test-3-needless-wall-time.md)
 - [TEST-3: property tests drew a new seed in each run of CI](test-3-random-seeds.md)
 - [TEST-3: the test of kept connections depended on the machine's load](test-3-rebinding-on-wall-time.md)
 - [TEST-3: the test of a deploy on slow links depended on the machine's load](test-3-slow-links-on-wall-time.md)
@@ -365,3 +365,4 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TOOL-24: a worker that joined during the raise to level 4 was told to upgrade](tool-24-join-during-raise.md)
 - [TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0](tool-25-return-to-the-third-release.md)
 - [TOOL-26: two releases computed different first states in a restore](tool-26-restore-onto-older-managers.md)
+- [A removed copy deleted live data, and a replaced directory stayed mounted](volume-store-review.md)

@@ -1,4 +1,4 @@
-# TASK-55: a rollback selects registry credentials that cannot pull
+# TASK-55: a rollback selects registry credentials that cannot pull (open below level 5)
 
 Found by a developer (a model), from the conflicting cases that two independent testers (models) reported for TASK-29.
 

@@ -1,6 +1,9 @@
 package testcluster
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/inprocess"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -9,7 +12,16 @@ import (
 // AddContainerWorker adds a worker that reports the container runtime, and so has a store of volumes. Its tasks are records.
 func (c *Cluster) AddContainerWorker(name string) *Worker {
 	c.t.Helper()
-	return c.addWorker(&api.WorkerSpec{Name: name, Runtime: api.Runtime_RUNTIME_CONTAINER}, func(w *Worker) { w.Driver = containerDriver{w.Driver} })
+	worker := c.addWorker(&api.WorkerSpec{Name: name, Runtime: api.Runtime_RUNTIME_CONTAINER}, func(w *Worker) { w.Driver = containerDriver{w.Driver} })
+	// It takes no volume until the managers have confirmed its store.
+	c.WaitUntil(func(ctx context.Context) error {
+		result, _, err := c.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Workers: []string{name}})
+		if err == nil && result.Workers[0].VolumeStore == nil {
+			return fmt.Errorf("worker %q has not reported its store", name)
+		}
+		return err
+	})
+	return worker
 }
 
 type containerDriver struct{ inprocess.Driver }
