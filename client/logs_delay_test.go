@@ -59,7 +59,11 @@ func (f *fakeCluster) serveLogs(relayDelays [4]time.Duration, workers ...*fakeLo
 		workersByName[name], listing.Tasks = worker, append(listing.Tasks, &api.TaskInfo{Id: uint64(index + 1), Worker: name})
 	}
 	var replies sync.WaitGroup
-	f.t.Cleanup(replies.Wait)
+	f.t.Cleanup(func() {
+		// A manager may still handle requests of the closed client, and must add no reply concurrently with Wait.
+		f.setFilter(dropAllButReadiness, 0, 1, 2, 3)
+		replies.Wait()
+	})
 	for index, relayDelay := range relayDelays {
 		f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
 			switch {
