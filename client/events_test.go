@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 func newScaleOperation(name string, replicas int) *api.Operation {
@@ -84,6 +86,15 @@ func TestScalerCannotEraseOrHideEventsWithRepeatedCommands(t *testing.T) {
 	})
 }
 
+// A manager can serve old blocks from its memory and from its log, even if it has newer snapshots.
+const (
+	// recentBlockCount is maxRecentBlocks of package consensus: the number of final blocks that stay in memory.
+	recentBlockCount = 2 * validity.WindowBlocks
+	// logPinDuration is pinDuration of package node: how long a peer's request for blocks keeps them in the log. A
+	// manager that starts last may request the first block.
+	logPinDuration = 30 * time.Second
+)
+
 // gatedNetwork keeps a manager from copying segments while isClosed is set.
 type gatedNetwork struct {
 	transport.Network
@@ -127,9 +138,13 @@ func TestEventsSurviveAFaultyManagerBesideOneThatRejoinedFromASnapshot(t *testin
 			require.NoError(t, err)
 			return paths
 		}
-		// The peers must have removed the first blocks from their logs.
-		for len(listSegmentFiles(faulty)) < 40 {
-			cluster.Apply(flood...)
+		// No peer may be able to serve the block at firstHeight, which precedes the end of the first segment. Otherwise
+		// the rejoined manager may execute all blocks before it installs a snapshot.
+		firstHeight := cluster.Apply(flood...).Result.Height
+		time.Sleep(logPinDuration)
+		// Half a window is the margin for a peer that commits late.
+		for height := firstHeight; height < firstHeight+recentBlockCount+validity.WindowBlocks/2 || len(listSegmentFiles(faulty)) < 40; {
+			height = cluster.Apply(flood...).Result.Height
 		}
 		query, expected := &api.Query{Service: "web", Change: "replicas=0"}, "admin: replicas 5 -> 0"
 		cluster.Managers[rejoined].Wipe()
