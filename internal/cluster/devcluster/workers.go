@@ -123,7 +123,7 @@ func (c *Cluster) stopLeftoverTasks() error {
 				return err
 			}
 			if volumes := tasks.GetTraits().Volumes; volumes != nil {
-				err = volumes.HoldVolumes(ctx, nil)
+				err = volumes.HoldVolumes(ctx, "", nil)
 			}
 			return errors.Join(err, closeDriver(ctx))
 		})

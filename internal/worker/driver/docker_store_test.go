@@ -286,3 +286,12 @@ func TestDockerPruneKeepsAMigratedVolumeUntilItsDeletion(t *testing.T) {
 	require.NoError(t, f.executeOrder(&statepb.CopyOrder{Deletes: true}))
 	require.False(t, lo.Must(f.GetTraits().Volumes.HasVolume(t.Context(), &api.Mount{Source: f.definition.Source})))
 }
+
+func TestDockerReplacesTheHolderOfAStoresPreviousWorker(t *testing.T) {
+	previous, f := newStoreFixture(t), newStoreFixture(t)
+	f.storeDirectory, f.definition = previous.storeDirectory, previous.definition
+	lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: f.definition.Source}))
+	require.NoError(t, previous.executeOrder(&statepb.CopyOrder{MayAdopt: true}))
+	require.NoError(t, previous.useStore(func(store *volumestore.Store) error { return store.HoldVolumes(t.Context()) }))
+	require.NoError(t, f.executeOrder(&statepb.CopyOrder{Deletes: true}))
+}

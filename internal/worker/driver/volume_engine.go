@@ -21,8 +21,9 @@ type VolumeEngine interface {
 	RemoveVolume(ctx context.Context, name string) error
 	// GetContainerRoot returns the host's IDs of a container's root user.
 	GetContainerRoot(ctx context.Context) (uid, gid int, _ error)
-	// HoldVolumes protects the engine's volumes with names from a prune, and ends that protection for all others. It outlasts the agent.
-	HoldVolumes(ctx context.Context, names []string) error
+	// HoldVolumes protects the engine's volumes with names from a prune, and outlasts the agent. It ends the earlier protection by this driver,
+	// and that by any driver for the store with storeKey, which may be empty.
+	HoldVolumes(ctx context.Context, storeKey string, names []string) error
 	// GetOwner returns the label that distinguishes this driver's containers from others on the engine.
 	GetOwner() string
 	// CountContainers returns the number of running containers that have the label owner.

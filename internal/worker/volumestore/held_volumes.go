@@ -78,7 +78,7 @@ func (s *Store) HoldVolumes(ctx context.Context) error {
 		return err
 	}
 	h.heldAt = time.Time{}
-	if err = s.config.Engine.HoldVolumes(ctx, names); err == nil {
+	if err = s.config.Engine.HoldVolumes(ctx, s.GetKey().String(), names); err == nil {
 		h.heldAt, h.heldNames = time.Now(), names
 	}
 	return err

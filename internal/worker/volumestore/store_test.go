@@ -53,7 +53,7 @@ func (e *fakeEngine) GetContainerRoot(context.Context) (uid, gid int, _ error) {
 	return os.Geteuid(), os.Getegid(), nil
 }
 
-func (e *fakeEngine) HoldVolumes(_ context.Context, names []string) error {
+func (e *fakeEngine) HoldVolumes(_ context.Context, _ string, names []string) error {
 	e.heldNames = names
 	return nil
 }

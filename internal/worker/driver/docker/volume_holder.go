@@ -24,35 +24,40 @@ import (
 // containers. The holder is a running container that mounts such volumes, and does nothing. The engine restarts it without the agent.
 
 const (
-	// holderLabel has the value of ownerLabel, which would make the holder a task. heldVolumesLabel is a hash of the names of its volumes.
+	// holderLabel has the value of ownerLabel, which would make the holder a task. heldVolumesLabel is a hash of its other labels and its volumes.
 	holderLabel, heldVolumesLabel = "quorate.holder", "quorate.held-volumes"
+	// storeLabel has the key of the store, by which a worker with another data directory finds the holder.
+	storeLabel = "quorate.store"
 	// holderImage is built on the worker. A change of its program needs another tag.
 	holderImage       = "quorate.invalid/volume-holder:1"
 	holderProgramName = "hold"
 )
 
-func (e volumeEngine) HoldVolumes(ctx context.Context, names []string) error {
+func (e volumeEngine) HoldVolumes(ctx context.Context, storeKey string, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return shortenEngineError(e.replaceHolder(ctx, names))
+	return shortenEngineError(e.replaceHolder(ctx, storeKey, names))
 }
 
 // replaceHolder leaves one holder of the prunable volumes among names, or none if there are none. It starts the new holder before it removes others.
-func (d *Driver) replaceHolder(ctx context.Context, names []string) error {
+func (d *Driver) replaceHolder(ctx context.Context, storeKey string, names []string) error {
 	names, err := d.filterPrunableVolumes(ctx, names)
 	if err != nil {
 		return err
 	}
-	holders, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", holderLabel+"="+d.owner)})
+	holders, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", holderLabel)})
 	if err != nil {
 		return err
 	}
-	hash := certificate.HashTagged("quorate/held-volumes/v1", []byte(strings.Join(names, "/"))).String()
+	holders.Items = slices.DeleteFunc(holders.Items, func(holder container.Summary) bool {
+		return holder.Labels[holderLabel] != d.owner && (storeKey == "" || holder.Labels[storeLabel] != storeKey)
+	})
+	hash := certificate.HashTagged("quorate/held-volumes/v1", []byte(strings.Join(append([]string{d.owner, storeKey}, names...), "/"))).String()
 	currentIndex := slices.IndexFunc(holders.Items, func(holder container.Summary) bool {
 		return holder.Labels[heldVolumesLabel] == hash && holder.State == container.StateRunning
 	})
 	if currentIndex < 0 && len(names) > 0 {
-		if err := d.startHolder(ctx, names, hash); err != nil {
+		if err := d.startHolder(ctx, names, map[string]string{holderLabel: d.owner, storeLabel: storeKey, heldVolumesLabel: hash}); err != nil {
 			return err
 		}
 	}
@@ -80,12 +85,12 @@ func (d *Driver) filterPrunableVolumes(ctx context.Context, names []string) (pru
 	return prunable, err
 }
 
-func (d *Driver) startHolder(ctx context.Context, names []string, hash string) error {
+func (d *Driver) startHolder(ctx context.Context, names []string, labels map[string]string) error {
 	options := client.ContainerCreateOptions{
 		Name: "quorate-volume-holder." + d.owner + "." + strings.ToLower(rand.Text()[:6]),
 		Config: &container.Config{
 			Image: holderImage, Entrypoint: []string{"/" + holderProgramName}, User: "65534", StopSignal: "SIGKILL",
-			Labels: map[string]string{holderLabel: d.owner, heldVolumesLabel: hash},
+			Labels: labels,
 		},
 		HostConfig: &container.HostConfig{
 			NetworkMode: network.NetworkNone, ReadonlyRootfs: true, CapDrop: []string{"ALL"}, Init: new(false),
