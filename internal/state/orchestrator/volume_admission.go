@@ -483,7 +483,13 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 		if err := a.charge(mountCheckCost * len(r.Bindings)); err != nil {
 			return err
 		}
-		if a.isGrouped[store.GroupMember{Service: s.Service, Revision: r, Slot: slot}] || a.store.IsSlotUncontested(s.Service, slot) {
+		if a.store.IsSlotUncontested(s.Service, slot) {
+			continue
+		}
+		if err := a.checkOwnCopies(s.Service, slot); err != nil {
+			return err
+		}
+		if a.isGrouped[store.GroupMember{Service: s.Service, Revision: r, Slot: slot}] {
 			continue
 		}
 		g := a.store.FindGroup(s.Service, r, slot)
@@ -506,6 +512,32 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 	}
 	if demand.first != nil {
 		a.demands = append(a.demands, demand)
+	}
+	return nil
+}
+
+// checkOwnCopies rejects the slot with number if it would write the copy of another slot of s without stating "instance: worker".
+func (a *volumeAdmission) checkOwnCopies(s *store.Service, number uint32) error {
+	c, r := &a.store.Catalog, s.Config.ParsedRevision
+	for index := range r.Bindings {
+		b := &r.Bindings[index]
+		if !b.NeedsOwnCopy() {
+			continue
+		}
+		mount := a.store.ResolveMount(r, b, number)
+		if mount.Copy == nil {
+			continue
+		}
+		for key := range mount.Copy.InstanceKeys.Ascend(store.MakeInstanceKey(mount.Volume.Id, 1)) {
+			if a.cost += mountCheckCost; key > store.MakeInstanceKey(mount.Volume.Id, s.Replicas) {
+				break
+			}
+			if key != mount.Key && c.GetInstance(key).CopyId == mount.Copy.Id {
+				return rejectService(s, "%s and %s have one copy, so two replicas would write one directory; state 'instance: worker' in the mount at %s to let them, "+
+					"or give one an empty copy with 'quorate volume move %s --without-data --to WORKER'",
+					c.FormatInstanceName(mount.Key), c.FormatInstanceName(key), spec.Quote(b.Mount.GetTarget()), c.FormatInstanceName(key))
+			}
+		}
 	}
 	return nil
 }

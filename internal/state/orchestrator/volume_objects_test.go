@@ -609,6 +609,19 @@ func TestInstancesOfALostSharedCopyGetANewOneTogether(t *testing.T) {
 	s.runUntilSettled()
 	require.NotEqual(t, copyID, s.getCopyOfSlot("db", 1))
 	require.Equal(t, s.getCopyOfSlot("db", 1), s.getCopyOfSlot("db", 2))
+	require.NoError(t, s.trySelectVolume("data", 1, copyID))
+	s.runUntilSettled()
+	require.Equal(t, []uint64{copyID, copyID}, []uint64{s.getCopyOfSlot("db", 1), s.getCopyOfSlot("db", 2)})
+}
+
+func TestReplicasWriteOneCopyOnlyIfTheirMountStatesIt(t *testing.T) {
+	s := newContainerSimulation(t, 1)
+	s.deployTogether(makeMountingSpec("db", 2, namedText+byWorkerText))
+	s.requireRejection(s.tryDeploy(makeMountingSpec("db", 2, namedText)), api.ResultCode_RESULT_CODE_CONFLICT, "data/1 and data/2 have one copy")
+	s.deployTogether(makeMountingSpec("db", 1, namedText))
+	require.True(t, s.fleet.NeedsVolumeAdmission(&api.ScaleService{Name: "db", Replicas: 2}))
+	s.removeNamedService("db")
+	s.requireRejection(s.tryDeploy(makeMountingSpec("new", 2, namedText+bySlotText)), api.ResultCode_RESULT_CODE_CONFLICT, "have one copy")
 }
 
 func TestRemovalOfANamesakeReleasesNoFence(t *testing.T) {

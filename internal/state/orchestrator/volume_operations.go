@@ -132,7 +132,9 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 		}
 		o.store.DeleteInstance(unnumbered.Key)
 	}
-	rules.replaceInstance(next, o.acceptCommand(commandID))
+	cause := o.acceptCommand(commandID)
+	rules.selectForSiblings(instance, selected, cause)
+	rules.replaceInstance(next, cause)
 	o.store.OrderMarker(copyID, false, false)
 	return nil
 }
@@ -148,12 +150,40 @@ func (o objectRules) checkSelectable(v *store.VolumeObject, instance *statepb.In
 	}
 	for other := range c.ListCopiesOn(v, selected.StoreId) {
 		for occupant := range c.ListNamingInstances(other) {
-			if o.store.Block.Cost++; other.Id != selected.Id && occupant.Key != instance.Key && !store.IsLost(occupant) {
+			if o.store.Block.Cost++; other.Id != selected.Id && occupant.Key != instance.Key && !store.IsLost(occupant) && !isSelectedWith(occupant, instance, selected) {
 				return rejectConflict("worker %s has %s, and holds only one instance of a source; move or remove that one first", workerName, c.FormatInstanceName(occupant.Key))
 			}
 		}
 	}
 	return nil
+}
+
+// isSelectedWith reports whether the selection of selected for instance applies to other, which names a copy on the same store.
+func isSelectedWith(other, instance *statepb.InstanceRecord, selected *store.VolumeCopy) bool {
+	return other.Key != instance.Key && other.CopyId == instance.CopyId && !store.IsLost(other) && slices.Contains(other.OtherCopyIds, selected.Id)
+}
+
+// selectForSiblings makes the instances that share the copy of instance name selected, if both copies are on one store.
+// The caller releases their copy.
+func (o objectRules) selectForSiblings(instance *statepb.InstanceRecord, selected *store.VolumeCopy, cause *api.Cause) {
+	named := o.store.Catalog.GetCopy(instance.CopyId)
+	if named == nil || named.Id == selected.Id || named.StoreId != selected.StoreId {
+		return
+	}
+	siblings := slices.DeleteFunc(slices.Collect(o.store.Catalog.ListNamingInstances(named)), func(other *statepb.InstanceRecord) bool {
+		return !isSelectedWith(other, instance, selected)
+	})
+	if len(siblings) > 0 {
+		o.stopTasksOfCopy(named, 0, cause)
+	}
+	var ids []uint64
+	for _, sibling := range siblings {
+		ids = append(ids, sibling.OtherCopyIds...)
+		o.store.WriteInstance(&statepb.InstanceRecord{
+			Key: sibling.Key, State: api.InstanceState_INSTANCE_STATE_READY, CopyId: selected.Id, OtherCopyIds: o.listKeptCopies(sibling, selected.Id),
+		})
+	}
+	o.releaseCopies(slices.DeleteFunc(ids, func(id uint64) bool { return id == selected.Id }))
 }
 
 // numberInstance gives the unnumbered instance a number. The tasks that mount its copy continue.

@@ -159,6 +159,11 @@ func (b *Binding) SharesCopies() bool {
 	return b.Mount.GetInstanceMode() == api.InstanceMode_INSTANCE_MODE_WORKER && !b.IsShared
 }
 
+// NeedsOwnCopy reports whether each slot writes an instance of its own, which must not name the copy of another slot.
+func (b *Binding) NeedsOwnCopy() bool {
+	return b.IsWritable && !b.IsShared && !b.IsPerSlot && b.Instance == 0 && !b.SharesCopies()
+}
+
 // MakeDefinition returns the definition of the volume that slot creates if none has its name.
 func (b *Binding) MakeDefinition(slot uint32) *api.VolumeDefinition {
 	definition := &api.VolumeDefinition{

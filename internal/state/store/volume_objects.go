@@ -207,6 +207,8 @@ func (st *Store) IsSlotUncontested(s *Service, number uint32) bool {
 			}
 		case !mount.Copy.IsActive || first != nil && mount.Copy.StoreId != first.StoreId || !b.DependsOnSlot() && len(r.Bindings) > 1:
 			return false
+		case mount.Copy.InstanceKeys.Len() > 1 && b.NeedsOwnCopy():
+			return false
 		default:
 			first = mount.Copy
 		}
