@@ -13,4 +13,6 @@ Found by an independent tester of operations (a model).
 
 **Test.** The fix and its test were removed with the adoption of the networks of 0.2.0.
 
-**Cost.** None.
+**Cost.** The upgrade from 0.2.0 must go through 0.4.0. In a direct upgrade of two workers, the host-mode port was down from the agent's restart until
+24 s after `service update --force` had exited with 0. An ingress port failed on the other worker until the raise, and both workers were `impaired` for
+some seconds after it, because the VXLAN device of 0.2.0 held the UDP port. That device, the bridge and the table of 0.2.0 stayed on the machine.
