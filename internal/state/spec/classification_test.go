@@ -142,3 +142,12 @@ func TestScopeCoversWholeParts(t *testing.T) {
 		require.Equal(t, expected, strings.Join(covered, " "), "names of the prefix %q", prefix)
 	}
 }
+
+func TestScopeDoesNotCoverAHostPathByAPartOfThePath(t *testing.T) {
+	for name, expected := range map[string]bool{
+		"team_data": true, "team:/srv/db": true, "team:/srv/db@team_db": true, "data@team-db": true, "team_data@shop": true,
+		"shop_data": false, "shop:/srv/team": false, "shop:/srv/mail@team.example": false, ":/srv/mail@team": false,
+	} {
+		require.Equal(t, expected, Scope{Prefix: "team"}.CoversVolume(name), "volume %q", name)
+	}
+}

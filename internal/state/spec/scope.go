@@ -31,11 +31,14 @@ func (s Scope) CoversStack(stack string) bool { return s.Covers(stack + "_") }
 func isSeparator(character byte) bool { return strings.IndexByte(nameSeparators, character) >= 0 }
 
 // CoversVolume reports whether s covers the volume with name. The name of a host path's volume starts with a stack or a
-// service and ":", and the raise to feature level 5 appends "@" and a service to some names.
+// service and ":", which alone decides, because the path may contain "@". The raise to feature level 5 appends "@" and a service to some names.
 func (s Scope) CoversVolume(name string) bool {
-	if end := strings.IndexAny(name, ":@"); end >= 0 {
-		separator := strings.LastIndexByte(name, '@')
-		return s.Covers(name[:end]) || name[end] == ':' && s.CoversStack(name[:end]) || separator >= 0 && s.Covers(name[separator+1:])
+	end := strings.IndexAny(name, ":@")
+	switch {
+	case end < 0:
+		return s.Covers(name)
+	case name[end] == ':':
+		return s.Covers(name[:end]) || s.CoversStack(name[:end])
 	}
-	return s.Covers(name)
+	return s.Covers(name[:end]) || s.Covers(name[strings.LastIndexByte(name, '@')+1:])
 }
