@@ -139,3 +139,22 @@ func TestGlobalTaskStopsWhenItsNumberedInstanceIsLost(t *testing.T) {
 	s.settleStores()
 	require.Nil(t, s.fleet.store.FindTask(taskID))
 }
+
+func TestWriterWaitsForATaskOnAnotherCopyOfItsHostPath(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(addToStack("shop", makeMountingSpec("old", 1, hostPathText)))
+	copyID := s.getCopyOfSlot("old", 1)
+	for _, workerName := range []string{"worker-1", "worker-0"} {
+		require.NoError(t, s.tryMoveVolume("shop:/srv/www", 1, workerName, true))
+		s.runUntilSettled()
+	}
+	writer, instance := s.getSlotTask("old", 1), s.fleet.store.Catalog.SeekInstance(0)
+	require.NoError(t, s.trySelectVolume("shop:/srv/www", 1, copyID))
+	r := s.fleet.store.LookUpService("old").Config.ParsedRevision
+	var conflictIDs []uint64
+	for task := range s.fleet.store.ListConflicts(r, &r.Bindings[0], 1, s.fleet.store.ResolveMount(r, &r.Bindings[0], 1), new(int)) {
+		conflictIDs = append(conflictIDs, task.ID)
+	}
+	require.NotEqual(t, copyID, instance.CopyId)
+	require.Contains(t, conflictIDs, writer.ID)
+}

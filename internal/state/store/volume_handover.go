@@ -94,12 +94,8 @@ func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, res
 			st.listSharedConflicts(r.Template.ServiceID, number, resolved.Volume, readCount, yield)
 			return
 		}
-		w := st.GetCopyWorker(resolved.Copy)
-		if w != nil {
-			*readCount += len(w.Tasks) / RowsPerScanCost
-		}
 		otherCount := 0
-		for t, mount := range w.ListMountsOf(resolved.Copy.Id) {
+		for t, mount := range st.listMountsOnStore(resolved, readCount) {
 			conflict, isOwnService := ConflictSameSlot, t.Template.ServiceID == r.Template.ServiceID
 			switch {
 			case t.Held || !t.Writes(mount):
@@ -121,6 +117,30 @@ func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, res
 			}
 			if otherCount += CountIf(conflict != ConflictSameSlot); !yield(t, conflict) || otherCount == maxListedConflicts {
 				return
+			}
+		}
+	}
+}
+
+// listMountsOnStore iterates over the tasks that mount the copy of resolved, or an earlier copy of its instance on the same store.
+// For a host path or an adopted volume, those copies are one directory.
+func (st *Store) listMountsOnStore(resolved ResolvedMount, readCount *int) iter.Seq2[*Task, *statepb.TaskMountRecord] {
+	return func(yield func(*Task, *statepb.TaskMountRecord) bool) {
+		w := st.GetCopyWorker(resolved.Copy)
+		if w == nil {
+			return
+		}
+		for id := range ListCopyIDs(resolved.Instance) {
+			if id != resolved.Copy.Id {
+				if *readCount++; st.Catalog.GetCopy(id).StoreId != resolved.Copy.StoreId {
+					continue
+				}
+			}
+			*readCount += len(w.Tasks) / RowsPerScanCost
+			for t, mount := range w.ListMountsOf(id) {
+				if !yield(t, mount) {
+					return
+				}
 			}
 		}
 	}
