@@ -54,4 +54,4 @@ carry it, because the responses of released levels are fixed. Two managers must 
   that another volume had taken. Each has a test in `volume_restore_test.go` or `level4_migration_test.go`.
 - It also found a second writer beside a stopping task whose host path had no copy, and an instance that stayed ready on a shared copy that it had left. Both are fixed.
 - A marker is active or not as a whole. Writing a lost instance back into the marker of a shared copy that it had left let a second restore make it ready there. `left_copy_id` prevents that.
-- **Open.** The store of a worker that was removed before its first report has no key. Attaching it by the IDs in its markers would need a copy to change its store.
+- A store without a known key let a global task start empty ([LOSS-71](bugs/loss-71-store-without-a-key.md)).

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -218,4 +220,15 @@ func TestTwoRestoresOfOneOlderBackupUseOtherTaskIDs(t *testing.T) {
 		sequences := []uint64{first.state.getStore().TaskSequence, second.state.getStore().TaskSequence}
 		require.Greater(t, lo.Max(sequences)-lo.Min(sequences), uint64(store.MaxTotalReplicas), "level %d", level)
 	}
+}
+
+func TestRestoreOfABackupWithAnObstacleAsksForTheMarkers(t *testing.T) {
+	c := newUpgradedCluster(t, 4)
+	c.leaveUnfinishedMountUpdate()
+	c.restoreAtLevel5("restored")
+	var violation error
+	if assignment, _, _ := c.state.Fleet().GetAssignment(0); assignment.RestoreId == 0 {
+		violation = errors.New("the restored cluster does not learn of the copies that were created at level 5")
+	}
+	knownissue.ExpectFailure(t, "LOSS-72", violation)
 }

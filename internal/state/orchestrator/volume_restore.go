@@ -64,7 +64,7 @@ func (o objectRules) isLate() bool { return o.store.Catalog.GetRestoreID() == 0 
 // listLateCopy lists a copy that the cluster does not know. The instances of the known copies of its store are already lost.
 func (o objectRules) listLateCopy(reported *statepb.ReportedMarkerRecord) {
 	catalog := &o.store.Catalog
-	if catalog.GetCopy(reported.CopyId) != nil {
+	if catalog.GetCopy(reported.CopyId) != nil && !o.relocateCopy(reported) {
 		return
 	}
 	o.listReportedCopy(reported)
@@ -145,12 +145,40 @@ func (o objectRules) runRestoreStep(step byte, position string) (next string, fo
 	switch {
 	case !found:
 	case step == stepMarkers:
+		o.relocateCopy(reported)
 		o.listReportedCopy(reported)
 	default:
 		o.correctOrder(reported)
 		o.store.WriteReportedMarker(&statepb.ReportedMarkerRecord{StoreId: reported.StoreId, CopyId: reported.CopyId})
 	}
 	return key + "\x00", found
+}
+
+// relocateCopy moves a copy of the raise to the store that has reported it, if its worker was removed before the cluster learned the
+// key of its store. Its instances become lost, because only the reporting worker vouches for that. It reports whether it has moved the copy.
+func (o objectRules) relocateCopy(reported *statepb.ReportedMarkerRecord) bool {
+	catalog := &o.store.Catalog
+	c := catalog.GetCopy(reported.CopyId)
+	if c == nil || c.Source != reported.Marker.Volumes[0].Definition.Source || c.Order.GetDeletes() {
+		return false
+	}
+	previous := catalog.GetStore(c.StoreId)
+	if !previous.IsDetached || len(previous.Key) > 0 {
+		return false
+	}
+	o.store.Block.Cost += c.InstanceKeys.Len()
+	o.store.MoveCopy(c.Id, reported.StoreId)
+	reason := "worker " + catalog.GetStore(reported.StoreId).WorkerName + " has the copy of the removed worker " + previous.WorkerName
+	for _, instance := range slices.Collect(catalog.ListNamingInstances(c)) {
+		if store.GetInstanceNumber(instance.Key) == 0 && len(instance.OtherCopyIds) == 0 {
+			// The key of an unnumbered instance has its store, so listReportedCopy creates another.
+			o.store.DeleteInstance(instance.Key)
+		} else {
+			o.loseRestoredInstance(instance.CloneVT(), reason)
+		}
+	}
+	o.deleteUnusedStore(previous.Id)
+	return true
 }
 
 // listReportedCopy adds the copy of reported to the instances of its marker. If it is active, those that name another copy are lost.

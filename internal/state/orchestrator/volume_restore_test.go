@@ -155,17 +155,22 @@ func TestInstanceThatHasMovedSinceTheBackupIsLostUntilItsCopyIsSelected(t *testi
 }
 
 func TestVolumeThatIsNewerThanTheBackupIsLostAndNotCreatedAgain(t *testing.T) {
-	s := newRestoreSimulation(t)
-	s.backup = s.fleet
-	s.deployAndSettle(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText)))
-	copyID := s.getCopyOfSlot("db", 1)
-	s.restoreBackup()
-	s.finishRestore()
-	s.deployAndSettle(makeMountingSpec("db", 1, namedText))
-	s.requirePendingReason("db", "the backup does not have it, but worker worker-1 does")
-	require.NoError(t, s.trySelectVolume("data", 1, copyID))
-	s.settleStores()
-	require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
+	for _, start := range []reporter{t, level4Reporter{t}} {
+		s := newRestoreSimulation(start)
+		if s.backup = s.fleet; s.fleet.store.IsBelowLevel5() {
+			s.beginRaise()
+			s.reportStores()
+		}
+		s.deployAndSettle(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText)))
+		copyID := s.getCopyOfSlot("db", 1)
+		s.restoreBackup()
+		s.finishRestore()
+		s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+		s.requirePendingReason("db", "the backup does not have it, but worker worker-1 does")
+		require.NoError(t, s.trySelectVolume("data", 1, copyID))
+		s.settleStores()
+		require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
+	}
 }
 
 func TestInstanceWithoutAnActiveMarkerIsLostAfterARestore(t *testing.T) {
@@ -338,4 +343,31 @@ func TestInstanceThatHasLeftASharedCopyForAWorkerThatIsOffIsLost(t *testing.T) {
 	s.restoreBackup()
 	s.finishRestore("worker-1")
 	require.Equal(t, "data/1@0 data/2@1(lost) data/3@2 data/4@0(lost)", s.formatInstances())
+}
+
+func TestCopyOfTheRaiseFollowsItsStoreToANewWorkerAfterARestore(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		s := newRestoreSimulation(level4Reporter{t})
+		s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+		s.backup = s.fleet
+		s.beginRaise()
+		s.reportStores()
+		s.settleStores()
+		copyID := s.getCopyOfSlot("db", 1)
+		s.fleet = s.backup
+		s.removeNamedWorker("worker-0", true)
+		s.backup, s.markers["worker-1"] = s.fleet, s.markers["worker-0"]
+		s.restoreBackup()
+		if isLate {
+			s.finishRestore("worker-1")
+			s.applyVolumeUpdates(s.makeInventory("worker-1")...)
+		} else {
+			s.finishRestore()
+		}
+		s.requireEqualFleets(lo.Must(reloadFleet(s.fleet)))
+		require.Equal(t, "data/1@1(lost)", s.formatInstances())
+		require.NoError(t, s.trySelectVolume("data", 1, copyID))
+		s.settleStores()
+		require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
+	}
 }

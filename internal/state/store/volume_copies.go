@@ -111,6 +111,18 @@ func (st *Store) WriteCopy(record *statepb.CopyRecord) {
 	st.noteCatalogWrite(recordCopy, record)
 }
 
+// MoveCopy records that the store with storeID has the existing copy with id, and discards its order.
+func (st *Store) MoveCopy(id uint64, storeID uint32) {
+	c := st.editCopy(id)
+	previous, next := c.CopyRecord, c.CloneRecord()
+	next.StoreId, next.Order, next.DeadlineClockMs = storeID, nil, 0
+	st.indexCopyLocation(previous, false)
+	st.replaceOrder(previous, previous, nil)
+	c.CopyRecord = next
+	st.indexCopyLocation(next, true)
+	st.noteCatalogWrite(recordCopy, next)
+}
+
 // DeleteCopy deletes the record of the existing copy with id, which no instance lists.
 func (st *Store) DeleteCopy(id uint64) {
 	previous := st.Catalog.GetCopy(id).CopyRecord

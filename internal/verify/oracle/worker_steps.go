@@ -81,8 +81,8 @@ func (w *world) joinMachine(m *machine, workerName string) *api.Result {
 }
 
 // recordUnknownStore applies a limit of the raise to m, which joins as workerName. If the cluster has never learned its store's key,
-// it cannot tell that m has the directories of a removed worker, and finds them only by their names. It misses one that
-// has a marker, or the worker's earlier name in its own. A global task then starts empty, which is the known issue LOSS-71.
+// it cannot tell that m has the directories of a removed worker, and finds them only by their markers or names. A volume
+// that is named after its worker is another one under a new name.
 func (w *world) recordUnknownStore(m *machine, workerName string) {
 	for _, instance := range w.cluster.listInstances() {
 		current, _ := instance.SplitCopies()
@@ -90,7 +90,7 @@ func (w *world) recordUnknownStore(m *machine, workerName string) {
 		if d := w.ledger.expected[name]; d != nil && current != nil && len(current.StoreKey) == 0 && w.findStore(current) == m {
 			d.isOnUnknownStore = true
 			isRenamed := strings.Contains(name.volume, nodePlaceholder) && workerName != current.Worker
-			if (isRenamed || m.copies[current.Id] != nil) && !w.judgesUnknownStores {
+			if isRenamed {
 				w.statistics.countEvent("instances not judged, because their store's key is unknown")
 				w.ledger.releaseInstance(name, m.storeID)
 			}

@@ -52,8 +52,6 @@ type world struct {
 	level4Mounts []level4Mount
 	// level4Machines has the machine that last had each worker name before the raise.
 	level4Machines map[string]*machine
-	// judgesUnknownStores turns off the exemption in recordUnknownStore.
-	judgesUnknownStores bool
 	// isRepaired is set once every program works.
 	isRepaired bool
 

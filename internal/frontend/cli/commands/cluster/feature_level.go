@@ -85,6 +85,10 @@ func printRestorePlan(a *app.App, plan *api.RaisePlan) {
 	}
 	output.PrintLine(a.Stderr, "The backup is restored at feature level %d, so every manager, worker and client needs this release. "+
 		"To return to an earlier release, run its `quorate backup restore` with another --output-dir.", level)
+	if level < api.VolumeObjectsFeatureLevel {
+		output.PrintLine(a.Stderr, "Warning: level %d cannot see volumes that were created or moved at level %d, so their replicas would start empty or on older data. "+
+			"If the old cluster was raised, restore a later backup.", level, api.VolumeObjectsFeatureLevel)
+	}
 	for _, obstacle := range plan.GetObstacles() {
 		output.PrintLine(a.Stderr, "Before `quorate feature-level %d`: %s", api.VolumeObjectsFeatureLevel, obstacle)
 	}

@@ -7,15 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
-// The generated histories exempt this case: see recordUnknownStore.
 func TestGlobalTaskFindsItsDataOnAStoreWhoseKeyTheBackupLacks(t *testing.T) {
 	var transcript bytes.Buffer
 	violation := runGuarded(profile{level: 4, raisesLevel: true, workerCount: 2}, NewStatistics(), &transcript, func(w *world) {
 		s, spec, m := scenario{w}, buildSpec("a", namedTarget), w.machines[0]
-		w.judgesUnknownStores = true
 		setMode(spec, true, false, 0)
 		s.deploy(spec)
 		m.isUnreachable = true
@@ -31,10 +28,5 @@ func TestGlobalTaskFindsItsDataOnAStoreWhoseKeyTheBackupLacks(t *testing.T) {
 		require.True(t, isApplied(w.submitCommand(&api.Operation{Kind: &api.Operation_FinishRestore{FinishRestore: &api.FinishRestore{}}})))
 		s.wait()
 	})
-	var err error
-	if violation != nil {
-		require.Equal(t, EmptyStart, violation.Kind, "%s%v", &transcript, violation)
-		err = violation
-	}
-	knownissue.ExpectFailure(t, "LOSS-71", err)
+	require.Nil(t, violation, "%s", &transcript)
 }
