@@ -135,6 +135,10 @@ func (w *world) startTask(m *machine, assigned *workerpb.AssignedTask) {
 		return
 	}
 	t := w.tasks[assigned.Id]
+	if t.spec.Global {
+		// The worker may have got another store since the assignment.
+		t.slot = -m.storeID
+	}
 	mounts := listMounts(t.spec)
 	if len(mounts) > 0 && (m.assignment.RestoreId != 0 || w.isAtLevel4() && m.runsEarlierIdentity()) {
 		return

@@ -3,6 +3,7 @@ package oracle
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 )
@@ -132,9 +133,10 @@ func (w *world) checkLostInstances() {
 		isMarked := slices.ContainsFunc(m.listCopyIDs(), func(copyID uint64) bool {
 			return m.findCopyDirectory(copyID) == expected && m.copies[copyID].marksInstance(name)
 		})
-		// A store that has never reported its key is a second store to the cluster, so two instances can have one name here.
+		// Another instance lists the data if the volume's name has been used again for another source, or if the store had no key.
 		isListed := slices.ContainsFunc(w.cluster.listInstances(), func(other *api.VolumeInstanceInfo) bool {
-			return w.getInstanceName(other) == name && w.findNewestCopy(other) != nil
+			isSameName := w.getInstanceName(other) == name || strings.HasPrefix(other.Volume, name.volume+"@")
+			return isSameName && slices.ContainsFunc(other.Copies, func(info *api.VolumeCopyInfo) bool { return w.findDirectory(info) == expected })
 		})
 		if !isListed && isMarked && !m.isOff {
 			reportViolation(UnreachableData, "%v does not list %v", name, expected)
