@@ -16,7 +16,10 @@ func (w *world) raiseLevel() outcome {
 	var steadyTasks []*task
 	result := w.retryCommand(nil, func() *api.Result {
 		steadyTasks = filterValues(w.listProcesses(), func(t *task) bool {
-			return isQuiet && w.isTaskAssigned(t) && !t.spec.Job && t.spec.Task.Command[0] == workingProgram
+			// The deadline of an unfinished update can end at any time.
+			rolloutState := w.findService(t.spec.Name).GetRolloutState()
+			isUpdating := rolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING || rolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
+			return isQuiet && !isUpdating && w.isTaskAssigned(t) && !t.spec.Job && t.spec.Task.Command[0] == workingProgram
 		})
 		if w.cluster.executeReports(w.buildReport(), allManagers); !isQuiet {
 			w.runRounds(w.random.IntN(4), w.profile.pace)
