@@ -118,8 +118,8 @@ var volumeBugs = []plantedBug{
 	},
 	{
 		name: "volumes: a restore ignores another active copy", file: restoreFile,
-		original:    "if isActive && !store.IsLost(instance) {",
-		replacement: "if false {",
+		original:    "if isActive && !store.IsLost(instance) &&",
+		replacement: "if false &&",
 		test:        oracleTest,
 	},
 	{
