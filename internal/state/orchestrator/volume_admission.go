@@ -516,7 +516,8 @@ func (a *volumeAdmission) checkPlacement(s changedService) error {
 	return nil
 }
 
-// checkOwnCopies rejects the slot with number if it would write the copy of another slot of s without stating "instance: worker".
+// checkOwnCopies rejects the slot with number if it would write a copy that a replica writes as another instance, unless one of
+// their mounts states "instance: worker".
 func (a *volumeAdmission) checkOwnCopies(s *store.Service, number uint32) error {
 	c, r := &a.store.Catalog, s.Config.ParsedRevision
 	for index := range r.Bindings {
@@ -525,14 +526,11 @@ func (a *volumeAdmission) checkOwnCopies(s *store.Service, number uint32) error 
 			continue
 		}
 		mount := a.store.ResolveMount(r, b, number)
-		if mount.Copy == nil {
+		if mount.Copy == nil || mount.Copy.InstanceKeys.Len() == 1 {
 			continue
 		}
-		for key := range mount.Copy.InstanceKeys.Ascend(store.MakeInstanceKey(mount.Volume.Id, 1)) {
-			if a.cost += mountCheckCost; key > store.MakeInstanceKey(mount.Volume.Id, s.Replicas) {
-				break
-			}
-			if key != mount.Key && c.GetInstance(key).CopyId == mount.Copy.Id {
+		for use := range a.store.ListUses(mount.Volume, &a.cost) {
+			if key := a.findSharingInstance(mount, use); key != 0 {
 				return rejectService(s, "%s and %s have one copy, so two replicas would write one directory; state 'instance: worker' in the mount at %s to let them, "+
 					"or give one an empty copy with 'quorate volume move %s --without-data --to WORKER'",
 					c.FormatInstanceName(mount.Key), c.FormatInstanceName(key), spec.Quote(b.Mount.GetTarget()), c.FormatInstanceName(key))
@@ -540,6 +538,23 @@ func (a *volumeAdmission) checkOwnCopies(s *store.Service, number uint32) error 
 		}
 	}
 	return nil
+}
+
+// findSharingInstance returns the key of another instance that names the copy of mount, and that use needs for itself, or 0.
+func (a *volumeAdmission) findSharingInstance(mount store.ResolvedMount, use store.VolumeUse) uint64 {
+	if !use.IsCurrent() || use.Service.IsGlobal() || !use.HasReplicas() || !use.Binding.NeedsOwnCopy() {
+		return 0
+	}
+	lastKey := store.MakeInstanceKey(mount.Volume.Id, use.Binding.GetInstanceNumber(use.Service.Replicas))
+	for key := range mount.Copy.InstanceKeys.Ascend(store.MakeInstanceKey(mount.Volume.Id, use.Binding.GetInstanceNumber(1))) {
+		if a.cost += mountCheckCost; key > lastKey {
+			break
+		}
+		if key != mount.Key && a.store.Catalog.GetInstance(key).CopyId == mount.Copy.Id {
+			return key
+		}
+	}
+	return 0
 }
 
 // completeGroup creates the missing instances of g beside anchor at once, so that no group with a free choice takes that store first.

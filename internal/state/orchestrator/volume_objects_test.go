@@ -622,6 +622,8 @@ func TestReplicasWriteOneCopyOnlyIfTheirMountStatesIt(t *testing.T) {
 	require.True(t, s.fleet.NeedsVolumeAdmission(&api.ScaleService{Name: "db", Replicas: 2}))
 	s.removeNamedService("db")
 	s.requireRejection(s.tryDeploy(makeMountingSpec("new", 2, namedText+bySlotText)), api.ResultCode_RESULT_CODE_CONFLICT, "have one copy")
+	s.requireRejection(s.tryDeploy(makeMountingSpec("one", 1, namedText+" instance: 1"), makeMountingSpec("two", 1, namedText+" instance: 2")),
+		api.ResultCode_RESULT_CODE_CONFLICT, "have one copy")
 }
 
 func TestRemovalOfANamesakeReleasesNoFence(t *testing.T) {

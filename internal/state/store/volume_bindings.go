@@ -159,9 +159,9 @@ func (b *Binding) SharesCopies() bool {
 	return b.Mount.GetInstanceMode() == api.InstanceMode_INSTANCE_MODE_WORKER && !b.IsShared
 }
 
-// NeedsOwnCopy reports whether each slot writes an instance of its own, which must not name the copy of another slot.
+// NeedsOwnCopy reports whether an instance that b writes must not name the copy of another instance that is written.
 func (b *Binding) NeedsOwnCopy() bool {
-	return b.IsWritable && !b.IsShared && !b.IsPerSlot && b.Instance == 0 && !b.SharesCopies()
+	return b.IsWritable && !b.IsShared && !b.IsPerSlot && !b.SharesCopies()
 }
 
 // MakeDefinition returns the definition of the volume that slot creates if none has its name.
