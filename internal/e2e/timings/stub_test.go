@@ -51,10 +51,11 @@ func (n *stubNetwork) Serve(ctx context.Context, listener net.Listener, getKey f
 
 // stubStream plays one worker towards one manager. It sends heartbeats, and reports each assigned task as healthy.
 type stubStream struct {
-	key       certificate.PublicKey
-	clusterID certificate.Hash
-	ctx       context.Context
-	cancel    context.CancelFunc
+	confirmationProbes chan uint64
+	key                certificate.PublicKey
+	clusterID          certificate.Hash
+	ctx                context.Context
+	cancel             context.CancelFunc
 	// assignment is that of the newest assignment update, which updated announces.
 	assignment atomic.Pointer[[]byte]
 	updated    chan struct{}
@@ -67,7 +68,7 @@ type stubStream struct {
 }
 
 func newStubStream(key certificate.PublicKey, clusterID certificate.Hash) *stubStream {
-	return &stubStream{key: key, clusterID: clusterID, updated: make(chan struct{}, 1)}
+	return &stubStream{key: key, clusterID: clusterID, updated: make(chan struct{}, 1), confirmationProbes: make(chan uint64, 1)}
 }
 
 func (s *stubStream) PeerKey() certificate.PublicKey { return s.key }
@@ -88,6 +89,16 @@ func (s *stubStream) Send(message api.Message) {
 		case s.updated <- struct{}{}:
 		default:
 		}
+	} else if response.GetProbe() != 0 {
+		// The echo of the newest probe of Client.ConfirmTasks covers the earlier ones.
+		select {
+		case <-s.confirmationProbes:
+		default:
+		}
+		select {
+		case s.confirmationProbes <- response.Probe:
+		default:
+		}
 	}
 }
 
@@ -105,6 +116,8 @@ func (s *stubStream) Receive(message api.Message) error {
 	case <-s.ctx.Done():
 		return net.ErrClosed
 	case <-s.heartbeats.C:
+	case probe := <-s.confirmationProbes:
+		request = &workerpb.WorkerRequest{ProbeReply: probe}
 	case <-s.updated:
 		var assignment workerpb.Assignment
 		if err := assignment.UnmarshalVT(*s.assignment.Load()); err != nil {
