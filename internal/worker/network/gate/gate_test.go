@@ -127,14 +127,14 @@ func TestShellFallbackRunsAScriptWithoutAnInterpreterLine(t *testing.T) {
 }
 
 func TestInitForwardsAndRecordsSignals(t *testing.T) {
-	g := startGate(t, Command{RemainsInit: true}, nil, "sh", "-c", `trap 'echo reload' HUP; trap 'exit 0' TERM; echo ready; while :; do :; done`)
+	g := startGate(t, Command{RemainsInit: true}, nil, "sh", "-c", `trap 'echo reload' USR1; trap 'exit 0' TERM; echo ready; while :; do :; done`)
 	require.Equal(t, "ready", g.readLine())
 	require.Equal(t, Record{IsLocked: true, HasStarted: true}, g.readRecord())
-	require.NoError(t, g.Process.Signal(syscall.SIGHUP))
+	require.NoError(t, g.Process.Signal(syscall.SIGUSR1))
 	require.Equal(t, "reload", g.readLine())
 	require.NoError(t, g.Process.Signal(syscall.SIGTERM))
 	g.waitForExit(0)
-	require.Equal(t, Record{HasStarted: true, HasExited: true, SignalMask: 1<<(syscall.SIGHUP-1) | 1<<(syscall.SIGTERM-1)}, g.readRecord())
+	require.Equal(t, Record{HasStarted: true, HasExited: true, SignalMask: 1<<(syscall.SIGUSR1-1) | 1<<(syscall.SIGTERM-1)}, g.readRecord())
 }
 
 func TestInitDoesNotRecordSignalsOfItsOwnContainer(t *testing.T) {
