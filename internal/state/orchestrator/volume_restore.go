@@ -61,13 +61,13 @@ func (o objectRules) applyInventoryUpdate(update *statepb.VolumeUpdate) {
 // isLate reports whether the restore has finished before the current inventory.
 func (o objectRules) isLate() bool { return o.store.Catalog.GetRestoreID() == 0 }
 
-// listLateCopy lists a copy that the cluster does not know. The instances of the known copies of its store are already lost.
+// listLateCopy lists the copy of reported in its instances. A known copy keeps its order, which may be newer than its marker.
 func (o objectRules) listLateCopy(reported *statepb.ReportedMarkerRecord) {
 	catalog := &o.store.Catalog
-	if catalog.GetCopy(reported.CopyId) != nil && !o.relocateCopy(reported) {
+	isKnown := catalog.GetCopy(reported.CopyId) != nil && !o.relocateCopy(reported)
+	if o.listReportedCopy(reported); isKnown {
 		return
 	}
-	o.listReportedCopy(reported)
 	o.correctOrder(reported)
 	if c := catalog.GetCopy(reported.CopyId); c != nil && c.IsActive {
 		key, _ := c.InstanceKeys.Min()
@@ -203,6 +203,8 @@ func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
 			switch instance := catalog.GetInstance(key); {
 			case instance == nil && catalog.CountInstances() < store.MaxCopies:
 				o.loseRestoredInstance(&statepb.InstanceRecord{Key: key, CopyId: reported.CopyId}, "the backup does not have it, but worker "+workerName+" does")
+			case o.isLate() && store.ListsCopy(instance, reported.CopyId):
+				// An operator may have moved the instance since the restore.
 			case instance != nil && instance.CopyId != reported.CopyId:
 				o.listOtherCopy(instance, reported.CopyId, isActive, workerName)
 			}

@@ -371,3 +371,14 @@ func TestCopyOfTheRaiseFollowsItsStoreToANewWorkerAfterARestore(t *testing.T) {
 		require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
 	}
 }
+
+func TestInstanceThatHasJoinedTheCopyOfAnAbsentWorkerIsLostAtItsReturn(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText+byWorkerText)))
+	s.backup = s.fleet
+	s.deployAndSettle(constrainToWorker("worker-1", makeMountingSpec("db", 2, namedText+byWorkerText)))
+	s.restoreBackup()
+	s.finishRestore("worker-1")
+	s.applyVolumeUpdates(s.makeInventory("worker-1")...)
+	require.Equal(t, "data/1@1(lost) data/2@1(lost)", s.formatInstances())
+}
