@@ -194,7 +194,7 @@ func (m *machine) listRemovals() []removal {
 func (m *machine) describeDataPath() []string {
 	router, _ := runScript(
 		m.getRuntimePath(overlay.RouterFileName),
-		`nft list table ip quorate | sed '/set active_subnets/,/^\t}/d'
+		`nft list table ip quorate | sed -E '/set (active_subnets|sent_announcements|received_announcements) /,/^\t}/d'
 		ip rule; ip -4 route show table all; ip -4 neighbor show nud permanent; cat /proc/sys/net/ipv4/ip_forward`,
 	)
 	host, _ := runScript(
