@@ -80,6 +80,8 @@ const (
 	ConflictDeparture
 	// ConflictSibling is a task of the same service in another slot, on the same local instance.
 	ConflictSibling
+	// ConflictEarlierCopy is a stopping task that writes an earlier copy of the instance on another store.
+	ConflictEarlierCopy
 )
 
 // maxListedConflicts is the number of tasks of other slots that ListConflicts yields for a copy, or for one service on a shared volume.
@@ -116,6 +118,29 @@ func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, res
 				conflict = ConflictDeparture
 			}
 			if otherCount += CountIf(conflict != ConflictSameSlot); !yield(t, conflict) || otherCount == maxListedConflicts {
+				return
+			}
+		}
+		if b.MayReachDataOfOtherStores() {
+			st.listEarlierCopyConflicts(resolved, readCount, yield)
+		}
+	}
+}
+
+// listEarlierCopyConflicts yields the first task that is a ConflictEarlierCopy for resolved. It skips the workers that cannot
+// confirm an exit, because a move is the operator's way to continue without them.
+func (st *Store) listEarlierCopyConflicts(resolved ResolvedMount, readCount *int, yield func(*Task, Conflict) bool) {
+	for _, id := range resolved.Instance.OtherCopyIds {
+		*readCount++
+		earlier := st.Catalog.GetCopy(id)
+		w := st.GetCopyWorker(earlier)
+		if earlier.StoreId == resolved.Copy.StoreId || w == nil || !w.CanAct() || !w.HasUsableStore() {
+			continue
+		}
+		*readCount += len(w.Tasks) / RowsPerScanCost
+		for t, mount := range w.ListMountsOf(id) {
+			if t.IsStopping() && !t.Held && t.Writes(mount) {
+				yield(t, ConflictEarlierCopy)
 				return
 			}
 		}
