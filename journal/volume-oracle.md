@@ -71,7 +71,7 @@ cloned agent, and LOSS-57 and 59 on levels 2 and 3, so the oracle cannot show th
 ## Planted bugs
 
 `internal/verify/mutations/volume_bugs.go` removes 20 parts of the rules, one at a time. The first 2,000 histories caught each of them, 18 in at least seven histories and two in
-only two. Every fourth history has therefore been restricted to one of four short lists of steps.
+only two. Every fourth history has therefore been restricted to one of four short lists of steps. After that change, only those two and a third were run again, and were caught.
 
 ## Results
 
@@ -90,6 +90,7 @@ The first run of 100,000 histories at level 5 took 228 s on 6 cores, and had one
 | `volume rm` | 6,064 | 0 | 34,147 | 1,780 |
 | `restore finish` | 49,152 | 0 | 260 | 4,296 |
 
+After the fix of that find and of the false reports, the same 100,000 histories had no violation.
 With a raise, 50,000 histories had the three open bugs once each. `raise_issues_test.go` has their tests, and the generated histories do not exempt them.
 
 ## Not covered
