@@ -131,6 +131,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [regression-tests](regression-tests.md): whether the tests of the first release's faults fail on that release.
 - [rare-failures](rare-failures.md): four failures that were each seen once or twice.
 - [test-stages](test-stages.md): three stages of tests.
+- [volume-oracle](volume-oracle.md): an oracle for the rules of volumes.
 
 ## Performance and measurements
 

@@ -6,8 +6,11 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 ## Open
 
 - [HALT-36: catch-up fetches a short gap from several peers](halt-36-duplicate-catch-up-blocks.md)
+- [LOSS-73: a reader of a host path starts empty after the raise](loss-73-reader-of-removed-worker.md)
 - [SEC-14: a deployer can flush three event streams](sec-14-streams-without-budget.md)
 - [TASK-25: a worker without a lease gets tasks while a manager is down](task-25-worker-without-lease.md)
+- [TASK-92: a global task waits for a completed job](task-92-global-task-waits-for-completed-job.md)
+- [TASK-93: a slot that the raise joins to another stack has no remedy](task-93-raise-joins-two-stacks.md)
 - [TEST-5: short stalls depose honest leaders](test-5-stalls-depose-leaders.md)
 
 ## Partly fixed
@@ -38,6 +41,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [LOSS-62: an update that receives an idle host path starts on an empty one](loss-62-update-receives-idle-host-path.md)
 - [LOSS-64: a database that was starting at the backup restarted empty after the restore](loss-64-restore-withdraws-claim.md)
 - [LOSS-66: a replica whose slot number has changed returns to an outdated copy](loss-66-scale-up-returns-to-outdated-copy.md)
+- [LOSS-72: a restore at level 4 does not see the copies of level 5](loss-72-restore-at-level-4.md)
 - [NET-3: an outdated endpoint led to another tenant's task](net-3-outdated-endpoints.md)
 - [SEC-2: a read-only bind mount could write into other containers](sec-2-read-only-root-bind.md)
 - [TASK-15: a job that completed while the agent was down ran again](task-15-completed-job-reruns.md)
@@ -200,6 +204,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [LOSS-68: a slow registry left an image's `VOLUME` unprotected](loss-68-slow-registry-drops-image-volume.md)
 - [LOSS-69: of two mounts with one target, the first was dropped](loss-69-duplicate-target.md)
 - [LOSS-70: `service logs` loses the end of a long line](loss-70-long-log-line.md)
+- [LOSS-71: after a restore, a global task started empty on a store whose key the backup lacked](loss-71-store-without-a-key.md)
 - [NET-1: an automatic rollback took the ingress port of another service](net-1-rollback-takes-port.md)
 - [NET-2: an ingress port captured the host port of a service without a task](net-2-host-port-without-task.md)
 - [NET-4: a partition erased the endpoints of the kernel's WireGuard](net-4-kernel-wireguard-endpoints.md)
@@ -365,4 +370,5 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TOOL-24: a worker that joined during the raise to level 4 was told to upgrade](tool-24-join-during-raise.md)
 - [TOOL-25: at level 2, one rejected command kept a manager from returning to 0.3.0](tool-25-return-to-the-third-release.md)
 - [TOOL-26: two releases computed different first states in a restore](tool-26-restore-onto-older-managers.md)
+- [A prefix covered another tenant's host path](volume-prefix-in-host-path.md)
 - [A removed copy deleted live data, and a replaced directory stayed mounted](volume-store-review.md)

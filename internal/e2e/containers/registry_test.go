@@ -48,10 +48,13 @@ func TestImageWithSeveralPlatformsRunsFromARegistryWithTLSAndTokens(t *testing.T
 	f.waitForOutput("service logs --raw web", "^"+runtime.GOARCH+"\n$")
 	f.expectSuccess("secret create foreign-registry-auth config.json", "")
 	f.expectSuccess("service create --detach --name foreign --registry-secret foreign-registry-auth REGISTRY/foreign:1", "")
-	f.waitForOutput("service ps --no-trunc foreign", `no matching manifest`)
+	f.waitForOutput("service ps --no-trunc foreign", `the image has a build for linux/`+runtime.GOARCH)
+	// Without the record of its platforms, the task is placed, and the engine refuses the image.
+	f.expectSuccess("service create --detach --no-resolve-image --name unresolved --registry-secret foreign-registry-auth REGISTRY/foreign:1", "")
+	f.waitForOutput("service ps --no-trunc unresolved", `no matching manifest`)
 
 	// Only the secret that --with-registry-auth has written is removed.
-	f.expectSuccess("service rm web foreign", "")
+	f.expectSuccess("service rm web foreign unresolved", "")
 	f.expectSuccess("secret ls -q", `^foreign-registry-auth\n$`)
 }
 
