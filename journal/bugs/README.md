@@ -205,6 +205,8 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [LOSS-69: of two mounts with one target, the first was dropped](loss-69-duplicate-target.md)
 - [LOSS-70: `service logs` loses the end of a long line](loss-70-long-log-line.md)
 - [LOSS-71: after a restore, a global task started empty on a store whose key the backup lacked](loss-71-store-without-a-key.md)
+- [LOSS-74: a move starts a second writer of a global plugin's volume](loss-74-move-of-a-plugin-volume.md)
+- [LOSS-75: two services write one copy as different instances](loss-75-shared-copy-of-two-services.md)
 - [NET-1: an automatic rollback took the ingress port of another service](net-1-rollback-takes-port.md)
 - [NET-2: an ingress port captured the host port of a service without a task](net-2-host-port-without-task.md)
 - [NET-4: a partition erased the endpoints of the kernel's WireGuard](net-4-kernel-wireguard-endpoints.md)
