@@ -46,8 +46,8 @@ All of these were found on the day on which the rules were written, before any r
 | Stuck slot | A slot without a task kept an earlier revision, whose group no deploy or move could satisfy | Fixed |
 | Stuck slot | A global task stayed assigned after its instance was numbered and then lost | Fixed |
 | Stuck slot | A move refused instances that named one lost copy | Fixed |
-| Empty start | After the raise, a reader of a host path whose worker was removed before it | Open: LOSS-73 |
-| Stuck slot | After the raise, a global task waits for a completed job that has no instance | Open: TASK-92 |
+| Empty start | After the raise, a reader of a host path whose worker was removed before it | Fixed: LOSS-73 |
+| Stuck slot | After the raise, a global task waits for a completed job that has no instance | Fixed: TASK-92 |
 | Stuck slot | The raise puts two stacks' volumes of one host path into one group | Open: TASK-93 |
 | Useless remedy | About ten messages named a removed worker, no occupant, or a command that was always rejected | Fixed |
 

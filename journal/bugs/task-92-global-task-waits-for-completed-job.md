@@ -1,4 +1,4 @@
-# TASK-92: a global task waits for a completed job (open)
+# TASK-92: a global task waits for a completed job
 
 **Found by** [the oracle](../volume-oracle.md), in 1 of 50,000 histories with a raise.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `findPendingUser` counts a slot without an instance as pending, also if it has completed.
 
-**Fix.** None was tried.
+**Fix.** The fix of [LOSS-73](loss-73-reader-of-removed-worker.md) gives each of those slots its instance. `findPendingUser` is unchanged, and no other trigger was looked for.
 
-**Test.** `TestGlobalTaskDoesNotWaitForACompletedJobAfterTheRaise` is expected to fail.
+**Test.** `TestGlobalTaskDoesNotWaitForACompletedJobAfterTheRaise`.

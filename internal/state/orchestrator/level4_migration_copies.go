@@ -49,9 +49,11 @@ func (m *migration) findDirectory(s *store.Service, b *store.Binding, number uin
 			return d
 		}
 	}
-	if c := d.claim; c != nil && m.namesDirectory(c) {
+	if c := d.claim; c != nil {
 		isOwn, hasSlot := c.ServiceId == s.ID, s.GetSlot(number) != nil
-		if (hasSlot && isOwn && c.IsWriter) || ((hasSlot || c.IsWriter) && !c.IsContested && (isOwn || c.IsCurrent())) {
+		// A slot keeps the local directory that it has used, even if another service has written that since.
+		isKept := hasSlot && isOwn && (!c.IsShared() || c.IsWriter && m.namesDirectory(c))
+		if isKept || (m.namesDirectory(c) && (hasSlot || c.IsWriter) && !c.IsContested && (isOwn || c.IsCurrent())) {
 			d.workerKey, d.workerName = c.WorkerKey, c.WorkerName
 		}
 	}
