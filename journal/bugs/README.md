@@ -6,10 +6,8 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 ## Open
 
 - [HALT-36: catch-up fetches a short gap from several peers](halt-36-duplicate-catch-up-blocks.md)
-- [LOSS-73: a reader of a host path starts empty after the raise](loss-73-reader-of-removed-worker.md)
 - [SEC-14: a deployer can flush three event streams](sec-14-streams-without-budget.md)
 - [TASK-25: a worker without a lease gets tasks while a manager is down](task-25-worker-without-lease.md)
-- [TASK-92: a global task waits for a completed job](task-92-global-task-waits-for-completed-job.md)
 - [TASK-93: a slot that the raise joins to another stack has no remedy](task-93-raise-joins-two-stacks.md)
 - [TEST-5: short stalls depose honest leaders](test-5-stalls-depose-leaders.md)
 
@@ -205,6 +203,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [LOSS-69: of two mounts with one target, the first was dropped](loss-69-duplicate-target.md)
 - [LOSS-70: `service logs` loses the end of a long line](loss-70-long-log-line.md)
 - [LOSS-71: after a restore, a global task started empty on a store whose key the backup lacked](loss-71-store-without-a-key.md)
+- [LOSS-73: a reader of a host path starts empty after the raise](loss-73-reader-of-removed-worker.md)
 - [LOSS-74: a move starts a second writer of a global plugin's volume](loss-74-move-of-a-plugin-volume.md)
 - [LOSS-75: two services write one copy as different instances](loss-75-shared-copy-of-two-services.md)
 - [NET-1: an automatic rollback took the ingress port of another service](net-1-rollback-takes-port.md)
@@ -332,6 +331,7 @@ parentheses, unless the bug is fixed. `scripts/generate` writes this page from t
 - [TASK-89: a task ran without the devices that it asked for](task-89-devices-ignored.md)
 - [TASK-90: a redeploy of a completed job ran nothing, without saying so](task-90-redeploy-skips-job.md)
 - [TASK-91: a worker is ready and fails every task under SELinux or a rootless engine](task-91-confined-engine.md)
+- [TASK-92: a global task waits for a completed job](task-92-global-task-waits-for-completed-job.md)
 - [TEST-1: a test of catch-up depended on the machine's speed](test-1-catch-up-on-wall-time.md)
 - [TEST-3: a test read from an engine that had not yet paused](test-3-engine-pause.md)
 - [TEST-3: the floods failed beside other packages' tests](test-3-floods-share-cores.md)
