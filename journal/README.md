@@ -153,6 +153,7 @@ To learn why Quorate is built as it is, read [the starting design](starting-desi
 - [retired-measurements](retired-measurements.md): costs of single components that once stood in the manual.
 - [fault-matrix-at-level-4](fault-matrix-at-level-4.md): each case of the fault matrix, at peak load and on a lossy network.
 - [cost-of-the-fixes](cost-of-the-fixes.md): peak load before and after the fixes of feature level 4.
+- [cost-of-level-5](cost-of-level-5.md): the main job before and after feature level 5.
 
 ## Not in the product
 
