@@ -17,3 +17,7 @@ cannot resume after the exit. Before a worker removes its router, it waits up to
 **Test.** `TestExitedTaskDeliversItsUnsentData`.
 
 **Limits.** A new task with the same address replaces the link. Workers take their 1,021 addresses in turn.
+
+**A fault of that test.** It failed once under the race detector, because the task's link was already gone. It had set a write deadline of 200 ms, and then allocated 64 MiB. If the
+deadline expired first, the socket had no unsent data to hold the namespace. A deadline that had already expired reproduced the same failure in 7 of 32 cases. The test now writes
+until the kernel reports unsent data.

@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/dns"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -86,13 +87,31 @@ func (f *connectionFixture) exitTask(t *testing.T) {
 	f.router.path.flows.deleteRequestedFlows()
 }
 
+// fillBuffers writes until the task's socket has data that its peer has no room for, and returns the number of bytes. A timeout
+// alone does not show that, because it can expire before the write begins.
+func (f *connectionFixture) fillBuffers(t *testing.T) (writtenCount int) {
+	chunk := make([]byte, 1<<20)
+	for {
+		require.NoError(t, f.taskEnd.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+		count, err := f.taskEnd.Write(chunk)
+		if writtenCount += count; err == nil {
+			continue
+		}
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		var unsentCount int
+		require.NoError(t, lo.Must(f.taskEnd.SyscallConn()).Control(func(descriptor uintptr) {
+			unsentCount = lo.Must(unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQNSD))
+		}))
+		if count == 0 && unsentCount > 0 {
+			return writtenCount
+		}
+	}
+}
+
 func TestExitedTaskDeliversItsUnsentData(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	runOnEachPath(t, func(t *testing.T, f *connectionFixture) {
-		// The write ends when the buffers of both sockets are full.
-		require.NoError(t, f.taskEnd.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
-		writtenCount, err := f.taskEnd.Write(make([]byte, 64<<20))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		writtenCount := f.fillBuffers(t)
 		f.exitTask(t)
 		require.True(t, f.router.hasLinkOfExitedTask())
 
