@@ -21,3 +21,6 @@ cannot resume after the exit. Before a worker removes its router, it waits up to
 **A fault of that test.** It failed once under the race detector, because the task's link was already gone. It had set a write deadline of 200 ms, and then allocated 64 MiB. If the
 deadline expired first, the socket had no unsent data to hold the namespace. A deadline that had already expired reproduced the same failure in 7 of 32 cases. The test now writes
 until the kernel reports unsent data.
+
+Repeating it showed a second fault, in 2 of 4 processes: the link outlasted the connection by over a minute. The tests' helper entered a namespace on a locked thread, and relied on that
+thread's end. The Go runtime parks the main thread instead of ending it, which keeps the namespace. The helper now uses package `namespace`, which returns the thread.

@@ -9,8 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -19,7 +17,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/registry"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
-	"golang.org/x/sys/unix"
+
+	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
 // Registry is an image registry in memory, on loopback, where engines and clients accept plain HTTP. It needs no engine
@@ -103,21 +102,11 @@ func (r *Registry) ListenInNamespace(path string) error {
 
 // RunInNetworkNamespace calls run on a thread in the network namespace at path. The sockets that run opens stay there.
 func RunInNetworkNamespace(path string, run func() error) error {
-	namespace, err := os.Open(path)
+	opened, err := namespace.Open(path)
 	if err != nil {
 		return err
 	}
-	result := make(chan error)
-	go func() {
-		// The thread stays locked, so it ends with this goroutine.
-		runtime.LockOSThread()
-		err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET)
-		if err == nil {
-			err = run()
-		}
-		result <- err
-	}()
-	return errors.Join(<-result, namespace.Close())
+	return errors.Join(opened.Run(run), opened.Close())
 }
 
 // Close stops the registry. It may be called again.
