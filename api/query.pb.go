@@ -334,27 +334,31 @@ const (
 	CauseKind_CAUSE_KIND_WORKER_UP    CauseKind = 5
 	// The worker is up, and has not reported on the task in time. From feature level 4.
 	CauseKind_CAUSE_KIND_TIMEOUT CauseKind = 6
+	// A replica that an eviction had taken from the region of the worker moves back to that worker. From feature level 5.
+	CauseKind_CAUSE_KIND_REGION_RETURN CauseKind = 20
 )
 
 // Enum value maps for CauseKind.
 var (
 	CauseKind_name = map[int32]string{
-		0: "CAUSE_KIND_UNSPECIFIED",
-		1: "CAUSE_KIND_COMMAND",
-		2: "CAUSE_KIND_CONTINUATION",
-		3: "CAUSE_KIND_TASK_EXIT",
-		4: "CAUSE_KIND_WORKER_DOWN",
-		5: "CAUSE_KIND_WORKER_UP",
-		6: "CAUSE_KIND_TIMEOUT",
+		0:  "CAUSE_KIND_UNSPECIFIED",
+		1:  "CAUSE_KIND_COMMAND",
+		2:  "CAUSE_KIND_CONTINUATION",
+		3:  "CAUSE_KIND_TASK_EXIT",
+		4:  "CAUSE_KIND_WORKER_DOWN",
+		5:  "CAUSE_KIND_WORKER_UP",
+		6:  "CAUSE_KIND_TIMEOUT",
+		20: "CAUSE_KIND_REGION_RETURN",
 	}
 	CauseKind_value = map[string]int32{
-		"CAUSE_KIND_UNSPECIFIED":  0,
-		"CAUSE_KIND_COMMAND":      1,
-		"CAUSE_KIND_CONTINUATION": 2,
-		"CAUSE_KIND_TASK_EXIT":    3,
-		"CAUSE_KIND_WORKER_DOWN":  4,
-		"CAUSE_KIND_WORKER_UP":    5,
-		"CAUSE_KIND_TIMEOUT":      6,
+		"CAUSE_KIND_UNSPECIFIED":   0,
+		"CAUSE_KIND_COMMAND":       1,
+		"CAUSE_KIND_CONTINUATION":  2,
+		"CAUSE_KIND_TASK_EXIT":     3,
+		"CAUSE_KIND_WORKER_DOWN":   4,
+		"CAUSE_KIND_WORKER_UP":     5,
+		"CAUSE_KIND_TIMEOUT":       6,
+		"CAUSE_KIND_REGION_RETURN": 20,
 	}
 )
 
@@ -3480,7 +3484,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x13TASK_STATE_COMPLETE\x10\x06\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\a\x12\x17\n" +
 	"\x13TASK_STATE_SHUTDOWN\x10\b\x12\x13\n" +
-	"\x0fTASK_STATE_LOST\x10\t*\xc4\x01\n" +
+	"\x0fTASK_STATE_LOST\x10\t*\xe2\x01\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CAUSE_KIND_COMMAND\x10\x01\x12\x1b\n" +
@@ -3488,7 +3492,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x14CAUSE_KIND_TASK_EXIT\x10\x03\x12\x1a\n" +
 	"\x16CAUSE_KIND_WORKER_DOWN\x10\x04\x12\x18\n" +
 	"\x14CAUSE_KIND_WORKER_UP\x10\x05\x12\x16\n" +
-	"\x12CAUSE_KIND_TIMEOUT\x10\x06*\xd7\x02\n" +
+	"\x12CAUSE_KIND_TIMEOUT\x10\x06\x12\x1c\n" +
+	"\x18CAUSE_KIND_REGION_RETURN\x10\x14*\xd7\x02\n" +
 	"\tEndReason\x12\x1a\n" +
 	"\x16END_REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11END_REASON_EXITED\x10\x01\x12\x1a\n" +

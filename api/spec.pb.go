@@ -329,6 +329,55 @@ func (RestartCondition) EnumDescriptor() ([]byte, []int) {
 	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
+// OfflineRestart says whether a worker that has no lease restarts the tasks of a service.
+type OfflineRestart int32
+
+const (
+	OfflineRestart_OFFLINE_RESTART_NONE OfflineRestart = 0
+	// A task that exits or fails its health check runs again with the same ID, address and secrets, under the restart condition
+	// and delay. It has no effect on a job, a writer of a shared mount, or a service with max_attempts.
+	OfflineRestart_OFFLINE_RESTART_PROCESS OfflineRestart = 1
+)
+
+// Enum value maps for OfflineRestart.
+var (
+	OfflineRestart_name = map[int32]string{
+		0: "OFFLINE_RESTART_NONE",
+		1: "OFFLINE_RESTART_PROCESS",
+	}
+	OfflineRestart_value = map[string]int32{
+		"OFFLINE_RESTART_NONE":    0,
+		"OFFLINE_RESTART_PROCESS": 1,
+	}
+)
+
+func (x OfflineRestart) Enum() *OfflineRestart {
+	p := new(OfflineRestart)
+	*p = x
+	return p
+}
+
+func (x OfflineRestart) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OfflineRestart) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_spec_proto_enumTypes[6].Descriptor()
+}
+
+func (OfflineRestart) Type() protoreflect.EnumType {
+	return &file_api_spec_proto_enumTypes[6]
+}
+
+func (x OfflineRestart) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OfflineRestart.Descriptor instead.
+func (OfflineRestart) EnumDescriptor() ([]byte, []int) {
+	return file_api_spec_proto_rawDescGZIP(), []int{6}
+}
+
 // Availability says whether a worker accepts and keeps tasks.
 type Availability int32
 
@@ -363,11 +412,11 @@ func (x Availability) String() string {
 }
 
 func (Availability) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[6].Descriptor()
+	return file_api_spec_proto_enumTypes[7].Descriptor()
 }
 
 func (Availability) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[6]
+	return &file_api_spec_proto_enumTypes[7]
 }
 
 func (x Availability) Number() protoreflect.EnumNumber {
@@ -376,7 +425,7 @@ func (x Availability) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Availability.Descriptor instead.
 func (Availability) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{6}
+	return file_api_spec_proto_rawDescGZIP(), []int{7}
 }
 
 // Role is the set of operations that an operator may run. Each role includes the ones before it.
@@ -419,11 +468,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[7].Descriptor()
+	return file_api_spec_proto_enumTypes[8].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[7]
+	return &file_api_spec_proto_enumTypes[8]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -432,7 +481,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{7}
+	return file_api_spec_proto_rawDescGZIP(), []int{8}
 }
 
 // Label is a key and a value. Lists of labels are sorted by key, because map fields have no canonical encoding.
@@ -506,6 +555,10 @@ type ServiceSpec struct {
 	Restart   *RestartPolicy `protobuf:"bytes,10,opt,name=restart,proto3" json:"restart,omitempty"`
 	// Disruption budget: how many replicas drains and rebalances may move at once. 0 selects the default.
 	MaxDisruptions uint32 `protobuf:"varint,11,opt,name=max_disruptions,json=maxDisruptions,proto3" json:"max_disruptions,omitempty"`
+	// What a worker without a lease does when a task exits. A change replaces no task. From feature level 5.
+	OfflineRestart OfflineRestart `protobuf:"varint,70,opt,name=offline_restart,json=offlineRestart,proto3,enum=quorate.v1.OfflineRestart" json:"offline_restart,omitempty"`
+	// Whether replicas that an eviction has taken from a region move back after its return. Default: true. From feature level 5.
+	AutoRebalance *bool `protobuf:"varint,71,opt,name=auto_rebalance,json=autoRebalance,proto3,oneof" json:"auto_rebalance,omitempty"`
 	// The tasks run to completion, and a deploy waits for that. It needs the restart condition on-failure or none.
 	// From feature level 3.
 	Job bool `protobuf:"varint,40,opt,name=job,proto3" json:"job,omitempty"`
@@ -620,6 +673,20 @@ func (x *ServiceSpec) GetMaxDisruptions() uint32 {
 		return x.MaxDisruptions
 	}
 	return 0
+}
+
+func (x *ServiceSpec) GetOfflineRestart() OfflineRestart {
+	if x != nil {
+		return x.OfflineRestart
+	}
+	return OfflineRestart_OFFLINE_RESTART_NONE
+}
+
+func (x *ServiceSpec) GetAutoRebalance() bool {
+	if x != nil && x.AutoRebalance != nil {
+		return *x.AutoRebalance
+	}
+	return false
 }
 
 func (x *ServiceSpec) GetJob() bool {
@@ -2751,7 +2818,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"quorate.v1\"/\n" +
 	"\x05Label\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x90\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x94\x05\n" +
 	"\vServiceSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stack\x18\x02 \x01(\tR\x05stack\x12)\n" +
@@ -2764,10 +2831,13 @@ const file_api_spec_proto_rawDesc = "" +
 	"\brollback\x18\t \x01(\v2\x18.quorate.v1.UpdatePolicyR\brollback\x123\n" +
 	"\arestart\x18\n" +
 	" \x01(\v2\x19.quorate.v1.RestartPolicyR\arestart\x12'\n" +
-	"\x0fmax_disruptions\x18\v \x01(\rR\x0emaxDisruptions\x12\x10\n" +
+	"\x0fmax_disruptions\x18\v \x01(\rR\x0emaxDisruptions\x12C\n" +
+	"\x0foffline_restart\x18F \x01(\x0e2\x1a.quorate.v1.OfflineRestartR\x0eofflineRestart\x12*\n" +
+	"\x0eauto_rebalance\x18G \x01(\bH\x01R\rautoRebalance\x88\x01\x01\x12\x10\n" +
 	"\x03job\x18( \x01(\bR\x03job\x12/\n" +
 	"\x14job_drain_timeout_ms\x18) \x01(\rR\x11jobDrainTimeoutMsB\v\n" +
-	"\t_replicas\"\xc7\x06\n" +
+	"\t_replicasB\x11\n" +
+	"\x0f_auto_rebalance\"\xc7\x06\n" +
 	"\bTaskSpec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x10\n" +
@@ -3009,7 +3079,10 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x10RestartCondition\x12\x19\n" +
 	"\x15RESTART_CONDITION_ANY\x10\x00\x12 \n" +
 	"\x1cRESTART_CONDITION_ON_FAILURE\x10\x01\x12\x1a\n" +
-	"\x16RESTART_CONDITION_NONE\x10\x02*W\n" +
+	"\x16RESTART_CONDITION_NONE\x10\x02*G\n" +
+	"\x0eOfflineRestart\x12\x18\n" +
+	"\x14OFFLINE_RESTART_NONE\x10\x00\x12\x1b\n" +
+	"\x17OFFLINE_RESTART_PROCESS\x10\x01*W\n" +
 	"\fAvailability\x12\x17\n" +
 	"\x13AVAILABILITY_ACTIVE\x10\x00\x12\x16\n" +
 	"\x12AVAILABILITY_PAUSE\x10\x01\x12\x16\n" +
@@ -3034,7 +3107,7 @@ func file_api_spec_proto_rawDescGZIP() []byte {
 	return file_api_spec_proto_rawDescData
 }
 
-var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
 var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_spec_proto_goTypes = []any{
 	(Runtime)(0),              // 0: quorate.v1.Runtime
@@ -3043,66 +3116,68 @@ var file_api_spec_proto_goTypes = []any{
 	(MountScope)(0),           // 3: quorate.v1.MountScope
 	(FailureAction)(0),        // 4: quorate.v1.FailureAction
 	(RestartCondition)(0),     // 5: quorate.v1.RestartCondition
-	(Availability)(0),         // 6: quorate.v1.Availability
-	(Role)(0),                 // 7: quorate.v1.Role
-	(*Label)(nil),             // 8: quorate.v1.Label
-	(*ServiceSpec)(nil),       // 9: quorate.v1.ServiceSpec
-	(*TaskSpec)(nil),          // 10: quorate.v1.TaskSpec
-	(*ContainerSpec)(nil),     // 11: quorate.v1.ContainerSpec
-	(*Ulimit)(nil),            // 12: quorate.v1.Ulimit
-	(*Mount)(nil),             // 13: quorate.v1.Mount
-	(*ConfigFile)(nil),        // 14: quorate.v1.ConfigFile
-	(*NetworkAttachment)(nil), // 15: quorate.v1.NetworkAttachment
-	(*Grant)(nil),             // 16: quorate.v1.Grant
-	(*SecretReference)(nil),   // 17: quorate.v1.SecretReference
-	(*Port)(nil),              // 18: quorate.v1.Port
-	(*HealthCheck)(nil),       // 19: quorate.v1.HealthCheck
-	(*Placement)(nil),         // 20: quorate.v1.Placement
-	(*ImagePlatforms)(nil),    // 21: quorate.v1.ImagePlatforms
-	(*UpdatePolicy)(nil),      // 22: quorate.v1.UpdatePolicy
-	(*RestartPolicy)(nil),     // 23: quorate.v1.RestartPolicy
-	(*WorkerSpec)(nil),        // 24: quorate.v1.WorkerSpec
-	(*Operator)(nil),          // 25: quorate.v1.Operator
-	(*OperatorBounds)(nil),    // 26: quorate.v1.OperatorBounds
-	(*JoinToken)(nil),         // 27: quorate.v1.JoinToken
-	(*SecretPayload)(nil),     // 28: quorate.v1.SecretPayload
-	(*SecretShares)(nil),      // 29: quorate.v1.SecretShares
+	(OfflineRestart)(0),       // 6: quorate.v1.OfflineRestart
+	(Availability)(0),         // 7: quorate.v1.Availability
+	(Role)(0),                 // 8: quorate.v1.Role
+	(*Label)(nil),             // 9: quorate.v1.Label
+	(*ServiceSpec)(nil),       // 10: quorate.v1.ServiceSpec
+	(*TaskSpec)(nil),          // 11: quorate.v1.TaskSpec
+	(*ContainerSpec)(nil),     // 12: quorate.v1.ContainerSpec
+	(*Ulimit)(nil),            // 13: quorate.v1.Ulimit
+	(*Mount)(nil),             // 14: quorate.v1.Mount
+	(*ConfigFile)(nil),        // 15: quorate.v1.ConfigFile
+	(*NetworkAttachment)(nil), // 16: quorate.v1.NetworkAttachment
+	(*Grant)(nil),             // 17: quorate.v1.Grant
+	(*SecretReference)(nil),   // 18: quorate.v1.SecretReference
+	(*Port)(nil),              // 19: quorate.v1.Port
+	(*HealthCheck)(nil),       // 20: quorate.v1.HealthCheck
+	(*Placement)(nil),         // 21: quorate.v1.Placement
+	(*ImagePlatforms)(nil),    // 22: quorate.v1.ImagePlatforms
+	(*UpdatePolicy)(nil),      // 23: quorate.v1.UpdatePolicy
+	(*RestartPolicy)(nil),     // 24: quorate.v1.RestartPolicy
+	(*WorkerSpec)(nil),        // 25: quorate.v1.WorkerSpec
+	(*Operator)(nil),          // 26: quorate.v1.Operator
+	(*OperatorBounds)(nil),    // 27: quorate.v1.OperatorBounds
+	(*JoinToken)(nil),         // 28: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 29: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 30: quorate.v1.SecretShares
 }
 var file_api_spec_proto_depIdxs = []int32{
-	8,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
-	10, // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
-	20, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
-	22, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
-	22, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
-	23, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
-	17, // 6: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
-	19, // 7: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
-	18, // 8: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
-	0,  // 9: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
-	11, // 10: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
-	15, // 11: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
-	8,  // 12: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
-	12, // 13: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
-	13, // 14: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
-	14, // 15: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
-	8,  // 16: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
-	1,  // 17: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
-	8,  // 18: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
-	3,  // 19: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
-	2,  // 20: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
-	21, // 21: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
-	4,  // 22: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	5,  // 23: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	8,  // 24: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	0,  // 25: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
-	7,  // 26: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	26, // 27: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
-	8,  // 28: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	9,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
+	11, // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
+	21, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
+	23, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
+	23, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
+	24, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
+	6,  // 6: quorate.v1.ServiceSpec.offline_restart:type_name -> quorate.v1.OfflineRestart
+	18, // 7: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
+	20, // 8: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
+	19, // 9: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
+	0,  // 10: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
+	12, // 11: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
+	16, // 12: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
+	9,  // 13: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
+	13, // 14: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
+	14, // 15: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
+	15, // 16: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
+	9,  // 17: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
+	1,  // 18: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
+	9,  // 19: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
+	3,  // 20: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
+	2,  // 21: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
+	22, // 22: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
+	4,  // 23: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	5,  // 24: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	9,  // 25: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	0,  // 26: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	8,  // 27: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	27, // 28: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	9,  // 29: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_spec_proto_init() }
@@ -3119,7 +3194,7 @@ func file_api_spec_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)),
-			NumEnums:      8,
+			NumEnums:      9,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,

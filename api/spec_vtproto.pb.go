@@ -51,6 +51,7 @@ func (m *ServiceSpec) CloneVT() *ServiceSpec {
 	r.Rollback = m.Rollback.CloneVT()
 	r.Restart = m.Restart.CloneVT()
 	r.MaxDisruptions = m.MaxDisruptions
+	r.OfflineRestart = m.OfflineRestart
 	r.Job = m.Job
 	r.JobDrainTimeoutMs = m.JobDrainTimeoutMs
 	if rhs := m.Labels; rhs != nil {
@@ -63,6 +64,10 @@ func (m *ServiceSpec) CloneVT() *ServiceSpec {
 	if rhs := m.Replicas; rhs != nil {
 		tmpVal := *rhs
 		r.Replicas = &tmpVal
+	}
+	if rhs := m.AutoRebalance; rhs != nil {
+		tmpVal := *rhs
+		r.AutoRebalance = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -832,6 +837,12 @@ func (this *ServiceSpec) EqualVT(that *ServiceSpec) bool {
 		return false
 	}
 	if this.JobDrainTimeoutMs != that.JobDrainTimeoutMs {
+		return false
+	}
+	if this.OfflineRestart != that.OfflineRestart {
+		return false
+	}
+	if p, q := this.AutoRebalance, that.AutoRebalance; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1973,6 +1984,25 @@ func (m *ServiceSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AutoRebalance != nil {
+		i--
+		if *m.AutoRebalance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.OfflineRestart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OfflineRestart))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.JobDrainTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobDrainTimeoutMs))
@@ -4017,6 +4047,12 @@ func (m *ServiceSpec) SizeVT() (n int) {
 	if m.JobDrainTimeoutMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JobDrainTimeoutMs))
 	}
+	if m.OfflineRestart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfflineRestart))
+	}
+	if m.AutoRebalance != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5346,6 +5382,46 @@ func (m *ServiceSpec) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfflineRestart", wireType)
+			}
+			m.OfflineRestart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OfflineRestart |= OfflineRestart(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AutoRebalance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.AutoRebalance = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -265,6 +265,8 @@ type WorkerRecord struct {
 	AddressCursor uint32 `protobuf:"varint,30,opt,name=address_cursor,json=addressCursor,proto3" json:"address_cursor,omitempty"`
 	// The cluster time at which the worker was marked down. From feature level 3.
 	DownAtMs int64 `protobuf:"varint,50,opt,name=down_at_ms,json=downAtMs,proto3" json:"down_at_ms,omitempty"`
+	// The time at which the worker last returned from being down, or 0. From feature level 5.
+	ReturnClockMs int64 `protobuf:"varint,170,opt,name=return_clock_ms,json=returnClockMs,proto3" json:"return_clock_ms,omitempty"`
 	// From feature level 3.
 	Tunnel  *api.WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	Problem *api.WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -407,6 +409,13 @@ func (x *WorkerRecord) GetAddressCursor() uint32 {
 func (x *WorkerRecord) GetDownAtMs() int64 {
 	if x != nil {
 		return x.DownAtMs
+	}
+	return 0
+}
+
+func (x *WorkerRecord) GetReturnClockMs() int64 {
+	if x != nil {
+		return x.ReturnClockMs
 	}
 	return 0
 }
@@ -626,6 +635,8 @@ type TaskRecord struct {
 	Held    bool   `protobuf:"varint,15,opt,name=held,proto3" json:"held,omitempty"`
 	// An operator has moved the slot away from this task's local volumes.
 	DataDiscarded bool `protobuf:"varint,50,opt,name=data_discarded,json=dataDiscarded,proto3" json:"data_discarded,omitempty"`
+	// AssignedTask.offline_restart. From feature level 5.
+	OfflineRestart *api.RestartPolicy `protobuf:"bytes,170,opt,name=offline_restart,json=offlineRestart,proto3" json:"offline_restart,omitempty"`
 	// The fields of AssignedTask with these names. From feature level 4.
 	RequiredVolumeMask uint64 `protobuf:"varint,70,opt,name=required_volume_mask,json=requiredVolumeMask,proto3" json:"required_volume_mask,omitempty"`
 	AdoptedVolumeMask  uint64 `protobuf:"varint,71,opt,name=adopted_volume_mask,json=adoptedVolumeMask,proto3" json:"adopted_volume_mask,omitempty"`
@@ -796,6 +807,13 @@ func (x *TaskRecord) GetDataDiscarded() bool {
 		return x.DataDiscarded
 	}
 	return false
+}
+
+func (x *TaskRecord) GetOfflineRestart() *api.RestartPolicy {
+	if x != nil {
+		return x.OfflineRestart
+	}
+	return nil
 }
 
 func (x *TaskRecord) GetRequiredVolumeMask() uint64 {
@@ -1519,6 +1537,10 @@ type ServiceRecord struct {
 	PredecessorServiceId uint64 `protobuf:"varint,19,opt,name=predecessor_service_id,json=predecessorServiceId,proto3" json:"predecessor_service_id,omitempty"`
 	// ServiceInfo.interrupted_replicas. From feature level 4.
 	InterruptedReplicas uint32 `protobuf:"varint,20,opt,name=interrupted_replicas,json=interruptedReplicas,proto3" json:"interrupted_replicas,omitempty"`
+	// The number of the next slot whose tasks get a changed AssignedTask.offline_restart, or 0. From feature level 5.
+	OfflineRestartCursor uint32 `protobuf:"varint,170,opt,name=offline_restart_cursor,json=offlineRestartCursor,proto3" json:"offline_restart_cursor,omitempty"`
+	// From feature level 5.
+	RegionLosses *RegionLossList `protobuf:"bytes,171,opt,name=region_losses,json=regionLosses,proto3" json:"region_losses,omitempty"`
 	// Set if the newest change of the service changed only its replica count. From feature level 5.
 	CountChange   *CountChangeRecord `protobuf:"bytes,30,opt,name=count_change,json=countChange,proto3" json:"count_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1695,6 +1717,20 @@ func (x *ServiceRecord) GetInterruptedReplicas() uint32 {
 	return 0
 }
 
+func (x *ServiceRecord) GetOfflineRestartCursor() uint32 {
+	if x != nil {
+		return x.OfflineRestartCursor
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetRegionLosses() *RegionLossList {
+	if x != nil {
+		return x.RegionLosses
+	}
+	return nil
+}
+
 func (x *ServiceRecord) GetCountChange() *CountChangeRecord {
 	if x != nil {
 		return x.CountChange
@@ -1756,6 +1792,132 @@ func (x *CountChangeRecord) GetIsScale() bool {
 	return false
 }
 
+// RegionLossList holds the replicas of a service that may move back to the regions from which evictions have taken them.
+type RegionLossList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Entries []*RegionLoss `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The time before which no replica that is lost from now on moves back.
+	CooldownEndClockMs int64 `protobuf:"varint,2,opt,name=cooldown_end_clock_ms,json=cooldownEndClockMs,proto3" json:"cooldown_end_clock_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RegionLossList) Reset() {
+	*x = RegionLossList{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionLossList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionLossList) ProtoMessage() {}
+
+func (x *RegionLossList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionLossList.ProtoReflect.Descriptor instead.
+func (*RegionLossList) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RegionLossList) GetEntries() []*RegionLoss {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *RegionLossList) GetCooldownEndClockMs() int64 {
+	if x != nil {
+		return x.CooldownEndClockMs
+	}
+	return 0
+}
+
+// RegionLoss is the part of a RegionLossList for one region.
+type RegionLoss struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Region       string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The time of the next attempt to move a replica.
+	DueClockMs int64 `protobuf:"varint,3,opt,name=due_clock_ms,json=dueClockMs,proto3" json:"due_clock_ms,omitempty"`
+	// A replica has moved back since the last loss.
+	HasMoved      bool `protobuf:"varint,4,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionLoss) Reset() {
+	*x = RegionLoss{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionLoss) ProtoMessage() {}
+
+func (x *RegionLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionLoss.ProtoReflect.Descriptor instead.
+func (*RegionLoss) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RegionLoss) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RegionLoss) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *RegionLoss) GetDueClockMs() int64 {
+	if x != nil {
+		return x.DueClockMs
+	}
+	return 0
+}
+
+func (x *RegionLoss) GetHasMoved() bool {
+	if x != nil {
+		return x.HasMoved
+	}
+	return false
+}
+
 // ResizeRecord attributes the slots added or removed until their number reaches target.
 type ResizeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1767,7 +1929,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1941,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1954,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -1835,7 +1997,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2009,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2022,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -1975,7 +2137,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2149,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2162,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -2058,7 +2220,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2232,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2245,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -2156,7 +2318,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\x12,\n" +
 	"\x12waiter_scan_cursor\x18G \x01(\x04R\x10waiterScanCursor\x127\n" +
 	"\x18is_waiter_scan_requested\x18H \x01(\bR\x15isWaiterScanRequested\x127\n" +
-	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeFleetRecordR\avolumes\"\xb4\x06\n" +
+	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeFleetRecordR\avolumes\"\xdd\x06\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -2176,7 +2338,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\flacks_engine\x18\x16 \x01(\bR\vlacksEngine\x12%\n" +
 	"\x0eaddress_cursor\x18\x1e \x01(\rR\raddressCursor\x12\x1c\n" +
 	"\n" +
-	"down_at_ms\x182 \x01(\x03R\bdownAtMs\x120\n" +
+	"down_at_ms\x182 \x01(\x03R\bdownAtMs\x12'\n" +
+	"\x0freturn_clock_ms\x18\xaa\x01 \x01(\x03R\rreturnClockMs\x120\n" +
 	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
 	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x129\n" +
 	"\n" +
@@ -2192,7 +2355,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x9b\a\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xe0\a\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2214,7 +2377,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x05cause\x18\x0e \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x18\n" +
 	"\aaddress\x18\x1e \x01(\aR\aaddress\x12\x12\n" +
 	"\x04held\x18\x0f \x01(\bR\x04held\x12%\n" +
-	"\x0edata_discarded\x182 \x01(\bR\rdataDiscarded\x120\n" +
+	"\x0edata_discarded\x182 \x01(\bR\rdataDiscarded\x12C\n" +
+	"\x0foffline_restart\x18\xaa\x01 \x01(\v2\x19.quorate.v1.RestartPolicyR\x0eofflineRestart\x120\n" +
 	"\x14required_volume_mask\x18F \x01(\x04R\x12requiredVolumeMask\x12.\n" +
 	"\x13adopted_volume_mask\x18G \x01(\x04R\x11adoptedVolumeMask\x12(\n" +
 	"\x10updated_clock_ms\x18H \x01(\x03R\x0eupdatedClockMs\x123\n" +
@@ -2297,7 +2461,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x87\a\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x80\b\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2319,12 +2483,24 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x1dfailure_event_expiry_clock_ms\x18\x11 \x01(\x03R\x19failureEventExpiryClockMs\x12.\n" +
 	"\x13creation_command_id\x18\x12 \x01(\fR\x11creationCommandId\x124\n" +
 	"\x16predecessor_service_id\x18\x13 \x01(\x04R\x14predecessorServiceId\x121\n" +
-	"\x14interrupted_replicas\x18\x14 \x01(\rR\x13interruptedReplicas\x12@\n" +
+	"\x14interrupted_replicas\x18\x14 \x01(\rR\x13interruptedReplicas\x125\n" +
+	"\x16offline_restart_cursor\x18\xaa\x01 \x01(\rR\x14offlineRestartCursor\x12@\n" +
+	"\rregion_losses\x18\xab\x01 \x01(\v2\x1a.quorate.v1.RegionLossListR\fregionLosses\x12@\n" +
 	"\fcount_change\x18\x1e \x01(\v2\x1d.quorate.v1.CountChangeRecordR\vcountChangeB\x14\n" +
 	"\x12_fallback_replicas\"[\n" +
 	"\x11CountChangeRecord\x12+\n" +
 	"\x11previous_replicas\x18\x01 \x01(\rR\x10previousReplicas\x12\x19\n" +
-	"\bis_scale\x18\x02 \x01(\bR\aisScale\"O\n" +
+	"\bis_scale\x18\x02 \x01(\bR\aisScale\"u\n" +
+	"\x0eRegionLossList\x120\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.quorate.v1.RegionLossR\aentries\x121\n" +
+	"\x15cooldown_end_clock_ms\x18\x02 \x01(\x03R\x12cooldownEndClockMs\"\x88\x01\n" +
+	"\n" +
+	"RegionLoss\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12 \n" +
+	"\fdue_clock_ms\x18\x03 \x01(\x03R\n" +
+	"dueClockMs\x12\x1b\n" +
+	"\thas_moved\x18\x04 \x01(\bR\bhasMoved\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +
 	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x84\x04\n" +
@@ -2371,7 +2547,7 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),           // 0: quorate.v1.FleetRecord
 	(*WorkerRecord)(nil),          // 1: quorate.v1.WorkerRecord
@@ -2386,59 +2562,65 @@ var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*RestartRecord)(nil),         // 10: quorate.v1.RestartRecord
 	(*ServiceRecord)(nil),         // 11: quorate.v1.ServiceRecord
 	(*CountChangeRecord)(nil),     // 12: quorate.v1.CountChangeRecord
-	(*ResizeRecord)(nil),          // 13: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),         // 14: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),            // 15: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),  // 16: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),   // 17: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),     // 18: quorate.v1.VolumeFleetRecord
-	(*api.WorkerSpec)(nil),        // 19: quorate.v1.WorkerSpec
-	(api.Availability)(0),         // 20: quorate.v1.Availability
-	(*api.Cause)(nil),             // 21: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),      // 22: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),     // 23: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil), // 24: quorate.v1.VolumeStoreStatus
-	(*TaskMountRecord)(nil),       // 25: quorate.v1.TaskMountRecord
-	(api.RolloutState)(0),         // 26: quorate.v1.RolloutState
-	(*api.Revision)(nil),          // 27: quorate.v1.Revision
-	(*api.TaskInfo)(nil),          // 28: quorate.v1.TaskInfo
+	(*RegionLossList)(nil),        // 13: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),            // 14: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),          // 15: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),         // 16: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),            // 17: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),  // 18: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),   // 19: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),     // 20: quorate.v1.VolumeFleetRecord
+	(*api.WorkerSpec)(nil),        // 21: quorate.v1.WorkerSpec
+	(api.Availability)(0),         // 22: quorate.v1.Availability
+	(*api.Cause)(nil),             // 23: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),      // 24: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),     // 25: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil), // 26: quorate.v1.VolumeStoreStatus
+	(*api.RestartPolicy)(nil),     // 27: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),       // 28: quorate.v1.TaskMountRecord
+	(api.RolloutState)(0),         // 29: quorate.v1.RolloutState
+	(*api.Revision)(nil),          // 30: quorate.v1.Revision
+	(*api.TaskInfo)(nil),          // 31: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	17, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	18, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
-	19, // 2: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	20, // 3: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	21, // 4: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	21, // 5: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	22, // 6: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	23, // 7: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	19, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	20, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	21, // 2: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	22, // 3: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	23, // 4: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	23, // 5: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	24, // 6: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	25, // 7: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	2,  // 8: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	24, // 9: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	26, // 9: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
 	3,  // 10: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	21, // 11: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	23, // 11: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
 	4,  // 12: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	21, // 13: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	25, // 14: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	21, // 15: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	10, // 16: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	7,  // 17: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	13, // 18: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	14, // 19: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	15, // 20: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	12, // 21: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	21, // 22: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	26, // 23: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	21, // 24: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	21, // 25: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	27, // 26: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	27, // 27: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	28, // 28: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	27, // 29: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 13: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	27, // 14: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	28, // 15: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	23, // 16: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	10, // 17: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	7,  // 18: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	15, // 19: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	16, // 20: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	17, // 21: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	13, // 22: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	12, // 23: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	14, // 24: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	23, // 25: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	29, // 26: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	23, // 27: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	23, // 28: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	30, // 29: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	30, // 30: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	31, // 31: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	30, // 32: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -2454,7 +2636,7 @@ func file_internal_wire_statepb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,6 +139,8 @@ type AssignedTask struct {
 	Address uint32 `protobuf:"fixed32,5,opt,name=address,proto3" json:"address,omitempty"`
 	// The worker prepares the task, reports that, and does not start it yet. Only a container is held.
 	Held bool `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	// If set, an agent without a lease restarts the task in place, under this condition and delay. From feature level 5.
+	OfflineRestart *api.RestartPolicy `protobuf:"bytes,170,opt,name=offline_restart,json=offlineRestart,proto3" json:"offline_restart,omitempty"`
 	// In both masks, bit n stands for ContainerSpec.mounts[n]. From feature level 4.
 	// The volumes that have held the slot's data on this worker. The worker fails the task instead of creating one.
 	RequiredVolumeMask uint64 `protobuf:"varint,20,opt,name=required_volume_mask,json=requiredVolumeMask,proto3" json:"required_volume_mask,omitempty"`
@@ -228,6 +230,13 @@ func (x *AssignedTask) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *AssignedTask) GetOfflineRestart() *api.RestartPolicy {
+	if x != nil {
+		return x.OfflineRestart
+	}
+	return nil
 }
 
 func (x *AssignedTask) GetRequiredVolumeMask() uint64 {
@@ -1319,14 +1328,15 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\vcopy_orders\x18e \x03(\v2\x15.quorate.v1.CopyOrderR\n" +
 	"copyOrders\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18f \x01(\x04R\trestoreId\"\xf4\x02\n" +
+	"restore_id\x18f \x01(\x04R\trestoreId\"\xb9\x03\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tspec_hash\x18\x04 \x01(\fR\bspecHash\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\aR\aaddress\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\bR\x04held\x120\n" +
+	"\x04held\x18\x06 \x01(\bR\x04held\x12C\n" +
+	"\x0foffline_restart\x18\xaa\x01 \x01(\v2\x19.quorate.v1.RestartPolicyR\x0eofflineRestart\x120\n" +
 	"\x14required_volume_mask\x18\x14 \x01(\x04R\x12requiredVolumeMask\x12.\n" +
 	"\x13adopted_volume_mask\x18\x15 \x01(\x04R\x11adoptedVolumeMask\x12\x19\n" +
 	"\bcopy_ids\x18d \x03(\x06R\acopyIds\x120\n" +
@@ -1454,53 +1464,55 @@ var file_internal_wire_workerpb_worker_proto_goTypes = []any{
 	(*SecretReply)(nil),              // 12: quorate.v1.SecretReply
 	(*PushedShare)(nil),              // 13: quorate.v1.PushedShare
 	(*statepb.CopyOrder)(nil),        // 14: quorate.v1.CopyOrder
-	(*api.MerkleProof)(nil),          // 15: quorate.v1.MerkleProof
-	(*api.CommitCertificate)(nil),    // 16: quorate.v1.CommitCertificate
-	(*api.Signature)(nil),            // 17: quorate.v1.Signature
-	(*api.RelayMessage)(nil),         // 18: quorate.v1.RelayMessage
-	(*DirectoryRequest)(nil),         // 19: quorate.v1.DirectoryRequest
-	(*api.VolumeStoreStatus)(nil),    // 20: quorate.v1.VolumeStoreStatus
-	(*statepb.VolumeUpdate)(nil),     // 21: quorate.v1.VolumeUpdate
-	(api.Runtime)(0),                 // 22: quorate.v1.Runtime
-	(*api.WorkerTunnel)(nil),         // 23: quorate.v1.WorkerTunnel
-	(*DirectoryUpdate)(nil),          // 24: quorate.v1.DirectoryUpdate
-	(*api.WorkerProblem)(nil),        // 25: quorate.v1.WorkerProblem
-	(*statepb.TaskStatusUpdate)(nil), // 26: quorate.v1.TaskStatusUpdate
-	(*api.SecretPayload)(nil),        // 27: quorate.v1.SecretPayload
+	(*api.RestartPolicy)(nil),        // 15: quorate.v1.RestartPolicy
+	(*api.MerkleProof)(nil),          // 16: quorate.v1.MerkleProof
+	(*api.CommitCertificate)(nil),    // 17: quorate.v1.CommitCertificate
+	(*api.Signature)(nil),            // 18: quorate.v1.Signature
+	(*api.RelayMessage)(nil),         // 19: quorate.v1.RelayMessage
+	(*DirectoryRequest)(nil),         // 20: quorate.v1.DirectoryRequest
+	(*api.VolumeStoreStatus)(nil),    // 21: quorate.v1.VolumeStoreStatus
+	(*statepb.VolumeUpdate)(nil),     // 22: quorate.v1.VolumeUpdate
+	(api.Runtime)(0),                 // 23: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),         // 24: quorate.v1.WorkerTunnel
+	(*DirectoryUpdate)(nil),          // 25: quorate.v1.DirectoryUpdate
+	(*api.WorkerProblem)(nil),        // 26: quorate.v1.WorkerProblem
+	(*statepb.TaskStatusUpdate)(nil), // 27: quorate.v1.TaskStatusUpdate
+	(*api.SecretPayload)(nil),        // 28: quorate.v1.SecretPayload
 }
 var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
 	14, // 1: quorate.v1.Assignment.copy_orders:type_name -> quorate.v1.CopyOrder
-	15, // 2: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
-	16, // 3: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
-	17, // 4: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
-	8,  // 5: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
-	10, // 6: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
-	11, // 7: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	18, // 8: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	6,  // 9: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
-	19, // 10: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
-	5,  // 11: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
-	20, // 12: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
-	21, // 13: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
-	22, // 14: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
-	23, // 15: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
-	9,  // 16: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 17: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
-	12, // 18: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	18, // 19: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 20: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 21: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
-	24, // 22: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
-	25, // 23: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
-	26, // 24: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	27, // 25: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	27, // 26: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 2: quorate.v1.AssignedTask.offline_restart:type_name -> quorate.v1.RestartPolicy
+	16, // 3: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
+	17, // 4: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
+	18, // 5: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
+	8,  // 6: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
+	10, // 7: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
+	11, // 8: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
+	19, // 9: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	6,  // 10: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
+	20, // 11: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
+	5,  // 12: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
+	21, // 13: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
+	22, // 14: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
+	23, // 15: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
+	24, // 16: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
+	9,  // 17: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 18: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
+	12, // 19: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	19, // 20: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	13, // 21: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 22: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
+	25, // 23: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
+	26, // 24: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
+	27, // 25: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	28, // 26: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	28, // 27: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_worker_proto_init() }

@@ -75,6 +75,7 @@ func (m *AssignedTask) CloneVT() *AssignedTask {
 	r.Slot = m.Slot
 	r.Address = m.Address
 	r.Held = m.Held
+	r.OfflineRestart = m.OfflineRestart.CloneVT()
 	r.RequiredVolumeMask = m.RequiredVolumeMask
 	r.AdoptedVolumeMask = m.AdoptedVolumeMask
 	r.ChecksImageVolumes = m.ChecksImageVolumes
@@ -556,6 +557,9 @@ func (this *AssignedTask) EqualVT(that *AssignedTask) bool {
 		return false
 	}
 	if this.RunsToCompletion != that.RunsToCompletion {
+		return false
+	}
+	if !this.OfflineRestart.EqualVT(that.OfflineRestart) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1179,6 +1183,18 @@ func (m *AssignedTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OfflineRestart != nil {
+		size, err := m.OfflineRestart.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.RunsToCompletion {
 		i--
@@ -2336,6 +2352,10 @@ func (m *AssignedTask) SizeVT() (n int) {
 	if m.RunsToCompletion {
 		n += 3
 	}
+	if m.OfflineRestart != nil {
+		l = m.OfflineRestart.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3266,6 +3286,42 @@ func (m *AssignedTask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RunsToCompletion = bool(v != 0)
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfflineRestart", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OfflineRestart == nil {
+				m.OfflineRestart = &api.RestartPolicy{}
+			}
+			if err := m.OfflineRestart.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
