@@ -38,7 +38,7 @@ All of these were found on the day on which the rules were written, before any r
 | Empty start | A restore forgot an instance that had joined a known copy after the backup | Fixed |
 | Outdated start | The first of two restores from one backup deleted a lost instance's name from a marker | Fixed |
 | Empty start | A worker wrote the markers of the raise, and was removed before its store's key was confirmed | Fixed |
-| Empty start | The same, through a backup that lacks the key | Fixed, unless the name has the worker's name in it and that changes |
+| Empty start | The same, through a backup that lacks the key | Fixed, also if the worker's name changes: LOSS-78 |
 | Panic, and a diverging snapshot | A service was pending at the raise | Fixed |
 | Task stopped by the raise | A pinned task still ran an earlier revision | The raise is rejected |
 | Stuck restore | A marker vanished between two inventories | Fixed |
@@ -48,7 +48,7 @@ All of these were found on the day on which the rules were written, before any r
 | Stuck slot | A move refused instances that named one lost copy | Fixed |
 | Empty start | After the raise, a reader of a host path whose worker was removed before it | Fixed: LOSS-73 |
 | Stuck slot | After the raise, a global task waits for a completed job that has no instance | Fixed: TASK-92 |
-| Stuck slot | The raise puts two stacks' volumes of one host path into one group | Open: TASK-93 |
+| Stuck slot | The raise puts two stacks' volumes of one host path into one group | Fixed: TASK-93 |
 | Useless remedy | About ten messages named a removed worker, no occupant, or a command that was always rejected | Fixed |
 
 No history showed a rejected command with an effect. Most of the safety finds needed a restore or the raise, which the model had simplified most.

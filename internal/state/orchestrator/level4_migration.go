@@ -193,6 +193,9 @@ func (m *migration) convertSlot(s *store.Service, number uint32) {
 				isConverted = m.addInstance(store.MakeInstanceKey(v.Id, instanceNumber), d)
 			}
 		}
+		if d.exists() && d.claim != nil {
+			m.convertFence(m.store.Catalog.FindVolume(b.GetVolumeName(number)), b, d.claim)
+		}
 		if isConverted && d.claim != nil && !slices.Contains(converted, d.claim) {
 			converted = append(converted, d.claim)
 		}

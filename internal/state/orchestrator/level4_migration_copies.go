@@ -169,6 +169,18 @@ func (m *migration) followsInstance(v *store.VolumeObject, number uint32) bool {
 	return number == 1 || m.store.Catalog.GetInstance(store.MakeInstanceKey(v.Id, number-1)) != nil
 }
 
+// convertFence keeps the fence of c, if it has one and b, a mount of the local volume v, may reach the same data after a move.
+func (m *migration) convertFence(v *store.VolumeObject, b *store.Binding, c *store.Claim) {
+	if c.FenceClockMs <= m.store.ClockMs || !store.MayReachDataOfOtherStores(b.Mount) {
+		return
+	}
+	writers, added := m.store.Catalog.GetFence(c.WorkerKey).GetWriters(), &statepb.FencedWriter{VolumeId: v.Id}
+	if index, found := slices.BinarySearchFunc(writers, added, store.CompareFencedWriters); !found {
+		m.cost += len(writers)
+		m.store.WriteFence(&statepb.VolumeFenceRecord{WorkerKey: c.WorkerKey, WorkerName: c.WorkerName, Writers: slices.Insert(slices.Clone(writers), index, added)})
+	}
+}
+
 // orderMarkers orders each marker once, however many instances share its copy.
 func (m *migration) orderMarkers() {
 	slices.Sort(m.changedCopyIDs)

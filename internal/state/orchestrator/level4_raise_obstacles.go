@@ -13,7 +13,7 @@ import (
 // ListRaiseObstacles returns what the raise from feature level 4 to 5 could convert only by a guess, each with its remedy.
 // The store must be at level 4.
 func (o *Orchestrator) ListRaiseObstacles() (obstacles []string) {
-	// The fence of a local volume needs no conversion, because its store is detached.
+	// The raise converts the fence of a local volume.
 	isListed := map[string]bool{}
 	for _, claim := range o.store.ListSharedFences() {
 		if isListed[claim.WorkerName] {

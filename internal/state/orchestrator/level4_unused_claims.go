@@ -47,6 +47,9 @@ func (m *migration) convertUnusedClaims(s *store.Service, b *store.Binding, slot
 	if len(written) > 0 {
 		m.addUnusedDirectories(m.ensureVolume(definition), written)
 	}
+	for _, c := range written {
+		m.convertFence(m.store.Catalog.FindVolume(definition.Name), b, c)
+	}
 	for _, c := range claims {
 		m.cost += claimConversionCost
 		m.store.DeleteClaim(c)

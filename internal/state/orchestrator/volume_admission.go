@@ -561,7 +561,7 @@ func (a *volumeAdmission) findSharingInstance(mount store.ResolvedMount, use sto
 // The reconciliation creates those beyond maxImmediateInstances.
 func (a *volumeAdmission) completeGroup(g *store.VolumeGroup, anchor *store.GroupInstance) {
 	w := a.store.GetCopyWorker(anchor.Copy)
-	if w == nil || !w.CanAct() || !w.HasUsableStore() || store.IsLost(anchor.Record) || a.placedCount >= maxImmediateInstances {
+	if w == nil || !w.CanAct() || !w.HasUsableStore() || store.IsLost(anchor.Record) || a.placedCount >= maxImmediateInstances || a.store.Catalog.FindAbsentStore() != nil {
 		return
 	}
 	for _, instance := range g.Instances {

@@ -249,11 +249,11 @@ func (o objectRules) recordStoreStatus(w *store.Worker) {
 	switch known := o.store.Catalog.FindStore(key); {
 	case known != nil:
 		o.detachStore(w)
-		next.Id, next.ReportedRestoreId = known.Id, known.ReportedRestoreId
+		next.Id, next.ReportedRestoreId, next.IsAbsent = known.Id, known.ReportedRestoreId, known.IsAbsent
 		o.effects.emitEvent("worker.store-attached", next.WorkerName, "the store was last on worker "+known.WorkerName)
 	case current != nil && len(current.Key) == 0:
 		// The worker's key has stood for this store since the raise.
-		next.Id = current.Id
+		next.Id, next.IsAbsent = current.Id, current.IsAbsent
 	default:
 		o.detachStore(w)
 		next.Id = o.store.Catalog.AllocateStoreID()
@@ -286,13 +286,16 @@ func (o objectRules) detachStore(w *store.Worker) {
 }
 
 func (o objectRules) deleteUnusedStore(id uint32) {
-	if vs := o.store.Catalog.GetStore(id); vs.IsDetached && vs.CopyCount == 0 && o.store.Catalog.GetRestoreID() == 0 {
+	vs := o.store.Catalog.GetStore(id)
+	isExpected := vs.IsAbsent && len(vs.Key) > 0
+	if vs.IsDetached && vs.CopyCount == 0 && !isExpected && o.store.Catalog.GetRestoreID() == 0 {
 		o.store.DeleteReportedMarkers(id)
 		o.store.WriteStore(&statepb.VolumeStoreRecord{Id: id})
 	}
 }
 
-// removeWorkerTasks fences only shared volumes. A local one is out of reach until a worker reports its store, which confirms the exits.
+// removeWorkerTasks fences only the volumes that another worker may reach. The others are out of reach until a worker reports the
+// store, which confirms the exits.
 func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *api.Cause) {
 	fence := &statepb.VolumeFenceRecord{
 		WorkerKey: w.Spec.GetKey(), WorkerName: w.Spec.GetName(), Writers: slices.Clone(o.store.Catalog.GetFence(w.Spec.GetKey()).GetWriters()),
@@ -302,7 +305,8 @@ func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *ap
 	}
 	for _, t := range slices.Clone(w.Tasks) {
 		for _, mount := range t.Volumes.ListMounts() {
-			if mount.CopyId == 0 && t.Writes(mount) && !t.Held {
+			isReachable := mount.CopyId == 0 || store.MayReachDataOfOtherStores(t.Template.Spec.GetContainer().GetMounts()[mount.Index])
+			if isReachable && t.Writes(mount) && !t.Held {
 				fence.Writers = append(fence.Writers, &statepb.FencedWriter{
 					VolumeId: store.GetVolumeID(mount.InstanceKey), ServiceId: t.Template.ServiceID, Slot: t.Slot, IsExempt: mount.IsExempt,
 				})

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
 )
 
 const pluginText = `source: "data" volume_driver: "san"`
@@ -35,21 +37,48 @@ func TestMoveOfAPlainVolumeWaitsForNoExit(t *testing.T) {
 	require.NotNil(t, s.getSlotTask("db", 1))
 }
 
-func TestMoveDoesNotWaitForAWorkerThatIsDown(t *testing.T) {
-	for _, isDownBeforeMove := range []bool{true, false} {
-		s := newContainerSimulation(t, 2)
-		s.deployTogether(makeMountingSpec("db", 1, pluginText))
-		oldTaskID := s.getSlotTask("db", 1).ID
-		if isDownBeforeMove {
+func TestMoveFromAWorkerThatIsDownWaitsForAConfirmedExit(t *testing.T) {
+	for _, mount := range []string{pluginText, `source: "data" external: true`, hostPathText + ` volume: "data"`} {
+		for _, removal := range []string{"none", "before the move", "after the move"} {
+			s := newContainerSimulation(t, 2)
+			s.deployTogether(makeMountingSpec("db", 1, mount))
+			oldCopyID := s.getCopyOfSlot("db", 1)
 			s.runBlock(func(o *Orchestrator) { o.SetWorkerDown(0) })
+			if removal == "before the move" {
+				s.removeNamedWorker("worker-0", true)
+			}
+			require.NoError(t, s.tryMoveVolume("data", 1, "worker-1", false))
+			if removal == "after the move" {
+				s.removeNamedWorker("worker-0", true)
+			}
+			s.runFor(600)
+			require.Nil(t, s.getSlotTask("db", 1), "%s, removal: %s", mount, removal)
+			s.requirePendingReason("db", "'quorate node rm worker-0'")
+			require.ErrorContains(t, s.runOperation(func(o *Orchestrator) error {
+				return o.RemoveVolume(&api.RemoveVolume{Volume: "data", CopyId: oldCopyID})
+			}), "if that machine is off")
+
+			if removal == "none" {
+				s.removeNamedWorker("worker-0", false)
+			} else {
+				s.runBlock(func(o *Orchestrator) { require.True(t, o.ReleaseRemovedWorker(&api.RemoveWorker{Name: "worker-0"})) })
+			}
+			s.runUntilSettled()
+			require.True(t, s.getSlotTask("db", 1).IsServing())
 		}
-		require.NoError(t, s.tryMoveVolume("data", 1, "worker-1", false))
-		if !isDownBeforeMove {
-			s.runBlock(func(o *Orchestrator) { o.SetWorkerDown(0) })
-		}
-		s.runUntil(10, func() bool { return s.getSlotTask("db", 1) != nil && s.getSlotTask("db", 1).IsServing() })
-		require.NotNil(t, s.fleet.store.FindTask(oldTaskID), "the exit on worker-0 must remain unconfirmed")
-		_, workerName := s.locateSlot("db", 1)
-		require.Equal(t, "worker-1", workerName)
 	}
+}
+
+func TestMoveWaitsForAWorkerThatWasRemovedByForceBeforeTheRaise(t *testing.T) {
+	s := newContainerSimulation(level4Reporter{t}, 2)
+	s.deployTogether(makeMountingSpec("db", 1, pluginText))
+	s.runBlock(func(o *Orchestrator) { o.SetWorkerDown(0) })
+	s.removeNamedWorker("worker-0", true)
+	s.runUntilSettled()
+	s.beginRaise()
+	s.reportStores()
+	s.runUntilSettled()
+	require.NoError(t, s.tryMoveVolume("data", 1, "worker-1", false))
+	s.runUntilSettled()
+	s.requirePendingReason("db", "'quorate node rm worker-0'")
 }

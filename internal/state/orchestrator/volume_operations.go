@@ -288,9 +288,11 @@ func (o objectRules) checkUnused(v *store.VolumeObject, instances []*statepb.Ins
 			}
 		}
 	}
+	if !v.Definition.IsShared {
+		return nil
+	}
 	if fence := o.store.FindFence(v, 0, 0, &o.store.Block.Cost); fence != nil {
-		return rejectConflict("the removed worker %s may still write volume %s; if that machine is off, 'quorate node rm %s' releases it",
-			fence.WorkerName, spec.Quote(v.GetName()), o.store.NameFence(fence))
+		return rejectConflict("%s", o.store.DescribeFence(fence, v))
 	}
 	return nil
 }
@@ -323,6 +325,9 @@ func (o objectRules) checkUnmounted(v *store.VolumeObject, id, key uint64) error
 		if mounted.InstanceKeys.Len() == 1 || mount.InstanceKey == key || key == 0 && store.GetVolumeID(mount.InstanceKey) == v.Id {
 			return o.rejectMounted(t, v)
 		}
+	}
+	if fence := o.store.FindCopyFence(id, &o.store.Block.Cost); fence != nil {
+		return rejectConflict("%s", o.store.DescribeFence(fence, v))
 	}
 	return nil
 }

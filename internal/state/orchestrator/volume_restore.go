@@ -54,7 +54,7 @@ func (o objectRules) applyInventoryUpdate(update *statepb.VolumeUpdate) {
 		o.store.DeleteReportedMarkers(vs.Id)
 	}
 	next := vs.CloneVT()
-	next.ReportedRestoreId = update.RestoreId
+	next.ReportedRestoreId, next.IsAbsent = update.RestoreId, false
 	o.store.WriteStore(next)
 }
 
@@ -106,8 +106,32 @@ func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
 		return rejectConflict("%d workers have not reported their volumes, among them %s; move them to this cluster and wait or, if a machine is off, name it with --without",
 			len(awaited), strings.Join(awaited[:min(len(awaited), maxListedWorkers)], ", "))
 	}
+	objectRules{o}.markAbsentStores()
 	catalog.IsFinishingRestore, catalog.RestoreCursor = true, string([]byte{stepMarkers})
 	return nil
+}
+
+// markAbsentStores marks each store that has not reported its markers. A worker that has none in the backup gets one without a key.
+func (o objectRules) markAbsentStores() {
+	defer o.measureWork(o.store.Block.Cost + o.store.Block.SearchCost)
+	catalog := &o.store.Catalog
+	var absent []*statepb.VolumeStoreRecord
+	for vs := range catalog.ListStores() {
+		if o.store.Block.Cost++; vs.ReportedRestoreId != catalog.GetRestoreID() && !vs.IsAbsent {
+			absent = append(absent, vs.CloneVT())
+		}
+	}
+	for _, w := range o.store.Workers.Ascend(0) {
+		if w.StoreID == 0 && o.store.AwaitsInventory(w) {
+			absent = append(absent, &statepb.VolumeStoreRecord{WorkerKey: w.Spec.GetKey(), WorkerName: w.Spec.GetName()})
+		}
+	}
+	for _, next := range absent {
+		if next.IsAbsent = true; next.Id == 0 {
+			next.Id = catalog.AllocateStoreID()
+		}
+		o.store.WriteStore(next)
+	}
 }
 
 // advanceRestore continues the comparison, within the budget that a block has for the raise.
@@ -203,8 +227,8 @@ func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
 			switch instance := catalog.GetInstance(key); {
 			case instance == nil && catalog.CountInstances() < store.MaxCopies:
 				o.loseRestoredInstance(&statepb.InstanceRecord{Key: key, CopyId: reported.CopyId}, "the backup does not have it, but worker "+workerName+" does")
-			case o.isLate() && store.ListsCopy(instance, reported.CopyId):
-				// An operator may have moved the instance since the restore.
+			case o.isLate() && known != nil && store.ListsCopy(instance, reported.CopyId) && known.Order.GetMarker().GetVersion() > marker.Version:
+				// The marker precedes the command with which an operator has moved the instance away.
 			case instance != nil && instance.CopyId != reported.CopyId:
 				o.listOtherCopy(instance, reported.CopyId, isActive, workerName)
 			}
@@ -247,8 +271,9 @@ func (o objectRules) listOtherCopy(instance *statepb.InstanceRecord, copyID uint
 	if !store.ListsCopy(next, copyID) && (len(next.OtherCopyIds) < store.MaxInstanceCopies-1 || isActive && isFirstOfStore()) {
 		next.OtherCopyIds = append(next.OtherCopyIds, copyID)
 	}
-	// After the restore, tasks have run with the copy of a ready instance, and a new worker must not be able to stop them.
-	if isActive && !store.IsLost(instance) && (!o.isLate() || store.IsCreating(instance)) {
+	// A store that has missed the restore reports once. Any worker can make a new store, which must not be able to stop tasks.
+	mayStopTasks := !o.isLate() || o.store.Catalog.GetStore(storeID).IsAbsent
+	if isActive && !store.IsLost(instance) && (mayStopTasks || store.IsCreating(instance)) {
 		o.loseRestoredInstance(next, "worker "+workerName+" has an active copy that is not the one of the backup")
 	} else if !next.EqualVT(instance) {
 		o.store.WriteInstance(next)

@@ -281,7 +281,7 @@ func TestInstanceThatHasJoinedACopySinceTheBackupIsLost(t *testing.T) {
 }
 
 func TestStoreThatHasMissedTheRestoreReportsItsCopiesBeforeItCreatesOne(t *testing.T) {
-	for workerName, expected := range map[string]string{"worker-1": "data/1@1(lost)", "worker-2": "data/1@2"} {
+	for _, workerName := range []string{"worker-1", "worker-2"} {
 		s := newRestoreSimulation(t)
 		s.backup = s.fleet
 		s.deployAndSettle(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText)))
@@ -290,6 +290,7 @@ func TestStoreThatHasMissedTheRestoreReportsItsCopiesBeforeItCreatesOne(t *testi
 		s.finishRestore("worker-1")
 		require.NoError(t, s.tryDeploy(constrainToWorker(workerName, makeMountingSpec("db", 1, namedText))))
 		s.runFor(5)
+		s.requirePendingReason("db", "worker worker-1 has missed the restore")
 		inventory := s.makeInventory("worker-1")
 		require.NotZero(t, inventory[0].RestoreId, "the restore ID in the assignment")
 		s.applyVolumeUpdates(inventory[0])
@@ -298,8 +299,7 @@ func TestStoreThatHasMissedTheRestoreReportsItsCopiesBeforeItCreatesOne(t *testi
 		require.Zero(t, s.makeInventory("worker-1")[0].RestoreId, "the restore ID after the inventory")
 		require.Zero(t, s.fleet.store.Catalog.GetReportedMarkers().Len())
 		s.settleStores()
-		// The marker stops no task that has run on another worker meanwhile.
-		require.Equal(t, expected, s.formatInstances())
+		require.Equal(t, "data/1@1(lost)", s.formatInstances())
 		s.deployAndSettle(makeMountingSpec("db", 0, namedText))
 		require.NoError(t, s.trySelectVolume("data", 1, copyID))
 		s.deployAndSettle(makeMountingSpec("db", 1, namedText))
@@ -381,4 +381,82 @@ func TestInstanceThatHasJoinedTheCopyOfAnAbsentWorkerIsLostAtItsReturn(t *testin
 	s.finishRestore("worker-1")
 	s.applyVolumeUpdates(s.makeInventory("worker-1")...)
 	require.Equal(t, "data/1@1(lost) data/2@1(lost)", s.formatInstances())
+}
+
+func TestReplicaThatAnOperatorHasStartedEmptyStopsWhenTheAbsentStoreReturns(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.backup = s.fleet
+	s.deployAndSettle(constrainToWorker("worker-1", makeMountingSpec("db", 1, namedText)))
+	s.restoreBackup()
+	s.finishRestore("worker-1")
+	s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+	s.requirePendingReason("db", "'quorate service move db.1 --without-data'")
+	require.NoError(t, s.runOperation(func(o *Orchestrator) error {
+		return objectRules{o}.moveTask(s.nextCommandID(), &api.MoveTask{Service: "db", Slot: 1, Worker: "worker-2"}, MoveAuthority{})
+	}))
+	s.settleStores()
+	require.True(t, s.getSlotTask("db", 1).IsServing())
+	s.applyVolumeUpdates(s.makeInventory("worker-1")...)
+	require.Equal(t, "data/1@2(lost)", s.formatInstances())
+	require.Nil(t, s.getSlotTask("db", 1))
+}
+
+func TestInstanceThatHasMovedToAnAbsentStoreIsLostAtItsReturn(t *testing.T) {
+	for _, variant := range []string{"new copy", "copy of the backup", "new worker"} {
+		s := newRestoreSimulation(t)
+		s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+		firstID := s.getCopyOfSlot("db", 1)
+		s.backup = s.fleet
+		staleMarkers := maps.Clone(s.markers["worker-0"])
+		require.NoError(t, s.tryMoveVolume("data", 1, "worker-1", false))
+		s.settleStores()
+		movedID := s.getCopyOfSlot("db", 1)
+		if variant == "copy of the backup" {
+			require.NoError(t, s.trySelectVolume("data", 1, firstID))
+			s.settleStores()
+			s.backup, staleMarkers = s.fleet, maps.Clone(s.markers["worker-0"])
+			require.NoError(t, s.trySelectVolume("data", 1, movedID))
+			s.settleStores()
+		}
+		// worker-0 has missed the move.
+		s.markers["worker-0"] = staleMarkers
+		s.restoreBackup()
+		s.finishRestore("worker-1")
+		require.Equal(t, "data/1@0", s.formatInstances())
+		if variant == "new worker" {
+			workerSpec := s.fleet.store.Workers.Get(1).Spec.CloneVT()
+			workerSpec.Key = makeWorkerSpec(7).Key
+			s.removeNamedWorker("worker-1", false)
+			s.runBlock(func(o *Orchestrator) {
+				lo.Must(o.AddWorker(s.nextCommandID(), workerSpec))
+				reportStore(o, workerSpec, "worker-1")
+			})
+		}
+		s.fleet = lo.Must(reloadFleet(s.fleet))
+		s.applyVolumeUpdates(s.makeInventory("worker-1")...)
+		require.Equal(t, "data/1@0(lost)", s.formatInstances(), variant)
+		require.Nil(t, s.getSlotTask("db", 1))
+		require.NoError(t, s.trySelectVolume("data", 1, movedID))
+		s.settleStores()
+		require.Equal(t, movedID, s.getCopyOfSlot("db", 1))
+	}
+}
+
+func TestStoreThatIsNewerThanTheRestoreStopsNoTask(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+	s.backup = s.fleet
+	s.restoreBackup()
+	s.finishRestore()
+	forged := s.markers["worker-0"][s.getCopyOfSlot("db", 1)].CloneVT()
+	forged.CopyId = 7
+	s.markers["worker-2"][7] = forged
+	s.runBlock(func(o *Orchestrator) { reportStore(o, o.store.Workers.Get(2).Spec, "spare") })
+	inventory := s.makeInventory("worker-2")
+	for _, update := range inventory {
+		update.StoreKeyPrefix = binary.BigEndian.Uint64(makeStoreKey("spare"))
+	}
+	s.applyVolumeUpdates(inventory...)
+	require.NotNil(t, s.fleet.store.Catalog.GetCopy(7))
+	require.Equal(t, "data/1@0", s.formatInstances())
 }

@@ -214,6 +214,9 @@ func (sc *Scheduler) ExplainGroupConflict(g *store.VolumeGroup) string {
 			c.FormatInstanceName(g.Instances[0].Key), store.MaxGroupInstances)
 	case other != nil:
 		return sc.DescribeSeparation(anchor.Record, other.Record)
+	case first != nil && first.Volume.Id != second.Volume.Id:
+		return fmt.Sprintf("volumes %s and %s have one source, and the other volumes of their replicas tie them to one worker, which holds only one instance of a source; "+
+			"mount them separately, or state the same 'volume' in the mounts of both", c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key))
 	case first != nil:
 		return fmt.Sprintf("volumes %s and %s must be on one worker, which holds only one instance of a source; state 'instance: 1' or 'instance: slot' "+
 			"in all mounts of these replicas, or use {{.Task.Slot}} in the name", c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key))

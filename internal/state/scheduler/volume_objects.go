@@ -81,6 +81,16 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 			return Affinity{IsRestricted: true, delayReason: sc.describeInstance(mount.Instance)}
 		}
 	}
+	if absent := sc.store.Catalog.FindAbsentStore(); absent != nil {
+		for _, mount := range mounts {
+			// An unnumbered instance belongs to one store, and an absent store creates no copy.
+			if mount.Instance == nil && !r.Template.Global {
+				return delayAffinity("worker %s has missed the restore, and may have volume %s; start its agent, or give up that data: "+
+					"'quorate service move %s.%d --without-data' starts this replica empty, and 'quorate node rm %[1]s' all that wait",
+					absent.WorkerName, sc.store.Catalog.FormatInstanceName(mount.Key), s.GetName(), number)
+			}
+		}
+	}
 	if r.Template.Global {
 		return sc.locateGlobalMounts(r, number, mounts)
 	}
@@ -144,6 +154,9 @@ func (sc objectPlacement) locateGlobalMounts(r *store.ParsedRevision, number uin
 				return delayAffinity("volume %s needs an instance on worker %s, but %s; or exclude the worker with a constraint",
 					mount.Volume.GetName(), w.Spec.GetName(), sc.DescribeOccupant(mount.Key, occupant))
 			}
+			if reason := sc.explainRenamedInstance(mount.Volume, w); reason != "" {
+				return delayAffinity("%s", reason)
+			}
 			if pending := sc.findPendingUser(mount.Volume, w); pending != nil {
 				name := "a service of another stack"
 				if stack := pending.Config.Spec.GetStack(); stack == r.Spec.GetStack() && (stack != "" || r.Bindings[index].Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH) {
@@ -155,6 +168,22 @@ func (sc objectPlacement) locateGlobalMounts(r *store.ParsedRevision, number uin
 		}
 	}
 	return Affinity{Worker: w}
+}
+
+// explainRenamedInstance says why w may already have an instance of v under another name, or returns "".
+func (sc objectPlacement) explainRenamedInstance(v *store.VolumeObject, w *store.Worker) string {
+	c, readCount := &sc.store.Catalog, 0
+	instance := c.FindRenamedInstance(v, w, &readCount)
+	if sc.chargeReads(readCount); instance == nil {
+		return ""
+	}
+	name := c.FormatInstanceName(instance.Key)
+	remedy := fmt.Sprintf("'quorate volume rm %s --copy %s' gives it up", v.GetName(), api.FormatCopyID(instance.CopyId))
+	if store.GetInstanceNumber(instance.Key) != 0 {
+		remedy = formatMoveCommand(name)
+	}
+	return fmt.Sprintf("volume %s is named after worker %s, which has not reported its store since the raise, so worker %s may be the same machine; "+
+		"run that machine's agent as worker %[2]s, or else %[4]s", name, c.GetStore(c.GetCopy(instance.CopyId).StoreId).WorkerName, w.Spec.GetName(), remedy)
 }
 
 // maxSampledWaiters is the number of volumes with one source, and of slots without a task, that findPendingUser reads.
@@ -237,8 +266,12 @@ func (sc objectPlacement) restrictByConflicts(affinity *Affinity, r *store.Parse
 				}
 			}
 		}
-		if b.IsShared && affinity.Blocker == nil {
-			sc.restrictByFences(affinity, r.Template.ServiceID, number, mount.Volume, &readCount)
+		switch {
+		case affinity.Blocker != nil:
+		case b.IsShared:
+			sc.restrictByFence(affinity, sc.store.FindFence(mount.Volume, r.Template.ServiceID, number, &readCount), mount.Volume)
+		case store.MayReachDataOfOtherStores(b.Mount):
+			sc.restrictByFence(affinity, sc.store.FindEarlierCopyFence(mount.Instance, &readCount), mount.Volume)
 		}
 	}
 	// A task is stopped only for a successor whose copies exist.
@@ -263,11 +296,10 @@ func (sc objectPlacement) addOtherBlocker(affinity *Affinity, r *store.ParsedRev
 // maxPreemptedTasks is the number of tasks that one visit of a slot stops.
 const maxPreemptedTasks = 64
 
-func (sc objectPlacement) restrictByFences(affinity *Affinity, serviceID uint64, number uint32, v *store.VolumeObject, readCount *int) {
-	if fence := sc.store.FindFence(v, serviceID, number, readCount); fence != nil {
-		affinity.IsRestricted, affinity.Worker = true, nil
-		affinity.delayReason = fmt.Sprintf("the removed worker %s may still write volume %s; if that machine is off, 'quorate node rm %s' releases it",
-			fence.WorkerName, v.GetName(), sc.store.NameFence(fence))
+// restrictByFence makes a slot that writes v wait for the end of fence, unless that is nil.
+func (sc objectPlacement) restrictByFence(affinity *Affinity, fence *statepb.VolumeFenceRecord, v *store.VolumeObject) {
+	if fence != nil {
+		affinity.IsRestricted, affinity.Worker, affinity.delayReason = true, nil, sc.store.DescribeFence(fence, v)
 	}
 }
 

@@ -164,10 +164,10 @@ func (b *Binding) NeedsOwnCopy() bool {
 	return b.IsWritable && !b.IsShared && !b.IsPerSlot && !b.SharesCopies()
 }
 
-// MayReachDataOfOtherStores reports whether the copies of b on two stores may be the same data. The cluster cannot see where a
+// MayReachDataOfOtherStores reports whether the copies of mount on two stores may be the same data. The cluster cannot see where a
 // host path, an external volume, a plugin or a device leads.
-func (b *Binding) MayReachDataOfOtherStores() bool {
-	return b.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH || b.Mount.GetExternal() || b.Mount.UsesPlugin() || b.Mount.MountsDevice()
+func MayReachDataOfOtherStores(mount *api.Mount) bool {
+	return mount.GetType() == api.MountType_MOUNT_TYPE_BIND || mount.GetExternal() || mount.UsesPlugin() || mount.MountsDevice()
 }
 
 // MakeDefinition returns the definition of the volume that slot creates if none has its name.

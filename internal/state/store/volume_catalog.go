@@ -38,6 +38,8 @@ type volumeCatalog struct {
 	creations     table.Set
 	lostInstances table.Set
 	storesByKey   table.Map[string, uint32]
+	// absentStores holds the IDs of the absent stores that have a worker, and keylessStores those of the stores without a key.
+	absentStores, keylessStores table.Set
 	// sharedMounts holds the IDs of the tasks that mount a shared volume, by makeSharedMountKey.
 	sharedMounts table.Map[uint64, []uint64]
 	// userCount is the number of tasks of replicated services that have volumes and are not held. lostUserCount is the
@@ -51,6 +53,7 @@ func (c *volumeCatalog) fork() volumeCatalog {
 	fork.fences, fork.markers, fork.volumesByName, fork.relatives = c.fences.Fork(), c.markers.Fork(), c.volumesByName.Fork(), c.relatives.Fork()
 	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()
 	fork.storesByKey, fork.sharedMounts = c.storesByKey.Fork(), c.sharedMounts.Fork()
+	fork.absentStores, fork.keylessStores = c.absentStores.Fork(), c.keylessStores.Fork()
 	return fork
 }
 

@@ -121,22 +121,23 @@ func (st *Store) ListConflicts(r *ParsedRevision, b *Binding, number uint32, res
 				return
 			}
 		}
-		if b.MayReachDataOfOtherStores() {
+		if MayReachDataOfOtherStores(b.Mount) {
 			st.listEarlierCopyConflicts(resolved, readCount, yield)
 		}
 	}
 }
 
-// listEarlierCopyConflicts yields the first task that is a ConflictEarlierCopy for resolved. It skips the workers that cannot
-// confirm an exit, because a move is the operator's way to continue without them.
+// listEarlierCopyConflicts yields the first task that is a ConflictEarlierCopy for resolved.
 func (st *Store) listEarlierCopyConflicts(resolved ResolvedMount, readCount *int, yield func(*Task, Conflict) bool) {
 	for _, id := range resolved.Instance.OtherCopyIds {
 		*readCount++
 		earlier := st.Catalog.GetCopy(id)
-		w := st.GetCopyWorker(earlier)
-		if earlier.StoreId == resolved.Copy.StoreId || w == nil || !w.CanAct() || !w.HasUsableStore() {
+		// A worker that has changed its store still has the tasks of the previous one.
+		index, hasWorker := st.WorkersByKey.Get(string(st.Catalog.GetStore(earlier.StoreId).WorkerKey))
+		if earlier.StoreId == resolved.Copy.StoreId || !hasWorker {
 			continue
 		}
+		w := st.Workers.Get(index)
 		*readCount += len(w.Tasks) / RowsPerScanCost
 		for t, mount := range w.ListMountsOf(id) {
 			if t.IsStopping() && !t.Held && t.Writes(mount) {
@@ -255,6 +256,39 @@ func (st *Store) FindFence(v *VolumeObject, serviceID uint64, slot uint32, readC
 		}
 	}
 	return nil
+}
+
+// FindCopyFence returns the fence of the removed worker that may still write the local copy with id, or nil. It adds the number of
+// records that it has read to readCount.
+func (st *Store) FindCopyFence(id uint64, readCount *int) *statepb.VolumeFenceRecord {
+	c := st.Catalog.GetCopy(id)
+	fence := st.Catalog.GetFence(st.Catalog.GetStore(c.StoreId).WorkerKey)
+	// The raise can give one copy instances of several volumes.
+	for key, found := c.InstanceKeys.Min(); found && fence != nil; key, found = c.InstanceKeys.Seek(MakeInstanceKey(GetVolumeID(key)+1, 0)) {
+		*readCount++
+		index, _ := slices.BinarySearchFunc(fence.Writers, &statepb.FencedWriter{VolumeId: GetVolumeID(key)}, CompareFencedWriters)
+		if index < len(fence.Writers) && fence.Writers[index].VolumeId == GetVolumeID(key) {
+			return fence
+		}
+	}
+	return nil
+}
+
+// FindEarlierCopyFence returns the first result of FindCopyFence for the copies that instance does not name, or nil.
+func (st *Store) FindEarlierCopyFence(instance *statepb.InstanceRecord, readCount *int) *statepb.VolumeFenceRecord {
+	for _, id := range instance.OtherCopyIds {
+		*readCount++
+		if fence := st.FindCopyFence(id, readCount); fence != nil {
+			return fence
+		}
+	}
+	return nil
+}
+
+// DescribeFence says that the worker of fence may write v, and names the remedy.
+func (st *Store) DescribeFence(fence *statepb.VolumeFenceRecord, v *VolumeObject) string {
+	return "the removed worker " + fence.WorkerName + " may still write volume " + v.GetName() +
+		"; if that machine is off, 'quorate node rm " + st.NameFence(fence) + "' releases it"
 }
 
 // GetFenceAlias returns a name of the removed worker of fence that no other worker has or had.

@@ -76,6 +76,7 @@ func (st *Store) WriteStore(record *statepb.VolumeStoreRecord) {
 		setStoreID(previous.workerIndex, 0)
 	}
 	vs := st.editStore(record.Id)
+	c.indexUnknownStore(vs.VolumeStoreRecord, record)
 	vs.VolumeStoreRecord, vs.workerIndex = record, 0
 	switch {
 	case len(record.WorkerKey) == 0:

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // runAfterRaise runs prepare at level 4, raises the level, and returns the violation of proceed or of the liveness check, or nil.
@@ -27,18 +26,6 @@ func requireNoViolationAfterRaise(t *testing.T, workerCount int, prepare, procee
 	t.Helper()
 	violation, transcript := runAfterRaise(t, workerCount, prepare, proceed)
 	require.Nil(t, violation, "%s", transcript)
-}
-
-// expectViolationAfterRaise is for an open bug, which the generated histories do not exempt.
-func expectViolationAfterRaise(t *testing.T, id string, kind Kind, workerCount int, prepare, proceed func(scenario)) {
-	t.Helper()
-	violation, transcript := runAfterRaise(t, workerCount, prepare, proceed)
-	var err error
-	if violation != nil {
-		require.Equal(t, kind, violation.Kind, "%s%v", transcript, violation)
-		err = violation
-	}
-	knownissue.ExpectFailure(t, id, err)
 }
 
 func TestReaderOnARemovedWorkerWaitsForItsDataAfterTheRaise(t *testing.T) {
@@ -70,7 +57,7 @@ func TestGlobalTaskDoesNotWaitForACompletedJobAfterTheRaise(t *testing.T) {
 }
 
 func TestSlotThatTheRaiseJoinsToAnotherStacksHostPathHasARemedy(t *testing.T) {
-	expectViolationAfterRaise(t, "TASK-93", StuckSlot, 2, func(s scenario) {
+	requireNoViolationAfterRaise(t, 2, func(s scenario) {
 		job, reader, writer := buildSpec("b", namedTarget), buildSpec("x", pathTarget, sharedTarget, namedTarget), buildSpec("b", pathTarget, namedTarget)
 		setMode(job, false, true, 1)
 		setMode(reader, false, false, 3)
@@ -84,4 +71,18 @@ func TestSlotThatTheRaiseJoinsToAnotherStacksHostPathHasARemedy(t *testing.T) {
 		s.submitCommand(buildRemoveService("b"))
 		s.deploy(writer)
 	}, scenario.wait)
+}
+
+func TestGlobalTaskOnARenamedMachineDoesNotStartBesideTheVolumeOfItsEarlierName(t *testing.T) {
+	requireNoViolationAfterRaise(t, 2, func(s scenario) {
+		global := buildSpec("a", nodeTarget)
+		setMode(global, true, false, 0)
+		s.deploy(global)
+		s.machines[0].isUnreachable = true
+	}, func(s scenario) {
+		s.submitWorkerRemoval("w1", false)
+		s.joinMachine(s.machines[0], "w3")
+		s.wait()
+		require.Contains(t, s.listWaitingSlots()[0], "run that machine's agent as worker w1")
+	})
 }

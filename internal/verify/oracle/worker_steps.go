@@ -73,27 +73,21 @@ func (w *world) findFreeWorkerName(preferred string) string {
 // joinMachine gives the agent of m a new identity. The processes of its earlier one continue until it stops them.
 func (w *world) joinMachine(m *machine, workerName string) *api.Result {
 	m.disconnect()
-	w.recordUnknownStore(m, workerName)
+	w.recordUnknownStore(m)
 	w.createIdentity(m, workerName)
 	m.isOff, m.isUnreachable = false, false
 	w.logStep("! %v joins", m)
 	return w.submitCommand(buildAddWorker(m.workerName, m.workerKey))
 }
 
-// recordUnknownStore applies a limit of the raise to m, which joins as workerName. If the cluster has never learned its store's key,
-// it cannot tell that m has the directories of a removed worker, and finds them only by their markers or names. A volume
-// that is named after its worker is another one under a new name.
-func (w *world) recordUnknownStore(m *machine, workerName string) {
+// recordUnknownStore applies a limit of the raise to m, which joins again. If the cluster has never learned its store's key,
+// it cannot tell that m has the directories of a removed worker, and finds them only by their markers or names.
+func (w *world) recordUnknownStore(m *machine) {
 	for _, instance := range w.cluster.listInstances() {
 		current, _ := instance.SplitCopies()
 		name := w.getInstanceName(instance)
 		if d := w.ledger.expected[name]; d != nil && current != nil && len(current.StoreKey) == 0 && w.findStore(current) == m {
 			d.isOnUnknownStore = true
-			isRenamed := strings.Contains(name.volume, nodePlaceholder) && workerName != current.Worker
-			if isRenamed {
-				w.statistics.countEvent("instances not judged, because their store's key is unknown")
-				w.ledger.releaseInstance(name, m.storeID)
-			}
 		}
 	}
 }

@@ -678,8 +678,8 @@ func (x *VolumeUser) GetSlot() uint32 {
 	return 0
 }
 
-// VolumeFenceRecord lists the shared volumes that a worker may still write, because it was removed by force. A record without
-// writers is a deletion.
+// VolumeFenceRecord lists the volumes that a worker may still write and that other workers may reach, because it was removed by
+// force. A record without writers is a deletion.
 type VolumeFenceRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	WorkerKey  []byte                 `protobuf:"bytes,1,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
@@ -1045,8 +1045,10 @@ type VolumeStoreRecord struct {
 	IsDetached bool   `protobuf:"varint,5,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// The restore for which the store has reported all its markers.
 	ReportedRestoreId uint64 `protobuf:"varint,6,opt,name=reported_restore_id,json=reportedRestoreId,proto3" json:"reported_restore_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A restore has finished without the store's markers, and it has not reported them since.
+	IsAbsent      bool `protobuf:"varint,7,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeStoreRecord) Reset() {
@@ -1119,6 +1121,13 @@ func (x *VolumeStoreRecord) GetReportedRestoreId() uint64 {
 		return x.ReportedRestoreId
 	}
 	return 0
+}
+
+func (x *VolumeStoreRecord) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
+	}
+	return false
 }
 
 // ReportedMarkerRecord is a marker that a store has reported during a restore. A record without a marker is a deletion.
@@ -1362,7 +1371,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x05order\x18\a \x01(\v2\x15.quorate.v1.CopyOrderR\x05order\x12*\n" +
 	"\x11deadline_clock_ms\x18\b \x01(\x03R\x0fdeadlineClockMs\x12\x1d\n" +
 	"\n" +
-	"is_foreign\x18\t \x01(\bR\tisForeign\"\xc6\x01\n" +
+	"is_foreign\x18\t \x01(\bR\tisForeign\"\xe3\x01\n" +
 	"\x11VolumeStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -1372,7 +1381,8 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"workerName\x12\x1f\n" +
 	"\vis_detached\x18\x05 \x01(\bR\n" +
 	"isDetached\x12.\n" +
-	"\x13reported_restore_id\x18\x06 \x01(\x04R\x11reportedRestoreId\"\x99\x01\n" +
+	"\x13reported_restore_id\x18\x06 \x01(\x04R\x11reportedRestoreId\x12\x1b\n" +
+	"\tis_absent\x18\a \x01(\bR\bisAbsent\"\x99\x01\n" +
 	"\x14ReportedMarkerRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12.\n" +

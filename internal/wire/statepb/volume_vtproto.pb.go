@@ -318,6 +318,7 @@ func (m *VolumeStoreRecord) CloneVT() *VolumeStoreRecord {
 	r.WorkerName = m.WorkerName
 	r.IsDetached = m.IsDetached
 	r.ReportedRestoreId = m.ReportedRestoreId
+	r.IsAbsent = m.IsAbsent
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -829,6 +830,9 @@ func (this *VolumeStoreRecord) EqualVT(that *VolumeStoreRecord) bool {
 		return false
 	}
 	if this.ReportedRestoreId != that.ReportedRestoreId {
+		return false
+	}
+	if this.IsAbsent != that.IsAbsent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1769,6 +1773,16 @@ func (m *VolumeStoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAbsent {
+		i--
+		if m.IsAbsent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ReportedRestoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedRestoreId))
 		i--
@@ -2293,6 +2307,9 @@ func (m *VolumeStoreRecord) SizeVT() (n int) {
 	}
 	if m.ReportedRestoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedRestoreId))
+	}
+	if m.IsAbsent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4653,6 +4670,26 @@ func (m *VolumeStoreRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAbsent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAbsent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
