@@ -16,8 +16,9 @@ import (
 	"github.com/quorate/quorate/internal/cluster/launcher"
 )
 
-// restoreBackup restores the file cluster.backup onto new managers, from firstPort on, and moves the machines and the operator to them.
-func (d *database) restoreBackup(firstPort int) {
+// restoreBackup restores the file cluster.backup onto new managers, from firstPort on, and moves machines and the operator to them.
+// It returns the path of the new trust file.
+func (d *database) restoreBackup(firstPort int, machines ...*machine) string {
 	getPath := func(kind string, index int) string { return filepath.Join(d.directory, fmt.Sprint(kind, index)) }
 	var identityPaths []string
 	for index := range certificate.ManagerCount {
@@ -45,19 +46,16 @@ func (d *database) restoreBackup(firstPort int) {
 	require.NoError(d.t, <-restored)
 	d.configPath = filepath.Join(d.directory, "restored", "admin.yaml")
 	d.expectFailure("restore finish", "worker1")
-	for _, m := range d.machines {
+	for _, m := range machines {
 		m.killAgent()
 		m.startAgent("--trust", trustPath)
 	}
+	return trustPath
 }
 
-func TestPostgresLosesNoAcknowledgedRowInARestoreFromBeforeItsMove(t *testing.T) {
-	d, previous := startLedger(t)
-	d.expectSuccess("backup create cluster.backup", "")
-
-	// The move gives up the rows so far.
-	d.expectSuccess("volume move ledger_data/1 --without-data", "")
-	m := lo.Without(d.machines, previous)[0]
+// moveWithoutRows gives the server an empty copy on m, and creates its table there.
+func (d *database) moveWithoutRows(m *machine) {
+	d.expectSuccess("volume move ledger_data/1 --without-data --to "+m.name, "")
 	d.waitUntil("the new table", func() bool {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
@@ -65,10 +63,18 @@ func TestPostgresLosesNoAcknowledgedRowInARestoreFromBeforeItsMove(t *testing.T)
 		_, err := d.runStatement(m, "create table entries (id int primary key)")
 		return err == nil
 	})
-	require.Equal(t, m, d.expectOneVolume("ledger", "the move"))
+	require.Equal(d.t, m, d.expectOneVolume("ledger", "the move"))
+}
+
+func TestPostgresLosesNoAcknowledgedRowInARestoreFromBeforeItsMove(t *testing.T) {
+	d, previous := startLedger(t)
+	d.expectSuccess("backup create cluster.backup", "")
+
+	m := lo.Without(d.machines, previous)[0]
+	d.moveWithoutRows(m)
 	copyID := d.getCopyID("ledger_data/1")
 
-	d.restoreBackup(7700)
+	d.restoreBackup(7700, d.machines...)
 	d.waitUntil("the markers of both stores", func() bool {
 		_, err := d.runCommand("restore finish")
 		return err == nil
@@ -78,4 +84,38 @@ func TestPostgresLosesNoAcknowledgedRowInARestoreFromBeforeItsMove(t *testing.T)
 	d.expectSuccess("volume select ledger_data/1 --copy "+copyID, "")
 	require.Equal(t, m, d.expectOneVolume("ledger", "the restore"))
 	d.verifyRows()
+}
+
+func TestServerOnAnOlderCopyStopsWhenTheWorkerThatHasMissedTheRestoreReturns(t *testing.T) {
+	d, previous := startLedger(t)
+	d.expectSuccess("backup create cluster.backup", "")
+	// The previous worker misses the move, so its marker stays active.
+	previous.killAgent()
+	require.NoError(t, previous.engine.Stop())
+	m := lo.Without(d.machines, previous)[0]
+	d.moveWithoutRows(m)
+	copyID := d.getCopyID("ledger_data/1")
+	d.stopWriters()
+	m.killAgent()
+	require.NoError(t, m.engine.Stop())
+
+	require.NoError(t, previous.engine.Start())
+	trustPath := d.restoreBackup(7710, previous)
+	d.expectSuccess("restore finish --without "+m.name, "")
+	d.waitUntil("the server on the older copy", func() bool { return len(previous.listContainers(d.service)) == 1 })
+	d.expectSuccess("service create --name other --mount src=other,dst=/data --detach REGISTRY/tool:1 wait", "")
+	d.waitForOutput("service ps other", m.name+" has missed the restore")
+
+	require.NoError(t, m.engine.Start())
+	m.startAgent("--trust", trustPath)
+	d.waitForOutput("volume ps ledger_data", "ledger_data/1 +lost .*"+copyID)
+	d.waitUntil("the stop of the server", func() bool { return len(previous.listContainers(d.service)) == 0 })
+	d.waitForOutput("service ls", "other .* 1/1 ")
+	d.expectSuccess("volume select ledger_data/1 --copy "+copyID, "")
+	var rows string
+	d.waitUntil("the server on the newer copy", func() (isRunning bool) {
+		rows, _ = d.runStatement(m, "select id from entries")
+		return rows != ""
+	})
+	require.Subset(t, strings.Fields(rows), d.acknowledgedIDs)
 }

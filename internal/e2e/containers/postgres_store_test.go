@@ -210,3 +210,28 @@ func TestPostgresKeepsRunningAndLosesNoAcknowledgedRowInTheRaiseToLevel5(t *test
 	require.Equal(t, m, d.expectOneVolume("ledger", "the first update"))
 	d.verifyRows()
 }
+
+func TestMoveFromASilentWorkerStartsNoSecondServerOnTheSameDevice(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	t.Parallel()
+	n, _ := startNetwork(t, testcluster.Options{})
+	// Both machines mount one directory, although the volume's scope is local.
+	directory := t.TempDir()
+	require.NoError(t, os.Chmod(directory, 0o777))
+	d := startDatabase(t, n, executablePath, formatPostgresStack("{driver_opts: {type: none, o: bind, device: "+directory+"}}"))
+	silent := d.waitForWrites("the deploy")
+	other := lo.Without(d.machines, silent)[0]
+
+	silent.killAgent()
+	d.expectSuccess("volume move ledger_data/1 --without-data --detach --to "+other.name, "")
+	d.waitForOutput("service ps ledger_db", "may still write its volumes on worker "+silent.name+"; if that machine is off")
+	d.expectSuccess("node rm --force "+silent.name, "")
+	d.waitForOutput("service ps ledger_db", "the removed worker "+silent.name+" may still write")
+	require.Len(t, silent.listContainers(d.service), 1)
+	require.Empty(t, other.listContainers(d.service))
+
+	require.NoError(t, silent.engine.Stop())
+	d.expectSuccess("node rm "+silent.name, "")
+	require.Equal(t, other, d.waitForWrites("the confirmation"))
+	d.verifyRows()
+}
