@@ -82,3 +82,23 @@ func TestMoveWaitsForAWorkerThatWasRemovedByForceBeforeTheRaise(t *testing.T) {
 	s.runUntilSettled()
 	s.requirePendingReason("db", "'quorate node rm worker-0'")
 }
+
+func TestMoveToTheHostPathOfAnotherStacksGlobalServiceHasARemedy(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(makeMountingSpec("db", 1, hostPathText+` volume: "data"`))
+	global := convertToGlobal(makeMountingSpec("agent", 0, hostPathText+` volume: "other"`))
+	s.deployTogether(global)
+	s.runBlock(func(o *Orchestrator) { o.SetWorkerDown(0) })
+	s.removeNamedWorker("worker-0", false)
+	require.ErrorContains(t, s.tryMoveVolume("data", 1, "worker-1", false), "'quorate volume rm --copy'")
+	removal := &api.RemoveVolume{Volume: "other", CopyId: s.getCopyOfSlot("agent", 2)}
+	removeOccupant := func(o *Orchestrator) error { return o.RemoveVolume(removal) }
+	require.ErrorContains(t, s.runOperation(removeOccupant), "exclude the worker")
+
+	global.Placement = &api.Placement{Constraints: []string{"node.hostname!=worker-1"}}
+	s.deployTogether(global)
+	require.NoError(t, s.runOperation(removeOccupant))
+	require.NoError(t, s.tryMoveVolume("data", 1, "worker-1", false))
+	s.runUntilSettled()
+	require.True(t, s.getSlotTask("db", 1).IsServing())
+}

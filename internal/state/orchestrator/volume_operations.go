@@ -269,7 +269,11 @@ func (o objectRules) releaseCopies(ids []uint64) {
 func (o objectRules) checkUnused(v *store.VolumeObject, instances []*statepb.InstanceRecord, uses []store.VolumeUse, isWhole bool) error {
 	for _, use := range uses {
 		if isWhole && use.HasReplicas() || !isWhole && o.usesInstance(use, instances[0]) {
-			return rejectConflict("service %q uses volume %s; remove that service or its mount, or scale it down first", use.Service.GetName(), spec.Quote(v.GetName()))
+			remedy := "scale it down"
+			if use.Service.IsGlobal() {
+				remedy = "exclude the worker of one instance with a constraint, and remove only that"
+			}
+			return rejectConflict("service %q uses volume %s; remove that service or its mount, or %s", use.Service.GetName(), spec.Quote(v.GetName()), remedy)
 		}
 	}
 	isChecked := map[uint64]bool{}
