@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/moby/moby/client"
@@ -34,8 +35,12 @@ func TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt(t *testing.T) {
 	f.expectSuccess("stack rm shop", "")
 	f.waitUntil("the holder alone", func() bool { return countContainers("quorate.holder") == 1 && countContainers("quorate.task") == 0 })
 	require.Empty(t, pruneSystem())
+	for _, holder := range lo.Must(engine.ContainerList(t.Context(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.holder")})).Items {
+		lo.Must(engine.ContainerStop(t.Context(), holder.ID, client.ContainerStopOptions{}))
+	}
+	require.Empty(t, pruneSystem())
 
 	f.expectSuccess("volume rm records", "")
 	f.waitUntil("the removal of the holder", func() bool { return countContainers("quorate.holder") == 0 })
-	require.Equal(t, []string{"records"}, pruneSystem())
+	f.waitUntil("the prune of the released volume", func() bool { return slices.Contains(pruneSystem(), "records") })
 }

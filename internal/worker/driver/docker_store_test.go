@@ -54,7 +54,7 @@ func (f *storeFixture) getVolumeName() string { return f.definition.Source + "."
 
 // resolveTask returns a task that mounts the copy at /data.
 func (f *storeFixture) resolveTask(taskID uint64, spec *api.TaskSpec) (task driver.Task, _ error) {
-	spec.Container = &api.ContainerSpec{Mounts: []*api.Mount{{Source: f.definition.Source, Target: "/data", VolumeDriver: f.definition.Driver}}}
+	spec.Container = &api.ContainerSpec{Mounts: []*api.Mount{{Source: f.definition.Source, Target: "/data", VolumeDriver: f.definition.Driver, External: f.definition.External}}}
 	task = createTask(taskID, spec)
 	task.FeatureLevel = api.VolumeObjectsFeatureLevel
 	err := f.useStore(func(store *volumestore.Store) (err error) {
@@ -151,13 +151,18 @@ func TestDockerRunsNoTaskOnTheEmptyMountPointOfACopy(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(mountPoint, "other"))
 }
 
-func TestDockerSeedsACopyFromTheImage(t *testing.T) {
-	f := newStoreFixture(t)
-	spec := f.createSpec("read=/data/seed")
-	spec.Image = lo.Must(shared.registry.PushImage("seeded:1", lo.Must(dockertest.BuildImage(fstest.MapFS{
+// pushSeededImage returns an image that has the file /data/seed.
+func pushSeededImage() string {
+	return lo.Must(shared.registry.PushImage("seeded:1", lo.Must(dockertest.BuildImage(fstest.MapFS{
 		dockertest.ProgramPath[1:]: {Data: lo.Must(dockertest.BuildProgram()), Mode: 0o755},
 		"data":                     {Mode: fs.ModeDir | 0o750}, "data/seed": {Data: []byte("seeded\n"), Mode: 0o644},
 	}, v1.Config{Entrypoint: []string{dockertest.ProgramPath}}))))
+}
+
+func TestDockerSeedsACopyFromTheImage(t *testing.T) {
+	f := newStoreFixture(t)
+	spec := f.createSpec("read=/data/seed")
+	spec.Image = pushSeededImage()
 	require.NoError(t, f.executeOrder(&statepb.CopyOrder{MayCreate: true}))
 	f.launchWithCopy(1, spec)
 	f.expectOutput(1, "seeded")
@@ -192,6 +197,7 @@ func TestDockerAdoptsAnUnmarkedVolumeOnlyOnOrder(t *testing.T) {
 	f.writeFile()
 	f.removeContainer(1)
 	f.expectFile(2)
+	require.NoError(t, f.GetTraits().Volumes.ReleaseVolume(t.Context(), f.definition.Source))
 	require.Contains(t, f.pruneVolumes(), f.definition.Source)
 	_, err := f.resolveTask(3, f.createSpec("wait"))
 	require.ErrorIs(t, err, volumestore.ErrMissing)

@@ -68,6 +68,7 @@ func (s *Store) resolveMount(ctx context.Context, request *driver.Task, index in
 	mount.Scope = api.MountScope_MOUNT_SCOPE_LOCAL
 	if file.IsInPlace {
 		mount.Source = file.Origin.Source
+		request.InPlaceCopyMask |= bit
 		if !mount.MountsDevice() {
 			request.RequiredVolumeMask |= bit
 		}
@@ -84,8 +85,8 @@ func formatVolumeName(copyID uint64, file *markerFile) string {
 	return file.Origin.Source + "." + api.FormatCopyID(copyID)
 }
 
-// checkData returns ErrMissing if the data of a copy is certainly absent. That is never certain of a host path, a device, or an external
-// or plugin's volume: a task fails for lack of those, and its restart looks again.
+// checkData returns ErrMissing if the data of a copy is certainly absent. That is never certain of a host path, a device, or a
+// plugin's volume: a task fails for lack of those, and its restart looks again.
 func (s *Store) checkData(ctx context.Context, copyID uint64, file *markerFile) error {
 	if !file.IsInPlace {
 		_, err := os.Stat(s.getDataDirectory(copyID))
@@ -95,7 +96,7 @@ func (s *Store) checkData(ctx context.Context, copyID uint64, file *markerFile) 
 		return err
 	}
 	origin := file.Origin
-	if !isDeletable(origin) || origin.UsesPlugin() || origin.MountsDevice() {
+	if !isDeletable(origin) && !file.IsLocalExternal || origin.UsesPlugin() || origin.MountsDevice() {
 		return nil
 	}
 	exists, err := s.config.Engine.HasVolume(ctx, origin)

@@ -28,6 +28,8 @@ type markerFile struct {
 	Origin *api.Mount `json:"origin"`
 	// IsInPlace is set if Origin locates the data, and otherwise the store has it.
 	IsInPlace bool `json:"is_in_place"`
+	// IsLocalExternal is set for an external volume that had the local driver, so that the engine's denial of it is certain.
+	IsLocalExternal bool `json:"is_local_external,omitempty"`
 	// Marker is that of the last order. It is nil while the engine's volume is being created: the file then records only that
 	// intent, so that the volume does not count as foreign after a crash.
 	Marker *statepb.CopyMarker `json:"marker"`

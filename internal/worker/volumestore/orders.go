@@ -72,6 +72,9 @@ func (s *Store) addCopy(ctx context.Context, order *statepb.CopyOrder, hasIntent
 	default:
 		err = s.createData(ctx, order, file)
 	}
+	if err == nil && origin.External {
+		file.IsLocalExternal, err = s.config.Engine.IsLocalVolume(ctx, origin.Source)
+	}
 	if err != nil {
 		return err
 	}
@@ -169,14 +172,15 @@ func (s *Store) createDataDirectory(ctx context.Context, copyID uint64) error {
 
 // deleteCopy removes the marker last, so that a repeated order finds what remains. file may be nil.
 func (s *Store) deleteCopy(ctx context.Context, copyID uint64, file *markerFile) error {
+	if file != nil {
+		defer s.lockSource(file.Origin.Source)()
+	}
 	if file != nil && mayBePruned(file) {
-		s.held.recordCopy(copyID, nil)
-		if err := s.HoldVolumes(ctx); err != nil {
+		if err := s.releaseVolume(ctx, copyID, file.Origin.Source); err != nil {
 			return err
 		}
 	}
 	if file != nil && isDeletable(file.Origin) {
-		defer s.lockSource(file.Origin.Source)()
 		if err := s.removeVolume(ctx, copyID, file); err != nil {
 			return err
 		}

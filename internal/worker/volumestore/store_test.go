@@ -37,6 +37,10 @@ func (e *fakeEngine) HasVolume(_ context.Context, mount *api.Mount) (bool, error
 	return e.names[mount.Source] && e.lookupError == nil, e.lookupError
 }
 
+func (e *fakeEngine) IsLocalVolume(context.Context, string) (bool, error) { return false, nil }
+
+func (e *fakeEngine) ReleaseVolume(context.Context, string) error { return nil }
+
 func (e *fakeEngine) CreateVolume(_ context.Context, mount *api.Mount) error {
 	e.names[mount.Source] = true
 	return e.createError

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/containerd/errdefs"
+	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/spec/taskspec"
@@ -143,7 +144,10 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		return err
 	}
 	options.Config.Labels[recordLabel] = string(encodedRecord)
-	created, err := d.requestCreation(ctx, options)
+	var created client.ContainerCreateResult
+	if volumeErr := d.createWithRelocatedVolumes(ctx, request, func() { created, err = d.requestCreation(ctx, options) }); volumeErr != nil {
+		return shortenEngineError(volumeErr)
+	}
 	if err != nil {
 		// After a conflict, the name is that of a container that this driver has not created.
 		if !errdefs.IsConflict(err) {

@@ -31,6 +31,13 @@ func (e volumeEngine) HasVolume(ctx context.Context, specMount *api.Mount) (bool
 	return existing != nil, shortenEngineError(err)
 }
 
+func (e volumeEngine) IsLocalVolume(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	existing, err := e.findVolume(ctx, name)
+	return existing != nil && existing.Driver == "local", shortenEngineError(err)
+}
+
 func (e volumeEngine) CreateVolume(ctx context.Context, specMount *api.Mount) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -115,7 +115,12 @@ func TestSecondWorkerAcceptsANewSharedVolume(t *testing.T) {
 }
 
 func TestSubstituteOfARemovedVolumeIsNotAdopted(t *testing.T) {
-	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data", Target: "/data"})
+	require.ErrorContains(t, prepareDuringPrune(t, &api.Mount{Source: "data", Target: "/data"}), "its data is missing")
+	require.ErrorContains(t, prepareDuringPrune(t, &api.Mount{Source: "data", Target: "/data", External: true}), "no such volume")
+}
+
+func prepareDuringPrune(t *testing.T, specMount *api.Mount) error {
+	e, request := newFakeEngine(t), createTask(1, specMount)
 	request.RequiredVolumeMask, request.AdoptedVolumeMask = 1, 1
 	e.configure(func() { e.volumes["data"] = volume.Volume{Driver: "local"} })
 	host := convertHostConfig(request.Spec.Container)
@@ -127,7 +132,7 @@ func TestSubstituteOfARemovedVolumeIsNotAdopted(t *testing.T) {
 			e.volumes["data"] = volume.Volume{Driver: "local", Labels: host.Mounts[0].VolumeOptions.Labels}
 		})
 	})
-	require.ErrorContains(t, e.Prepare(t.Context(), request), "its data is missing")
+	return e.Prepare(t.Context(), request)
 }
 
 func TestRemovalOfACopyKeepsAVolumeThatAllEnginesHave(t *testing.T) {

@@ -25,6 +25,11 @@ func (e *volumeEngine) HasVolume(_ context.Context, mount *api.Mount) (bool, err
 	return exists || mount.External || mount.Type == api.MountType_MOUNT_TYPE_BIND, nil
 }
 
+func (e *volumeEngine) IsLocalVolume(_ context.Context, name string) (bool, error) {
+	_, exists := e.names.Load(name)
+	return exists, nil
+}
+
 func (e *volumeEngine) CreateVolume(_ context.Context, mount *api.Mount) error {
 	e.names.Store(mount.Source, true)
 	return nil
@@ -41,6 +46,8 @@ func (e *volumeEngine) GetContainerRoot(context.Context) (uid, gid int, _ error)
 
 // HoldVolumes does nothing, because nothing prunes these volumes.
 func (e *volumeEngine) HoldVolumes(context.Context, string, []string) error { return nil }
+
+func (e *volumeEngine) ReleaseVolume(context.Context, string) error { return nil }
 
 func (e *volumeEngine) GetOwner() string { return "memory" }
 
