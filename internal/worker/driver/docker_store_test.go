@@ -151,18 +151,13 @@ func TestDockerRunsNoTaskOnTheEmptyMountPointOfACopy(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(mountPoint, "other"))
 }
 
-// pushSeededImage returns an image that has the file /data/seed.
-func pushSeededImage() string {
-	return lo.Must(shared.registry.PushImage("seeded:1", lo.Must(dockertest.BuildImage(fstest.MapFS{
-		dockertest.ProgramPath[1:]: {Data: lo.Must(dockertest.BuildProgram()), Mode: 0o755},
-		"data":                     {Mode: fs.ModeDir | 0o750}, "data/seed": {Data: []byte("seeded\n"), Mode: 0o644},
-	}, v1.Config{Entrypoint: []string{dockertest.ProgramPath}}))))
-}
-
 func TestDockerSeedsACopyFromTheImage(t *testing.T) {
 	f := newStoreFixture(t)
 	spec := f.createSpec("read=/data/seed")
-	spec.Image = pushSeededImage()
+	spec.Image = lo.Must(shared.registry.PushImage("seeded:1", lo.Must(dockertest.BuildImage(fstest.MapFS{
+		dockertest.ProgramPath[1:]: {Data: lo.Must(dockertest.BuildProgram()), Mode: 0o755},
+		"data":                     {Mode: fs.ModeDir | 0o750}, "data/seed": {Data: []byte("seeded\n"), Mode: 0o644},
+	}, v1.Config{Entrypoint: []string{dockertest.ProgramPath}}))))
 	require.NoError(t, f.executeOrder(&statepb.CopyOrder{MayCreate: true}))
 	f.launchWithCopy(1, spec)
 	f.expectOutput(1, "seeded")
@@ -197,7 +192,6 @@ func TestDockerAdoptsAnUnmarkedVolumeOnlyOnOrder(t *testing.T) {
 	f.writeFile()
 	f.removeContainer(1)
 	f.expectFile(2)
-	require.NoError(t, f.GetTraits().Volumes.ReleaseVolume(t.Context(), f.definition.Source))
 	require.Contains(t, f.pruneVolumes(), f.definition.Source)
 	_, err := f.resolveTask(3, f.createSpec("wait"))
 	require.ErrorIs(t, err, volumestore.ErrMissing)
@@ -300,4 +294,14 @@ func TestDockerReplacesTheHolderOfAStoresPreviousWorker(t *testing.T) {
 	require.NoError(t, previous.executeOrder(&statepb.CopyOrder{MayAdopt: true}))
 	require.NoError(t, previous.useStore(func(store *volumestore.Store) error { return store.HoldVolumes(t.Context()) }))
 	require.NoError(t, f.executeOrder(&statepb.CopyOrder{Deletes: true}))
+}
+
+func TestDockerRemovedExternalVolumeIsMissing(t *testing.T) {
+	f := newStoreFixture(t)
+	f.definition.External = true
+	lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: f.definition.Source}))
+	require.NoError(t, f.executeOrder(&statepb.CopyOrder{MayCreate: true}))
+	f.removeVolume(f.definition.Source)
+	_, err := f.resolveTask(1, f.createSpec("wait"))
+	require.ErrorIs(t, err, volumestore.ErrMissing)
 }

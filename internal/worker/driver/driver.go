@@ -84,8 +84,8 @@ type Task struct {
 	Address uint32
 	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
 	RequiredVolumeMask, AdoptedVolumeMask uint64
-	// StoreCopyMask has the bit of each volume that binds a copy in the worker's store, and InPlaceCopyMask that of each other copy.
-	StoreCopyMask, InPlaceCopyMask uint64
+	// StoreCopyMask has the bit of each volume that binds a copy in the worker's store.
+	StoreCopyMask uint64
 	// ChecksImageVolumes is that of workerpb.AssignedTask.
 	ChecksImageVolumes bool
 	// PerTaskVolumeMask has the bit of each volume whose name is unique to this task.

@@ -23,19 +23,14 @@ type VolumeEngine interface {
 	RemoveVolume(ctx context.Context, name string) error
 	// GetContainerRoot returns the host's IDs of a container's root user.
 	GetContainerRoot(ctx context.Context) (uid, gid int, _ error)
-	// HoldVolumes protects the engine's volumes with names from a prune, and outlasts the agent. It replaces the earlier holder of this driver,
-	// and that of any driver for the store with storeKey, which may be empty. The error may be ErrNotRelocated.
+	// HoldVolumes protects the engine's volumes with names from a prune, and outlasts the agent. It ends the earlier protection by this driver,
+	// and that by any driver for the store with storeKey, which may be empty.
 	HoldVolumes(ctx context.Context, storeKey string, names []string) error
-	// ReleaseVolume ends the remaining protection of the volume with name, which the last HoldVolumes has omitted.
-	ReleaseVolume(ctx context.Context, name string) error
 	// GetOwner returns the label that distinguishes this driver's containers from others on the engine.
 	GetOwner() string
 	// CountContainers returns the number of running containers that have the label owner.
 	CountContainers(ctx context.Context, owner string) (int, error)
 }
-
-// ErrNotRelocated matches the error of a HoldVolumes that protects some volumes only while its holder runs.
-var ErrNotRelocated = errors.New("cannot move the data out of the engine's directory of volumes")
 
 var volumeNamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]*$`)
 

@@ -68,7 +68,6 @@ func (s *Store) resolveMount(ctx context.Context, request *driver.Task, index in
 	mount.Scope = api.MountScope_MOUNT_SCOPE_LOCAL
 	if file.IsInPlace {
 		mount.Source = file.Origin.Source
-		request.InPlaceCopyMask |= bit
 		if !mount.MountsDevice() {
 			request.RequiredVolumeMask |= bit
 		}

@@ -2,14 +2,12 @@ package volumestore
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 // holdInterval is the time between checks that the engine still protects unchanged volumes.
@@ -80,20 +78,8 @@ func (s *Store) HoldVolumes(ctx context.Context) error {
 		return err
 	}
 	h.heldAt = time.Time{}
-	if err = s.config.Engine.HoldVolumes(ctx, s.GetKey().String(), names); err == nil || errors.Is(err, driver.ErrNotRelocated) {
+	if err = s.config.Engine.HoldVolumes(ctx, s.GetKey().String(), names); err == nil {
 		h.heldAt, h.heldNames = time.Now(), names
 	}
 	return err
-}
-
-// releaseVolume ends the protection of the volume with name, unless another copy than copyID is that volume.
-func (s *Store) releaseVolume(ctx context.Context, copyID uint64, name string) error {
-	s.held.recordCopy(copyID, nil)
-	if err := s.HoldVolumes(ctx); err != nil && !errors.Is(err, driver.ErrNotRelocated) {
-		return err
-	}
-	if otherID, err := s.findOtherCopyInPlace(copyID, name); err != nil || otherID != 0 {
-		return err
-	}
-	return s.config.Engine.ReleaseVolume(ctx, name)
 }

@@ -172,15 +172,14 @@ func (s *Store) createDataDirectory(ctx context.Context, copyID uint64) error {
 
 // deleteCopy removes the marker last, so that a repeated order finds what remains. file may be nil.
 func (s *Store) deleteCopy(ctx context.Context, copyID uint64, file *markerFile) error {
-	if file != nil {
-		defer s.lockSource(file.Origin.Source)()
-	}
 	if file != nil && mayBePruned(file) {
-		if err := s.releaseVolume(ctx, copyID, file.Origin.Source); err != nil {
+		s.held.recordCopy(copyID, nil)
+		if err := s.HoldVolumes(ctx); err != nil {
 			return err
 		}
 	}
 	if file != nil && isDeletable(file.Origin) {
+		defer s.lockSource(file.Origin.Source)()
 		if err := s.removeVolume(ctx, copyID, file); err != nil {
 			return err
 		}

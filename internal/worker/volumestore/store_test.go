@@ -39,8 +39,6 @@ func (e *fakeEngine) HasVolume(_ context.Context, mount *api.Mount) (bool, error
 
 func (e *fakeEngine) IsLocalVolume(context.Context, string) (bool, error) { return false, nil }
 
-func (e *fakeEngine) ReleaseVolume(context.Context, string) error { return nil }
-
 func (e *fakeEngine) CreateVolume(_ context.Context, mount *api.Mount) error {
 	e.names[mount.Source] = true
 	return e.createError

@@ -100,8 +100,6 @@ type Driver struct {
 	runtimeOutage     runtimeOutage
 	// lacksGates is set if a container without an attachment cannot run a gate.
 	lacksGates atomic.Bool
-	// relocationMutex serializes relocateVolume and restoreVolume.
-	relocationMutex sync.Mutex
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex

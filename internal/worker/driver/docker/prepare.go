@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/containerd/errdefs"
-	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/spec/taskspec"
@@ -144,10 +143,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		return err
 	}
 	options.Config.Labels[recordLabel] = string(encodedRecord)
-	var created client.ContainerCreateResult
-	if volumeErr := d.createWithRelocatedVolumes(ctx, request, func() { created, err = d.requestCreation(ctx, options) }); volumeErr != nil {
-		return shortenEngineError(volumeErr)
-	}
+	created, err := d.requestCreation(ctx, options)
 	if err != nil {
 		// After a conflict, the name is that of a container that this driver has not created.
 		if !errdefs.IsConflict(err) {

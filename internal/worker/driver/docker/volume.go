@@ -67,10 +67,9 @@ func (d *Driver) prepareVolumes(ctx context.Context, request driver.Task, image 
 	for index, specMount := range request.Spec.GetContainer().GetMounts() {
 		described, options := describeVolume(request, index), host.Mounts[index].VolumeOptions
 		switch {
-		case !isNamedVolume(specMount):
+		case !isNamedVolume(specMount) || specMount.External:
 		case described.missingError != nil && !specMount.UsesPlugin():
 			options.Labels = map[string]string{substituteLabel: "true"}
-		case specMount.External:
 		case specMount.UsesPlugin() || len(specMount.VolumeOptions) > 0:
 			options.DriverConfig = &mount.Driver{Name: specMount.VolumeDriver, Options: convertLabels(specMount.VolumeOptions)}
 		}

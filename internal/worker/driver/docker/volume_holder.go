@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -15,18 +14,14 @@ import (
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/mount"
 	"github.com/moby/moby/api/types/network"
-	"github.com/moby/moby/api/types/volume"
 	"github.com/moby/moby/client"
-	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/network/gate"
 )
 
 // A prune deletes each volume of the local driver that has no options and no container, and `docker system prune` first removes the stopped
 // containers. The holder is a running container that mounts such volumes, and does nothing. The engine restarts it without the agent.
-// It protects the volumes that relocateVolume cannot, and makes `docker volume rm` name the cause of its refusal.
 
 const (
 	// holderLabel has the value of ownerLabel, which would make the holder a task. heldVolumesLabel is a hash of its other labels and its volumes.
@@ -41,20 +36,15 @@ const (
 func (e volumeEngine) HoldVolumes(ctx context.Context, storeKey string, names []string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	volumes, err := e.listPrunableVolumes(ctx, names)
-	if err != nil {
-		return shortenEngineError(err)
-	}
-	// The holder comes first, so that no prune is deleting a volume during its relocation.
-	holderErr := e.replaceHolder(ctx, storeKey, lo.Map(volumes, func(existing *volume.Volume, _ int) string { return existing.Name }))
-	if err := e.relocateVolumes(volumes); holderErr == nil && err != nil {
-		return fmt.Errorf("%w: %w", driver.ErrNotRelocated, err)
-	}
-	return shortenEngineError(holderErr)
+	return shortenEngineError(e.replaceHolder(ctx, storeKey, names))
 }
 
-// replaceHolder leaves one holder of the volumes with the sorted names, or none if there are none. It starts the new holder before it removes others.
+// replaceHolder leaves one holder of the prunable volumes among names, or none if there are none. It starts the new holder before it removes others.
 func (d *Driver) replaceHolder(ctx context.Context, storeKey string, names []string) error {
+	names, err := d.filterPrunableVolumes(ctx, names)
+	if err != nil {
+		return err
+	}
 	holders, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", holderLabel)})
 	if err != nil {
 		return err
@@ -79,19 +69,19 @@ func (d *Driver) replaceHolder(ctx context.Context, storeKey string, names []str
 	return err
 }
 
-// listPrunableVolumes returns, sorted by name, the volumes with names that exist and that a prune would delete.
-func (d *Driver) listPrunableVolumes(ctx context.Context, names []string) (prunable []*volume.Volume, _ error) {
+// filterPrunableVolumes returns, sorted, those of names that exist and that a prune would delete.
+func (d *Driver) filterPrunableVolumes(ctx context.Context, names []string) (prunable []string, _ error) {
 	if len(names) == 0 {
 		return nil, nil
 	}
 	listed, err := d.getEngine().VolumeList(ctx, client.VolumeListOptions{Filters: client.Filters{}.Add("driver", "local")})
 	names = slices.Sorted(slices.Values(names))
 	for _, existing := range listed.Items {
-		if _, isNamed := slices.BinarySearch(names, existing.Name); isNamed && isPrunable(&existing) {
-			prunable = append(prunable, &existing)
+		if _, isNamed := slices.BinarySearch(names, existing.Name); isNamed && len(existing.Options) == 0 && existing.Labels[substituteLabel] == "" {
+			prunable = append(prunable, existing.Name)
 		}
 	}
-	slices.SortFunc(prunable, func(left, right *volume.Volume) int { return strings.Compare(left.Name, right.Name) })
+	slices.Sort(prunable)
 	return prunable, err
 }
 

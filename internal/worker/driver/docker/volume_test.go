@@ -115,12 +115,7 @@ func TestSecondWorkerAcceptsANewSharedVolume(t *testing.T) {
 }
 
 func TestSubstituteOfARemovedVolumeIsNotAdopted(t *testing.T) {
-	require.ErrorContains(t, prepareDuringPrune(t, &api.Mount{Source: "data", Target: "/data"}), "its data is missing")
-	require.ErrorContains(t, prepareDuringPrune(t, &api.Mount{Source: "data", Target: "/data", External: true}), "no such volume")
-}
-
-func prepareDuringPrune(t *testing.T, specMount *api.Mount) error {
-	e, request := newFakeEngine(t), createTask(1, specMount)
+	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data", Target: "/data"})
 	request.RequiredVolumeMask, request.AdoptedVolumeMask = 1, 1
 	e.configure(func() { e.volumes["data"] = volume.Volume{Driver: "local"} })
 	host := convertHostConfig(request.Spec.Container)
@@ -132,7 +127,7 @@ func prepareDuringPrune(t *testing.T, specMount *api.Mount) error {
 			e.volumes["data"] = volume.Volume{Driver: "local", Labels: host.Mounts[0].VolumeOptions.Labels}
 		})
 	})
-	return e.Prepare(t.Context(), request)
+	require.ErrorContains(t, e.Prepare(t.Context(), request), "its data is missing")
 }
 
 func TestRemovalOfACopyKeepsAVolumeThatAllEnginesHave(t *testing.T) {

@@ -47,8 +47,6 @@ func (e *volumeEngine) GetContainerRoot(context.Context) (uid, gid int, _ error)
 // HoldVolumes does nothing, because nothing prunes these volumes.
 func (e *volumeEngine) HoldVolumes(context.Context, string, []string) error { return nil }
 
-func (e *volumeEngine) ReleaseVolume(context.Context, string) error { return nil }
-
 func (e *volumeEngine) GetOwner() string { return "memory" }
 
 // CountContainers returns 0, because no other driver shares these tasks.
