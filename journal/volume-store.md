@@ -20,7 +20,7 @@ the empty mount point. That race was not observed; `TestDockerRunsNoTaskOnTheEmp
 container's mount table while the gate holds the command. A deletion accepts that refusal, because the engine has by then found no container. Docker 29 passed without either change.
 
 A wrong guess: the engine's empty substitute for a pruned volume could be removed by its label. If any engine put that label on an existing volume, the removal would delete real
-data, so the substitute only counts as absent.
+data, so the substitute only counted as absent. An invalid option now [prevents its creation](bugs/loss-83-engine-creates-removed-volume.md).
 
 ## What a status carries
 

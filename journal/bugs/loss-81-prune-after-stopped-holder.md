@@ -1,32 +1,28 @@
 # LOSS-81: a prune after a stop of the holder deleted external and migrated volumes
 
-**Found by** the author of the holder (a model), as a limit of the fourth fix of [LOSS-13](loss-13-pruned-volume.md).
+**Found** as a stated limit of the fourth fix of [LOSS-13](loss-13-pruned-volume.md).
 
-**How it showed.** `docker stop $(docker ps -q)` and `docker system prune --volumes` deleted the data, if the agent's check every 15 s did not come between them. The instance of an external volume then stayed `ready`.
+**How it showed.** `docker stop $(docker ps -q)` and `docker system prune --volumes` deleted the data, unless the agent's check every 15 s came between them. The instance of an external volume then stayed `ready`.
 
 **Cause.** The only protection was a container, and a manual stop disables its restart policy.
 
-**What the engine does,** in the source of 20.10.24 and 29. A prune removes each local volume without options and without a container. The removal resolves the links in the path of `_data`, fails if the
+**What the engine does,** in the source of 20.10.24. A prune removes each local volume without options and without a container. The removal resolves the links in the path of `_data`, fails if the
 result is outside `ROOT/volumes`, and otherwise deletes recursively.
 
 | Option | Outcome |
 | --- | --- |
 | A second bind mount, or hard links | The deletion is recursive, and links miss later files. |
-| The event stream | It shortens the interval, and does nothing while no agent runs. |
-| A holder that ignores its stop signal | It delays the engine's shutdown, and `docker kill` still ends it. |
 | Creating the volume again with an option | It needs a moment without a container, which a running database never has. |
-| A rename into the store | The store is often on another disk, and its move or loss would take a user's external volume along. |
-| **A rename to `ROOT/quorate-volumes/NAME`, with a link at `_data`** | The engine refuses every removal, without a container or an agent. |
+| Exchanging `_data` with a link to `ROOT/quorate-volumes/NAME` | Built, and reverted (RELOCATION). The engine refused every prune and removal without a container or an agent, and tasks continued. But an existing backup of `ROOT/volumes` would save only the link, without an error. |
+| A rename into the store | The same, and the store is often on another disk. |
+| Restarting the holder at its `die` event | That races with the prune. |
+| **A holder that ignores its stop signal, and is replaced at the `kill` event** | `docker stop` returns only when another holder runs. |
 
-**Fix.** One `RENAME_EXCHANGE` swaps the directory with the link, so no crash leaves the mount point without the data, and running tasks continue. `quorate volume rm` swaps them back.
-The engine seeds an empty volume with `lchown`, which would change the link, so the driver swaps an empty one back while it creates a container. The marker of an external volume now
-records that it has the local driver, so its absence makes the instance `lost`.
+**Fix.** The last option. The marker of an external volume also records that it has the local driver, so its absence is certain, and makes the instance `lost`.
 
-**Cost.** A backup of `ROOT/volumes` that follows no links must add `ROOT/quorate-volumes`.
+**Cost.** A shutdown of the engine without live restore waits 5 s for the holder.
 
-**What is inherent.** The rename is impossible if `ROOT/volumes` is a mount of its own, because every path on it is then within the engine's reach; if the file system lacks `RENAME_EXCHANGE`; or if the agent
-may not write `ROOT`. Copying instead would need a stop of the tasks, and room. The agent then logs a warning, and only the holder protects the volume. A volume is also unprotected until
-its worker has its marker. If it is deleted, the instance is `lost`, unless someone has created an empty volume of that name before the agent looks.
+**What is inherent.** The engine owns these volumes, and a container is the only reference that it respects. Root can remove that reference: while no agent runs, with `docker kill`, `docker rm -f` or
+`docker stop -t 0` just before the prune, or if the engine needs over 5 s to start a holder. The instance is then `lost`, unless someone creates a volume of that name before the agent looks. Only data in the store is safe from that.
 
-**Tests.** `TestDockerMigratedVolumeOutlastsAPruneWithoutItsHolder`, `TestDockerSeedsAndProtectsAnEmptyExternalVolume`, `TestDockerRemovedExternalVolumeIsMissing` and, in a cluster,
-`TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt`. They ran on Docker 20.10.24 only.
+**Tests.** `TestDockerPruneKeepsAMigratedVolumeUntilItsDeletion`, `TestDockerRemovedExternalVolumeIsMissing` and, in a cluster, `TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt`. They ran on Docker 20.10.24 only.

@@ -1,7 +1,6 @@
 package containers
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/moby/moby/client"
@@ -42,5 +41,5 @@ func TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt(t *testing.T) {
 
 	f.expectSuccess("volume rm records", "")
 	f.waitUntil("the removal of the holder", func() bool { return countContainers("quorate.holder") == 0 })
-	f.waitUntil("the prune of the released volume", func() bool { return slices.Contains(pruneSystem(), "records") })
+	require.Equal(t, []string{"records"}, pruneSystem())
 }

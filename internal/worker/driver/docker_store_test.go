@@ -2,12 +2,15 @@ package driver_test
 
 import (
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/fstest"
 
+	"github.com/containerd/errdefs"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/moby/client"
 	"github.com/samber/lo"
@@ -278,6 +281,16 @@ func TestDockerPruneKeepsAMigratedVolumeUntilItsDeletion(t *testing.T) {
 		require.NoError(t, shared.engine.Start())
 		pruneSystem()
 	}
+	// The stop returns only when the driver has replaced the holder.
+	for range 2 {
+		_, err := shared.engine.ContainerStop(t.Context(), holdVolumes(), client.ContainerStopOptions{})
+		require.True(t, err == nil || errdefs.IsNotFound(err), err)
+		_, _ = shared.engine.ContainerPrune(t.Context(), client.ContainerPruneOptions{})
+		require.NotContains(t, f.pruneVolumes(), f.definition.Source)
+	}
+	// Without an agent, the holder stays stopped until the next check.
+	holderID = holdVolumes()
+	f.restartAgent()
 	lo.Must(shared.engine.ContainerKill(t.Context(), holderID, client.ContainerKillOptions{}))
 	holdVolumes()
 	pruneSystem()
@@ -293,6 +306,8 @@ func TestDockerReplacesTheHolderOfAStoresPreviousWorker(t *testing.T) {
 	lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: f.definition.Source}))
 	require.NoError(t, previous.executeOrder(&statepb.CopyOrder{MayAdopt: true}))
 	require.NoError(t, previous.useStore(func(store *volumestore.Store) error { return store.HoldVolumes(t.Context()) }))
+	// This ends the previous driver's watch of its holder.
+	previous.restartAgent()
 	require.NoError(t, f.executeOrder(&statepb.CopyOrder{Deletes: true}))
 }
 
@@ -304,4 +319,27 @@ func TestDockerRemovedExternalVolumeIsMissing(t *testing.T) {
 	f.removeVolume(f.definition.Source)
 	_, err := f.resolveTask(1, f.createSpec("wait"))
 	require.ErrorIs(t, err, volumestore.ErrMissing)
+}
+
+func TestDockerCreatesNoVolumeThatIsRemovedAfterItsCheck(t *testing.T) {
+	for _, kind := range []string{"migrated", "external", "plugin"} {
+		t.Run(kind, func(t *testing.T) {
+			f := newStoreFixture(t)
+			if f.definition.External = kind == "external"; kind == "plugin" {
+				f.definition.Driver = f.definition.Source
+				startVolumePlugin(t, f.definition.Driver)
+			}
+			lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: f.definition.Source, Driver: f.definition.Driver}))
+			require.NoError(t, f.executeOrder(&statepb.CopyOrder{MayAdopt: true}))
+			f.interceptEngine(func(engine http.Handler, response http.ResponseWriter, request *http.Request) {
+				if strings.HasSuffix(request.URL.Path, "/containers/create") {
+					_, _ = shared.engine.VolumeRemove(request.Context(), f.definition.Source, client.VolumeRemoveOptions{})
+				}
+				engine.ServeHTTP(response, request)
+			})
+			require.ErrorContains(t, f.Prepare(t.Context(), lo.Must(f.resolveTask(1, f.createSpec("wait")))), "requires-existing-volume")
+			_, err := shared.engine.VolumeInspect(t.Context(), f.definition.Source, client.VolumeInspectOptions{})
+			require.True(t, errdefs.IsNotFound(err), err)
+		})
+	}
 }

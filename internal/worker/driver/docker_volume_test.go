@@ -133,6 +133,7 @@ func startVolumePlugin(t *testing.T, name string) (directory string) {
 			createdNames.Store(volume.Name, true)
 			lo.Must0(os.Mkdir(path, 0o700))
 		case "/VolumeDriver.Remove":
+			createdNames.Delete(volume.Name)
 			lo.Must0(os.RemoveAll(path))
 		case "/VolumeDriver.Get":
 			if _, exists := createdNames.Load(volume.Name); !exists {

@@ -99,7 +99,8 @@ type Driver struct {
 	ungatedStartCount atomic.Int32
 	runtimeOutage     runtimeOutage
 	// lacksGates is set if a container without an attachment cannot run a gate.
-	lacksGates atomic.Bool
+	lacksGates  atomic.Bool
+	holderWatch holderWatch
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex

@@ -166,7 +166,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		}
 	}
 	if request.RequiredVolumeMask != 0 {
-		// The engine itself creates a volume that was removed after the first check, without the label.
+		// Someone else may have removed and created a volume since the first check.
 		_, err = d.ensureVolumes(ctx, request)
 	}
 	return err

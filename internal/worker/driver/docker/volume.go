@@ -25,8 +25,11 @@ const sizeOption, unlimitedSize = "size", "0"
 // sizeOptionFeatureLevel is the first level with that option. An agent of 0.3.0 or earlier refuses a volume that has it.
 const sizeOptionFeatureLevel = 4
 
-// substituteLabel marks the empty volume that the engine creates for a container if a required one was removed after its check.
-const substituteLabel = "quorate.substitute"
+// forbidCreation returns the driver of a mount whose volume must exist. The engine uses an existing volume of any driver, but creates a missing one
+// with the local driver, which rejects this option.
+func forbidCreation() *mount.Driver {
+	return &mount.Driver{Options: map[string]string{"quorate.requires-existing-volume": "true"}}
+}
 
 // volumeRequest says how ensureVolume treats the volume of one mount.
 type volumeRequest struct {
@@ -67,9 +70,9 @@ func (d *Driver) prepareVolumes(ctx context.Context, request driver.Task, image 
 	for index, specMount := range request.Spec.GetContainer().GetMounts() {
 		described, options := describeVolume(request, index), host.Mounts[index].VolumeOptions
 		switch {
-		case !isNamedVolume(specMount) || specMount.External:
-		case described.missingError != nil && !specMount.UsesPlugin():
-			options.Labels = map[string]string{substituteLabel: "true"}
+		case !isNamedVolume(specMount):
+		case specMount.External || described.missingError != nil:
+			options.DriverConfig = forbidCreation()
 		case specMount.UsesPlugin() || len(specMount.VolumeOptions) > 0:
 			options.DriverConfig = &mount.Driver{Name: specMount.VolumeDriver, Options: convertLabels(specMount.VolumeOptions)}
 		}
@@ -133,7 +136,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error 
 	return checkBoundDirectory(existing)
 }
 
-// findVolume returns nil if the engine has no volume with name, or only a substitute.
+// findVolume returns nil if the engine has no volume with name.
 func (d *Driver) findVolume(ctx context.Context, name string) (*volume.Volume, error) {
 	if err := driver.CheckVolumeName(name); err != nil {
 		return nil, err
@@ -144,8 +147,6 @@ func (d *Driver) findVolume(ctx context.Context, name string) (*volume.Volume, e
 		return nil, nil
 	case err != nil:
 		return nil, err
-	case inspected.Volume.Labels[substituteLabel] != "":
-		return nil, nil
 	}
 	return &inspected.Volume, nil
 }

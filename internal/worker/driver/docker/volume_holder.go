@@ -34,31 +34,34 @@ const (
 )
 
 func (e volumeEngine) HoldVolumes(ctx context.Context, storeKey string, names []string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return shortenEngineError(e.replaceHolder(ctx, storeKey, names))
+	e.holderWatch.mutex.Lock()
+	defer e.holderWatch.mutex.Unlock()
+	return shortenEngineError(e.holdAndWatchVolumes(ctx, storeKey, names, ""))
 }
 
-// replaceHolder leaves one holder of the prunable volumes among names, or none if there are none. It starts the new holder before it removes others.
-func (d *Driver) replaceHolder(ctx context.Context, storeKey string, names []string) error {
+// replaceHolder leaves one holder of the prunable volumes among names, or none if there are none. It starts the new holder before it removes others,
+// among them that with signalledID. It returns the ID of the holder that runs, even with the error of a removal.
+func (d *Driver) replaceHolder(ctx context.Context, storeKey string, names []string, signalledID string) (holderID string, _ error) {
 	names, err := d.filterPrunableVolumes(ctx, names)
 	if err != nil {
-		return err
+		return "", err
 	}
 	holders, err := d.getEngine().ContainerList(ctx, client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", holderLabel)})
 	if err != nil {
-		return err
+		return "", err
 	}
 	holders.Items = slices.DeleteFunc(holders.Items, func(holder container.Summary) bool {
 		return holder.Labels[holderLabel] != d.owner && (storeKey == "" || holder.Labels[storeLabel] != storeKey)
 	})
 	hash := certificate.HashTagged("quorate/held-volumes/v1", []byte(strings.Join(append([]string{d.owner, storeKey}, names...), "/"))).String()
 	currentIndex := slices.IndexFunc(holders.Items, func(holder container.Summary) bool {
-		return holder.Labels[heldVolumesLabel] == hash && holder.State == container.StateRunning
+		return holder.Labels[heldVolumesLabel] == hash && holder.State == container.StateRunning && holder.ID != signalledID
 	})
-	if currentIndex < 0 && len(names) > 0 {
-		if err := d.startHolder(ctx, names, map[string]string{holderLabel: d.owner, storeLabel: storeKey, heldVolumesLabel: hash}); err != nil {
-			return err
+	if currentIndex >= 0 {
+		holderID = holders.Items[currentIndex].ID
+	} else if len(names) > 0 {
+		if holderID, err = d.startHolder(ctx, names, map[string]string{holderLabel: d.owner, storeLabel: storeKey, heldVolumesLabel: hash}); err != nil {
+			return "", err
 		}
 	}
 	for index, holder := range holders.Items {
@@ -66,7 +69,7 @@ func (d *Driver) replaceHolder(ctx context.Context, storeKey string, names []str
 			err = errors.Join(err, d.removeHolder(ctx, holder.ID))
 		}
 	}
-	return err
+	return holderID, err
 }
 
 // filterPrunableVolumes returns, sorted, those of names that exist and that a prune would delete.
@@ -77,7 +80,7 @@ func (d *Driver) filterPrunableVolumes(ctx context.Context, names []string) (pru
 	listed, err := d.getEngine().VolumeList(ctx, client.VolumeListOptions{Filters: client.Filters{}.Add("driver", "local")})
 	names = slices.Sorted(slices.Values(names))
 	for _, existing := range listed.Items {
-		if _, isNamed := slices.BinarySearch(names, existing.Name); isNamed && len(existing.Options) == 0 && existing.Labels[substituteLabel] == "" {
+		if _, isNamed := slices.BinarySearch(names, existing.Name); isNamed && len(existing.Options) == 0 {
 			prunable = append(prunable, existing.Name)
 		}
 	}
@@ -85,12 +88,13 @@ func (d *Driver) filterPrunableVolumes(ctx context.Context, names []string) (pru
 	return prunable, err
 }
 
-func (d *Driver) startHolder(ctx context.Context, names []string, labels map[string]string) error {
+func (d *Driver) startHolder(ctx context.Context, names []string, labels map[string]string) (holderID string, _ error) {
 	options := client.ContainerCreateOptions{
 		Name: "quorate-volume-holder." + d.owner + "." + strings.ToLower(rand.Text()[:6]),
 		Config: &container.Config{
-			Image: holderImage, Entrypoint: []string{"/" + holderProgramName}, User: "65534", StopSignal: "SIGKILL",
-			Labels: labels,
+			Image: holderImage, Entrypoint: []string{"/" + holderProgramName}, User: "65534", Labels: labels,
+			// The first process of a PID namespace ignores a signal for which it has no handler.
+			StopSignal: "SIGTERM", StopTimeout: new(holderStopTimeoutSeconds),
 		},
 		HostConfig: &container.HostConfig{
 			NetworkMode: network.NetworkNone, ReadonlyRootfs: true, CapDrop: []string{"ALL"}, Init: new(false),
@@ -100,8 +104,7 @@ func (d *Driver) startHolder(ctx context.Context, names []string, labels map[str
 	for _, name := range names {
 		options.HostConfig.Mounts = append(options.HostConfig.Mounts, mount.Mount{
 			Type: mount.TypeVolume, Source: name, Target: "/volumes/" + name, ReadOnly: true,
-			// The engine creates a volume that has been removed meanwhile.
-			VolumeOptions: &mount.VolumeOptions{NoCopy: true, Labels: map[string]string{substituteLabel: "true"}},
+			VolumeOptions: &mount.VolumeOptions{NoCopy: true, DriverConfig: forbidCreation()},
 		})
 	}
 	created, err := d.getEngine().ContainerCreate(ctx, options)
@@ -111,12 +114,12 @@ func (d *Driver) startHolder(ctx context.Context, names []string, labels map[str
 		}
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	if _, err = d.getEngine().ContainerStart(ctx, created.ID, client.ContainerStartOptions{}); err != nil {
-		return errors.Join(err, d.removeHolder(ctx, created.ID))
+		return "", errors.Join(err, d.removeHolder(ctx, created.ID))
 	}
-	return nil
+	return created.ID, nil
 }
 
 func (d *Driver) removeHolder(ctx context.Context, containerID string) error {

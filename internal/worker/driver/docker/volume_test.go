@@ -114,22 +114,6 @@ func TestSecondWorkerAcceptsANewSharedVolume(t *testing.T) {
 	knownissue.ExpectFailure(t, "TASK-76", second.Prepare(t.Context(), createTask(3, mount)))
 }
 
-func TestSubstituteOfARemovedVolumeIsNotAdopted(t *testing.T) {
-	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data", Target: "/data"})
-	request.RequiredVolumeMask, request.AdoptedVolumeMask = 1, 1
-	e.configure(func() { e.volumes["data"] = volume.Volume{Driver: "local"} })
-	host := convertHostConfig(request.Spec.Container)
-	lo.Must(e.prepareVolumes(t.Context(), request, &localImage{}, host))
-
-	// A prune removes the volume just before the engine creates the container, and with it a volume that has the mount's labels.
-	e.interceptRequests("/containers/create", func(*http.Request) {
-		e.configure(func() {
-			e.volumes["data"] = volume.Volume{Driver: "local", Labels: host.Mounts[0].VolumeOptions.Labels}
-		})
-	})
-	require.ErrorContains(t, e.Prepare(t.Context(), request), "its data is missing")
-}
-
 func TestRemovalOfACopyKeepsAVolumeThatAllEnginesHave(t *testing.T) {
 	e := newFakeEngine(t)
 	e.configure(func() {
