@@ -13,7 +13,7 @@ result is outside `ROOT/volumes`, and otherwise deletes recursively.
 | --- | --- |
 | A second bind mount, or hard links | The deletion is recursive, and links miss later files. |
 | Creating the volume again with an option | It needs a moment without a container, which a running database never has. |
-| Exchanging `_data` with a link to `ROOT/quorate-volumes/NAME` | Built, and reverted (RELOCATION). The engine refused every prune and removal without a container or an agent, and tasks continued. But an existing backup of `ROOT/volumes` would save only the link, without an error. |
+| Exchanging `_data` with a link to `ROOT/quorate-volumes/NAME` | Built, and reverted (9c95aa84). The engine refused every prune and removal without a container or an agent, and tasks continued. But an existing backup of `ROOT/volumes` would save only the link, without an error. |
 | A rename into the store | The same, and the store is often on another disk. |
 | Restarting the holder at its `die` event | That races with the prune. |
 | **A holder that ignores its stop signal, and is replaced at the `kill` event** | `docker stop` returns only when another holder runs. |

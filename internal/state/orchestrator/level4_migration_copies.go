@@ -71,7 +71,9 @@ func (m *migration) ensureVolume(definition *api.VolumeDefinition) *store.Volume
 	if v == nil {
 		v = m.store.WriteVolume(&statepb.VolumeRecord{Id: m.store.Catalog.AllocateVolumeID(), Definition: definition})
 		if definition.IsShared {
-			m.store.WriteInstance(&statepb.InstanceRecord{Key: store.MakeInstanceKey(v.Id, 1), State: api.InstanceState_INSTANCE_STATE_READY})
+			m.store.WriteInstance(&statepb.InstanceRecord{
+				Key: store.MakeInstanceKey(v.Id, 1), State: api.InstanceState_INSTANCE_STATE_READY, IsUsed: hasSharedPlugin(definition),
+			})
 		}
 	}
 	return v

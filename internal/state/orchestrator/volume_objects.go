@@ -202,6 +202,7 @@ func (o objectRules) prepareTask(t *store.Task, r *store.ParsedRevision) {
 		case b.IsShared:
 			// Another worker may have created the volume. A plain one has no grant that would cover a volume made by hand.
 			t.AdoptedVolumeMask |= uint64(store.CountIf(b.Mount.UsesPlugin() || b.Mount.MountsDevice())) << b.Index
+			t.RequiredVolumeMask |= uint64(store.CountIf(resolved.Instance.GetIsUsed())) << b.Index
 		case resolved.Instance == nil:
 			resolved.Instance = &statepb.InstanceRecord{Key: resolved.Key}
 			o.createInstance(resolved.Instance, o.store.GetWorkerOf(t.ID), false, false, t.Cause)
@@ -215,7 +216,25 @@ func (o objectRules) prepareTask(t *store.Task, r *store.ParsedRevision) {
 
 func (objectRules) recordRelease(*store.Service, *store.Task) {}
 
-func (objectRules) recordRun(*store.Task) {}
+// recordRun marks the shared plugin volumes of t as used.
+func (o objectRules) recordRun(t *store.Task) {
+	for _, mount := range t.Volumes.ListMounts() {
+		if mount.CopyId != 0 {
+			continue
+		}
+		o.store.Block.Cost++
+		instance := o.store.Catalog.GetInstance(mount.InstanceKey)
+		if instance != nil && !instance.IsUsed && hasSharedPlugin(o.store.Catalog.GetVolume(store.GetVolumeID(instance.Key)).Definition) {
+			next := instance.CloneVT()
+			next.IsUsed = true
+			o.store.WriteInstance(next)
+		}
+	}
+}
+
+func hasSharedPlugin(definition *api.VolumeDefinition) bool {
+	return definition.IsShared && (&api.Mount{VolumeDriver: definition.Driver}).UsesPlugin()
+}
 
 func (objectRules) recordExit(*store.Task) {}
 

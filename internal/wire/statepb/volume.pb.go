@@ -835,7 +835,9 @@ type InstanceRecord struct {
 	// The stores on which its creation has failed.
 	FailedStoreIds []uint32 `protobuf:"varint,6,rep,packed,name=failed_store_ids,json=failedStoreIds,proto3" json:"failed_store_ids,omitempty"`
 	// A restore has found that the instance had left this copy. While it is lost, no active marker of that copy lists it.
-	LeftCopyId    uint64 `protobuf:"fixed64,7,opt,name=left_copy_id,json=leftCopyId,proto3" json:"left_copy_id,omitempty"`
+	LeftCopyId uint64 `protobuf:"fixed64,7,opt,name=left_copy_id,json=leftCopyId,proto3" json:"left_copy_id,omitempty"`
+	// A task may have run with this shared volume of a plugin, so no worker creates it again.
+	IsUsed        bool `protobuf:"varint,12,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +919,13 @@ func (x *InstanceRecord) GetLeftCopyId() uint64 {
 		return x.LeftCopyId
 	}
 	return 0
+}
+
+func (x *InstanceRecord) GetIsUsed() bool {
+	if x != nil {
+		return x.IsUsed
+	}
+	return false
 }
 
 // CopyRecord is a copy. A record with only an ID is a deletion.
@@ -1349,7 +1358,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"service_id\x18\x02 \x01(\x04R\tserviceId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\xf8\x01\n" +
+	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\x91\x02\n" +
 	"\x0eInstanceRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.quorate.v1.InstanceStateR\x05state\x12\x17\n" +
@@ -1358,7 +1367,8 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12(\n" +
 	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\x12 \n" +
 	"\fleft_copy_id\x18\a \x01(\x06R\n" +
-	"leftCopyId\"\x9d\x02\n" +
+	"leftCopyId\x12\x17\n" +
+	"\ais_used\x18\f \x01(\bR\x06isUsed\"\x9d\x02\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +

@@ -263,6 +263,7 @@ func (m *InstanceRecord) CloneVT() *InstanceRecord {
 	r.CopyId = m.CopyId
 	r.Message = m.Message
 	r.LeftCopyId = m.LeftCopyId
+	r.IsUsed = m.IsUsed
 	if rhs := m.OtherCopyIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -753,6 +754,9 @@ func (this *InstanceRecord) EqualVT(that *InstanceRecord) bool {
 		}
 	}
 	if this.LeftCopyId != that.LeftCopyId {
+		return false
+	}
+	if this.IsUsed != that.IsUsed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1580,6 +1584,16 @@ func (m *InstanceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUsed {
+		i--
+		if m.IsUsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.LeftCopyId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeftCopyId))
@@ -2237,6 +2251,9 @@ func (m *InstanceRecord) SizeVT() (n int) {
 	}
 	if m.LeftCopyId != 0 {
 		n += 9
+	}
+	if m.IsUsed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4215,6 +4232,26 @@ func (m *InstanceRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeftCopyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -143,6 +143,7 @@ type AssignedTask struct {
 	OfflineRestart *api.RestartPolicy `protobuf:"bytes,170,opt,name=offline_restart,json=offlineRestart,proto3" json:"offline_restart,omitempty"`
 	// In both masks, bit n stands for ContainerSpec.mounts[n]. From feature level 4.
 	// The volumes that have held the slot's data on this worker. The worker fails the task instead of creating one.
+	// From feature level 5, the shared volumes with InstanceRecord.is_used.
 	RequiredVolumeMask uint64 `protobuf:"varint,20,opt,name=required_volume_mask,json=requiredVolumeMask,proto3" json:"required_volume_mask,omitempty"`
 	// The volumes that belong to the task even if they lack a worker's label: another worker has created the shared
 	// volume, or an administrator has moved the slot to this one.

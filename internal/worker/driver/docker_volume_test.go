@@ -121,6 +121,10 @@ func checkKeptImageVolumes(t *testing.T, imageName, volumePath string, mounts ..
 
 // startVolumePlugin serves a volume driver that keeps each volume in a subdirectory of the returned directory.
 func startVolumePlugin(t *testing.T, name string) (directory string) {
+	return startScopedVolumePlugin(t, name, "local")
+}
+
+func startScopedVolumePlugin(t *testing.T, name, scope string) (directory string) {
 	directory = t.TempDir()
 	var createdNames sync.Map
 	server := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -129,6 +133,8 @@ func startVolumePlugin(t *testing.T, name string) (directory string) {
 		path := filepath.Join(directory, volume.Name)
 		body := map[string]any{"Implements": []string{"VolumeDriver"}, "Mountpoint": path, "Volume": volume}
 		switch request.URL.Path {
+		case "/VolumeDriver.Capabilities":
+			body["Capabilities"] = map[string]string{"Scope": scope}
 		case "/VolumeDriver.Create":
 			createdNames.Store(volume.Name, true)
 			lo.Must0(os.Mkdir(path, 0o700))

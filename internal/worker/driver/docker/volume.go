@@ -38,6 +38,8 @@ type volumeRequest struct {
 	missingError error
 	// isAdopted is set if the volume belongs to the task whatever its labels, and isStoreCopy if it binds a copy in the store.
 	isAdopted, isStoreCopy bool
+	// isSharedPlugin is set from feature level 5 for a shared volume of a plugin.
+	isSharedPlugin bool
 	// resistsPrune adds sizeOption to a new volume that has no other option.
 	resistsPrune bool
 }
@@ -49,8 +51,12 @@ func describeVolume(request driver.Task, index int) volumeRequest {
 		// A later spec can give a disposable volume another scope.
 		resistsPrune: !hasBit(request.PerTaskVolumeMask) && request.FeatureLevel >= sizeOptionFeatureLevel,
 	}
+	described.isSharedPlugin = request.FeatureLevel >= api.VolumeObjectsFeatureLevel && described.UsesPlugin() &&
+		described.ResolveScope() == api.MountScope_MOUNT_SCOPE_SHARED
 	switch {
 	case !hasBit(request.RequiredVolumeMask):
+	case described.isSharedPlugin:
+		described.missingError = errors.New("its data is missing, or its plugin fails; restore it, or run `docker volume create` with its driver and options")
 	case request.FeatureLevel >= api.VolumeObjectsFeatureLevel:
 		described.missingError = errors.New("its data is missing, or its plugin fails; restore it, or start empty with `volume move --without-data`")
 	default:
@@ -114,7 +120,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error 
 		return errors.New("no such volume")
 	case request.External:
 		return nil
-	case existing == nil && request.missingError != nil:
+	case existing == nil && request.missingError != nil && !(request.isSharedPlugin && d.mayDefineSharedVolume(ctx, request.Mount)):
 		return request.missingError
 	case existing != nil && isReplaceable(existing, request):
 		if _, err := d.getEngine().VolumeRemove(ctx, request.Source, client.VolumeRemoveOptions{}); ignoreNotFound(err) != nil {
@@ -132,6 +138,8 @@ func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error 
 		return errors.New("it exists and was not created by a worker; mark it as external to use it")
 	case !matchesMount(existing, request.Mount):
 		return errors.New("it exists with another driver or other options; mark it as external to use its data, or use another name")
+	case request.isSharedPlugin:
+		return d.recordSharedVolume(request.Source)
 	}
 	return checkBoundDirectory(existing)
 }
