@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -130,6 +131,7 @@ var resourceNames = [resourceCount]string{
 	store.ResourceReplicas: "replicas", store.ResourceCPUMillis: "reserved CPU millis", store.ResourceMemoryMiB: "MiB of reserved memory",
 	store.ResourceServices: "services", store.ResourceGlobalServices: "global services", store.ResourceSpecBytes: "bytes of specs and revisions",
 	store.ResourceIngressPorts: "ingress ports", store.ResourceStoppingTasks: "stopping tasks",
+	store.ResourceVolumes: "volumes", store.ResourceCopies: "copies of volumes",
 	resourceSecrets: "secrets", resourceSecretBytes: "bytes of secrets",
 }
 
@@ -196,6 +198,11 @@ func (s *State) getQuota(operator *api.Operator) (quota usage) {
 		}
 	}
 	quota[store.ResourceStoppingTasks] = quota[store.ResourceReplicas]
+	if limit := volumesPerReplicaQuota * quota[store.ResourceReplicas]; limit != 0 {
+		for _, resource := range [...]store.Resource{store.ResourceVolumes, store.ResourceCopies} {
+			quota[resource] = min(limit, cmp.Or(quota[resource], limit))
+		}
+	}
 	return quota
 }
 
@@ -216,6 +223,10 @@ func checkQuotas(before, after *State, request *request) error {
 		if replacesTasks || next[store.ResourceReplicas] > previous[store.ResourceReplicas] {
 			// Tasks that are slow to stop must not accumulate, so above their quota no further ones start.
 			previous[store.ResourceStoppingTasks] = 0
+		}
+		if slices.ContainsFunc(operations, before.needsVolumeAdmission) || next[store.ResourceReplicas] > previous[store.ResourceReplicas] {
+			// The scheduler creates copies after the command, so above their quota none may ask for further ones.
+			previous[store.ResourceCopies] = 0
 		}
 		for resource, amount := range next {
 			if quota[resource] != 0 && amount > max(quota[resource], previous[resource]) {
@@ -242,6 +253,8 @@ func (s *State) explainQuota(resource int, quota int64) string {
 	switch {
 	case quota == zeroQuota:
 		return " until a worker has joined"
+	case resource == int(store.ResourceVolumes) || resource == int(store.ResourceCopies):
+		return "; remove unused ones with 'quorate volume rm'"
 	case !s.IsBelowLevel4() && (resource == int(store.ResourceCPUMillis) || resource == int(store.ResourceMemoryMiB)):
 		return "; the second tasks of a start-first update count too"
 	}

@@ -17,7 +17,7 @@ func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition)
 	} else if c.IsBelowLevel5() {
 		maxBytes = statepb.Level4MaxConditionBytes
 	}
-	for _, condition := range conditions[:min(len(conditions), statepb.MaxReportConditions)] {
+	for _, condition := range statepb.LimitConditions(conditions, c.IsBelowLevel5()) {
 		if condition != nil && condition.SizeVT() <= maxBytes {
 			copies = append(copies, &statepb.WorkerCondition{
 				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,

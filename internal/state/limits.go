@@ -15,6 +15,9 @@ const (
 	// MaxTotalSecretBytes is the largest size of all secret ciphertexts together.
 	MaxTotalSecretBytes = 256 << 20
 
+	// volumesPerReplicaQuota is the number of volumes, and of copies, that a key may have for each replica of its quota.
+	volumesPerReplicaQuota = 64
+
 	// The default quotas of an operator with a prefix. Its reservations get 1/defaultCapacityDivisor of all workers' capacity.
 	defaultReplicaQuota    = 1000
 	defaultServiceQuota    = 1000

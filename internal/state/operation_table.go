@@ -139,7 +139,7 @@ func defineWorkerOperations() []operationDefinition[*api.Operation] {
 			action: "worker.remove", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
 			getTarget: (*api.RemoveWorker).GetName,
 			apply: func(s *State, r *request, remove *api.RemoveWorker) error {
-				return s.removeWorker(r.command.ID, remove)
+				return s.chargeWorkerRemoval(r, s.removeWorker(r.command.ID, remove))
 			},
 			captureFields: (*State).captureWorkerFields,
 		}),

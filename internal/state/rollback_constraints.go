@@ -43,6 +43,7 @@ func (s *State) changeOperator(request *request, name string, apply func() error
 		return err
 	}
 	operator, _ := s.operators.byName.Get(name)
+	request.scanCost += s.getStore().MeasureVolumeUsageCost(operator.GetServicePrefix())
 	if operator.GetRole() != roleDeployer {
 		return nil
 	}

@@ -78,6 +78,24 @@ func (s *State) chargeScanCost(r *request, err error) error {
 	return err
 }
 
+// chargeWorkerRemoval is chargeScanCost for the removal of a worker, which has no scan cost below feature level 5.
+func (s *State) chargeWorkerRemoval(r *request, err error) error {
+	if s.IsBelowLevel5() {
+		return err
+	}
+	return s.chargeScanCost(r, err)
+}
+
+// isChargedWorkerRemoval reports whether operation removes a worker, and maxScanCost applies to that.
+func (s *State) isChargedWorkerRemoval(operation *api.Operation) bool {
+	return operation.GetRemoveWorker() != nil && !s.IsBelowLevel5()
+}
+
+// scansVolumes reports whether maxScanCost applies to operation because of the volumes that it may read.
+func (s *State) scansVolumes(operation *api.Operation) bool {
+	return s.isChargedWorkerRemoval(operation) || s.needsVolumeAdmission(operation)
+}
+
 func (s *State) getMoveAuthority(r *request) orchestrator.MoveAuthority {
 	operator := r.signer.operator
 	placement, _ := spec.ParsePlacement(&api.Placement{Constraints: operator.GetBounds().GetConstraints()})

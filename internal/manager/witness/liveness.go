@@ -36,6 +36,10 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 	var result Liveness
 	workers, reporterMask, lateCount := committed.Fleet(), committed.GetRecentReporterMask(), 0
 	result.Conditions = w.listStopConditions(workers)
+	maxConditionCount := statepb.Level5MaxReportConditions
+	if committed.IsBelowLevel5() {
+		maxConditionCount = statepb.MaxReportConditions
+	}
 	graceAge := now.Sub(w.graceStartedAt)
 	for index, spec := range workers.ListWorkers() {
 		if index%scanBatchWorkers == 0 {
@@ -69,7 +73,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 				w.enqueueWorker(observed)
 			}
 		}
-		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < statepb.MaxReportConditions {
+		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < maxConditionCount {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == streampb.HeartbeatTimeout &&
 				min(observedAge, observed.lastSeenAt.Sub(observed.leaseLostAt), observed.lastSeenAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(committed, index, lacksLease, now); condition != nil {
@@ -77,6 +81,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 			}
 		}
 	}
+	result.Conditions = statepb.LimitConditions(result.Conditions, committed.IsBelowLevel5())
 	w.scannedAt, w.liveness = now, result
 	if len(w.observations) > workers.CountWorkers() {
 		for key := range w.observations {

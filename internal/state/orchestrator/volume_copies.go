@@ -297,6 +297,7 @@ func (o objectRules) deleteUnusedStore(id uint32) {
 // removeWorkerTasks fences only the volumes that another worker may reach. The others are out of reach until a worker reports the
 // store, which confirms the exits.
 func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *api.Cause) {
+	defer o.measureWork(o.store.Block.Cost + o.store.Block.SearchCost)
 	fence := &statepb.VolumeFenceRecord{
 		WorkerKey: w.Spec.GetKey(), WorkerName: w.Spec.GetName(), Writers: slices.Clone(o.store.Catalog.GetFence(w.Spec.GetKey()).GetWriters()),
 	}
@@ -304,6 +305,7 @@ func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *ap
 		fence.StoreKey = vs.Key
 	}
 	for _, t := range slices.Clone(w.Tasks) {
+		o.scanCost += len(t.Volumes.ListMounts())
 		for _, mount := range t.Volumes.ListMounts() {
 			isReachable := mount.CopyId == 0 || store.MayReachDataOfOtherStores(t.Template.Spec.GetContainer().GetMounts()[mount.Index])
 			if isReachable && t.Writes(mount) && !t.Held {
@@ -323,6 +325,7 @@ func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *ap
 
 // releaseRemovedWorker releases at most one fence, because the operator's statement is about one machine.
 func (o objectRules) releaseRemovedWorker(name string) bool {
+	defer o.measureWork(o.store.Block.Cost + o.store.Block.SearchCost)
 	var matches []*statepb.VolumeFenceRecord
 	for _, fence := range o.store.Catalog.ListFences() {
 		if o.store.Block.Cost++; fence.WorkerName == name || strings.HasPrefix(name, fence.WorkerName) && store.GetFenceAlias(fence) == name {

@@ -23,6 +23,9 @@ const (
 	ResourceIngressPorts
 	// ResourceStoppingTasks leaves out the tasks on down workers.
 	ResourceStoppingTasks
+	// ResourceVolumes and ResourceCopies outlast their services. For a prefix, a copy counts for each instance that lists it.
+	ResourceVolumes
+	ResourceCopies
 	ResourceCount
 )
 
@@ -35,6 +38,7 @@ func (st *Store) GetClusterQuota() Usage {
 	return Usage{
 		ResourceReplicas: replicas, ResourceServices: MaxServices, ResourceGlobalServices: MaxGlobalServices,
 		ResourceSpecBytes: MaxTotalSpecBytes, ResourceIngressPorts: maxIngressPorts, ResourceStoppingTasks: replicas,
+		ResourceVolumes: MaxVolumes, ResourceCopies: MaxCopies,
 	}
 }
 
@@ -136,7 +140,17 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 	}
 	st.Totals.usage.add(&s.footprint, -1)
 	st.Totals.usage.add(&next, 1)
-	for name := s.GetName(); name != "" && st.prefixUsages.Len() > 0; {
+	st.updatePrefixUsages(s.GetName(), func(sum usageSum) usageSum {
+		sum.add(&s.footprint, -1)
+		sum.add(&next, 1)
+		return sum
+	})
+	s.footprint = next
+}
+
+// updatePrefixUsages applies update to the usage of each tracked prefix that covers ownerName.
+func (st *Store) updatePrefixUsages(ownerName string, update func(usageSum) usageSum) {
+	for name := ownerName; name != "" && st.prefixUsages.Len() > 0; {
 		// The greatest key up to name is a prefix of it, or has all such prefixes in common with it.
 		prefix, sum, found := st.prefixUsages.SeekLast(name)
 		if !found {
@@ -147,16 +161,14 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 			length++
 		}
 		if length == len(prefix) {
-			if st.GetScope(prefix).Covers(s.GetName()) {
-				sum.add(&s.footprint, -1)
-				sum.add(&next, 1)
+			if st.GetScope(prefix).Covers(ownerName) {
+				sum.usageSum = update(sum.usageSum)
 				st.prefixUsages.Set(prefix, sum)
 			}
 			length--
 		}
 		name = name[:length]
 	}
-	s.footprint = next
 }
 
 // TrackPrefix adds delta to the number of references to prefix. While it has any, GetUsage may be called with it.
@@ -194,6 +206,11 @@ func (st *Store) RecountPrefixes() {
 }
 
 func (st *Store) sumFootprints(prefix string) (sum usageSum) {
+	for ownerName, counts := range st.listVolumeUsages(prefix) {
+		if st.GetScope(prefix).Covers(ownerName) {
+			sum = counts.addTo(sum)
+		}
+	}
 	for _, names := range [...]*table.Map[string, uint32]{&st.ServicesByName, &st.removedServices} {
 		for name, index := range names.Ascend(prefix) {
 			if !strings.HasPrefix(name, prefix) {
@@ -217,6 +234,7 @@ func (st *Store) GetUsage(prefix string) Usage {
 	} else {
 		// The cluster's quota also counts the specs of assigned tasks.
 		sum.fixed[ResourceSpecBytes] = int64(st.Totals.SpecBytes)
+		sum.fixed[ResourceVolumes], sum.fixed[ResourceCopies] = int64(st.Catalog.CountVolumes()), int64(st.Catalog.CountCopies())
 	}
 	usage, workerCount := sum.fixed, int64(st.Workers.Len())
 	usage[ResourceReplicas] += workerCount * usage[ResourceGlobalServices]

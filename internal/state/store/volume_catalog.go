@@ -30,6 +30,8 @@ type volumeCatalog struct {
 	// Derived.
 
 	volumesByName table.Map[string, *VolumeObject]
+	// usages is keyed by the name of a stack and "_".
+	usages table.Map[string, volumeUsage]
 	// relatives counts the volumes by makeRelativeKey.
 	relatives table.Map[string, int]
 	// copiesByLocation holds the sorted IDs of the copies with one source on one store, by makeLocationKey.
@@ -53,7 +55,7 @@ func (c *volumeCatalog) fork() volumeCatalog {
 	fork.fences, fork.markers, fork.volumesByName, fork.relatives = c.fences.Fork(), c.markers.Fork(), c.volumesByName.Fork(), c.relatives.Fork()
 	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()
 	fork.storesByKey, fork.sharedMounts = c.storesByKey.Fork(), c.sharedMounts.Fork()
-	fork.absentStores, fork.keylessStores = c.absentStores.Fork(), c.keylessStores.Fork()
+	fork.absentStores, fork.keylessStores, fork.usages = c.absentStores.Fork(), c.keylessStores.Fork(), c.usages.Fork()
 	return fork
 }
 
@@ -133,9 +135,11 @@ func (st *Store) WriteVolume(record *statepb.VolumeRecord) (next *VolumeObject) 
 	case record.Definition == nil:
 		c.volumesByName.Delete(previous.GetName())
 		c.indexRelatives(previous.Definition, -1)
+		st.addVolumeUsage(previous.Definition, volumeUsage{volumeCount: -1})
 	case previous == nil:
 		next = &VolumeObject{record, hashSource(record.Definition.Source)}
 		c.indexRelatives(record.Definition, 1)
+		st.addVolumeUsage(record.Definition, volumeUsage{volumeCount: 1})
 	default:
 		next = &VolumeObject{record, previous.SourceHash}
 	}
@@ -289,6 +293,10 @@ func (st *Store) replaceInstance(previous, next *statepb.InstanceRecord) {
 		return CountIf(instance.GetState() == api.InstanceState_INSTANCE_STATE_LOST)
 	}
 	indexKey(&st.Catalog.lostInstances, key, isLost(next)-isLost(previous))
+	countCopies := func(instance *statepb.InstanceRecord) int64 {
+		return int64(CountIf(instance.GetCopyId() != 0) + len(instance.GetOtherCopyIds()))
+	}
+	st.addVolumeUsage(st.Catalog.GetVolume(GetVolumeID(key)).Definition, volumeUsage{copyCount: countCopies(next) - countCopies(previous)})
 	for id := range ListCopyIDs(previous) {
 		if !ListsCopy(next, id) {
 			st.editCopy(id).InstanceKeys.Delete(key)

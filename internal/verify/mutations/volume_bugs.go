@@ -94,7 +94,7 @@ var volumeBugs = []plantedBug{
 	},
 	{
 		name: "volumes: a forced removal confirms the exits", file: placementFile,
-		original:    "readCount); fence != nil {",
+		original:    "if fence != nil {",
 		replacement: "readCount); false {",
 		test:        oracleTest,
 	},

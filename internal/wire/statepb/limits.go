@@ -5,6 +5,9 @@ const (
 	// MaxReportConditions is the number of worker conditions that count in a Report, and MaxConditionBytes the largest one.
 	MaxReportConditions = 16
 	MaxConditionBytes   = 896
+	// Level5MaxReportConditions replaces MaxReportConditions from feature level 5, while they have at most MaxReportConditionBytes together.
+	Level5MaxReportConditions = 128
+	MaxReportConditionBytes   = MaxReportConditions * MaxConditionBytes
 	// Level4MaxConditionBytes replaces MaxConditionBytes below feature level 5.
 	Level4MaxConditionBytes = 640
 	// Level2MaxConditionBytes replaces MaxConditionBytes below feature level 3.
