@@ -95,7 +95,7 @@ var volumeBugs = []plantedBug{
 	{
 		name: "volumes: a forced removal confirms the exits", file: placementFile,
 		original:    "if fence != nil {",
-		replacement: "readCount); false {",
+		replacement: "if false {",
 		test:        oracleTest,
 	},
 	{
