@@ -14,9 +14,9 @@ func FormatChanges(changes []*Change) string {
 	return strings.Join(parts, ", ")
 }
 
-// ListEventStreams returns all streams in order.
+// ListEventStreams returns all streams in order, without the overflow streams.
 func ListEventStreams() (streams []EventStream) {
-	for stream := EventStream(1); int(stream) < len(EventStream_name); stream++ {
+	for stream := EventStream(1); !stream.IsOverflow(); stream++ {
 		streams = append(streams, stream)
 	}
 	return streams

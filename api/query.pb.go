@@ -489,6 +489,11 @@ const (
 	EventStream_EVENT_STREAM_TASKS EventStream = 5
 	// The ends of the tasks that scaling has stopped. They are apart so that a scaler cannot displace those of other tasks.
 	EventStream_EVENT_STREAM_SCALE_DOWNS EventStream = 6
+	// The events of the three streams above that exceeded their operator's budget. A query or an export of a stream
+	// includes its overflow. From feature level 5.
+	EventStream_EVENT_STREAM_CLUSTER_OVERFLOW     EventStream = 7
+	EventStream_EVENT_STREAM_TASKS_OVERFLOW       EventStream = 8
+	EventStream_EVENT_STREAM_SCALE_DOWNS_OVERFLOW EventStream = 9
 )
 
 // Enum value maps for EventStream.
@@ -501,15 +506,21 @@ var (
 		4: "EVENT_STREAM_CLUSTER",
 		5: "EVENT_STREAM_TASKS",
 		6: "EVENT_STREAM_SCALE_DOWNS",
+		7: "EVENT_STREAM_CLUSTER_OVERFLOW",
+		8: "EVENT_STREAM_TASKS_OVERFLOW",
+		9: "EVENT_STREAM_SCALE_DOWNS_OVERFLOW",
 	}
 	EventStream_value = map[string]int32{
-		"EVENT_STREAM_UNSPECIFIED": 0,
-		"EVENT_STREAM_ACCESS":      1,
-		"EVENT_STREAM_COMMANDS":    2,
-		"EVENT_STREAM_REJECTIONS":  3,
-		"EVENT_STREAM_CLUSTER":     4,
-		"EVENT_STREAM_TASKS":       5,
-		"EVENT_STREAM_SCALE_DOWNS": 6,
+		"EVENT_STREAM_UNSPECIFIED":          0,
+		"EVENT_STREAM_ACCESS":               1,
+		"EVENT_STREAM_COMMANDS":             2,
+		"EVENT_STREAM_REJECTIONS":           3,
+		"EVENT_STREAM_CLUSTER":              4,
+		"EVENT_STREAM_TASKS":                5,
+		"EVENT_STREAM_SCALE_DOWNS":          6,
+		"EVENT_STREAM_CLUSTER_OVERFLOW":     7,
+		"EVENT_STREAM_TASKS_OVERFLOW":       8,
+		"EVENT_STREAM_SCALE_DOWNS_OVERFLOW": 9,
 	}
 )
 
@@ -1724,8 +1735,10 @@ type Revision struct {
 	Outcome RevisionOutcome `protobuf:"varint,4,opt,name=outcome,proto3,enum=quorate.v1.RevisionOutcome" json:"outcome,omitempty"`
 	// The revision's tasks get AssignedTask.checks_image_volumes. From feature level 5.
 	ChecksImageVolumes bool `protobuf:"varint,100,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The operator whose command made the revision. The events of its tasks are charged to it. From feature level 5.
+	Deployer      string `protobuf:"bytes,101,opt,name=deployer,proto3" json:"deployer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Revision) Reset() {
@@ -1791,6 +1804,13 @@ func (x *Revision) GetChecksImageVolumes() bool {
 		return x.ChecksImageVolumes
 	}
 	return false
+}
+
+func (x *Revision) GetDeployer() string {
+	if x != nil {
+		return x.Deployer
+	}
+	return ""
 }
 
 // Cause is the command or event behind a task change.
@@ -3304,13 +3324,14 @@ const file_api_query_proto_rawDesc = "" +
 	"\x02id\x18< \x01(\x04R\x02id\x126\n" +
 	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01\x122\n" +
 	"\x15awaits_stopping_tasks\x18P \x01(\bR\x13awaitsStoppingTasksB\x17\n" +
-	"\x15_interrupted_replicas\"\xe0\x01\n" +
+	"\x15_interrupted_replicas\"\xfc\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +
 	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x125\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x1b.quorate.v1.RevisionOutcomeR\aoutcome\x120\n" +
-	"\x14checks_image_volumes\x18d \x01(\bR\x12checksImageVolumes\"\x81\x01\n" +
+	"\x14checks_image_volumes\x18d \x01(\bR\x12checksImageVolumes\x12\x1a\n" +
+	"\bdeployer\x18e \x01(\tR\bdeployer\"\x81\x01\n" +
 	"\x05Cause\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.CauseKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -3507,7 +3528,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x1dEND_REASON_WORKER_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10END_REASON_MOVED\x10\n" +
 	"\x12\x17\n" +
-	"\x13END_REASON_CANCELED\x10\v*\xcc\x01\n" +
+	"\x13END_REASON_CANCELED\x10\v*\xb7\x02\n" +
 	"\vEventStream\x12\x1c\n" +
 	"\x18EVENT_STREAM_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EVENT_STREAM_ACCESS\x10\x01\x12\x19\n" +
@@ -3515,7 +3536,10 @@ const file_api_query_proto_rawDesc = "" +
 	"\x17EVENT_STREAM_REJECTIONS\x10\x03\x12\x18\n" +
 	"\x14EVENT_STREAM_CLUSTER\x10\x04\x12\x16\n" +
 	"\x12EVENT_STREAM_TASKS\x10\x05\x12\x1c\n" +
-	"\x18EVENT_STREAM_SCALE_DOWNS\x10\x06B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x18EVENT_STREAM_SCALE_DOWNS\x10\x06\x12!\n" +
+	"\x1dEVENT_STREAM_CLUSTER_OVERFLOW\x10\a\x12\x1f\n" +
+	"\x1bEVENT_STREAM_TASKS_OVERFLOW\x10\b\x12%\n" +
+	"!EVENT_STREAM_SCALE_DOWNS_OVERFLOW\x10\tB Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_api_query_proto_rawDescOnce sync.Once

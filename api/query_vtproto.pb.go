@@ -364,6 +364,7 @@ func (m *Revision) CloneVT() *Revision {
 	r.CreatedAtMs = m.CreatedAtMs
 	r.Outcome = m.Outcome
 	r.ChecksImageVolumes = m.ChecksImageVolumes
+	r.Deployer = m.Deployer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1454,6 +1455,9 @@ func (this *Revision) EqualVT(that *Revision) bool {
 		return false
 	}
 	if this.ChecksImageVolumes != that.ChecksImageVolumes {
+		return false
+	}
+	if this.Deployer != that.Deployer {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3246,6 +3250,15 @@ func (m *Revision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Deployer) > 0 {
+		i -= len(m.Deployer)
+		copy(dAtA[i:], m.Deployer)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Deployer)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.ChecksImageVolumes {
 		i--
 		if m.ChecksImageVolumes {
@@ -4982,6 +4995,10 @@ func (m *Revision) SizeVT() (n int) {
 	}
 	if m.ChecksImageVolumes {
 		n += 3
+	}
+	l = len(m.Deployer)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8833,6 +8850,38 @@ func (m *Revision) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChecksImageVolumes = bool(v != 0)
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deployer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Deployer = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

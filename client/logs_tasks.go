@@ -74,7 +74,7 @@ func (r *logReader) listEndedTasks(ctx context.Context, isFirst bool) (tasks []*
 	for _, info := range result.GetEventHistory().GetStreams() {
 		headNumber := info.GetHead().GetNumber()
 		lastEventNumber = max(lastEventNumber, headNumber)
-		holdsTasks := info.Stream == api.EventStream_EVENT_STREAM_TASKS || info.Stream == api.EventStream_EVENT_STREAM_SCALE_DOWNS
+		holdsTasks := slices.Contains(api.AddOverflowStreams(api.EventStream_EVENT_STREAM_TASKS, api.EventStream_EVENT_STREAM_SCALE_DOWNS), info.Stream)
 		if isFirst || !holdsTasks || headNumber <= r.lastEventNumber {
 			continue
 		}
@@ -83,7 +83,7 @@ func (r *logReader) listEndedTasks(ctx context.Context, isFirst bool) (tasks []*
 			if err != nil {
 				return nil, 0, err
 			}
-			if task := describeEndedTask(event); task != nil {
+			if task := describeEndedTask(event); task != nil && event.Stream == info.Stream {
 				tasks = append(tasks, task)
 			}
 		}

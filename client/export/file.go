@@ -152,7 +152,7 @@ func (f *File) resume() error {
 		if record, certifiedBytes, err = f.readRecord(checkpointOffset + 1); err != nil {
 			return err
 		}
-		for _, stream := range v.summary.Streams {
+		for _, stream := range v.streams {
 			v.chains[stream].moveTo(findStream(record.Checkpoint.GetHistory(), stream).GetHead())
 		}
 		if err := v.addRecord(record); err != nil {
@@ -210,7 +210,7 @@ func (f *File) writeRound(ctx context.Context, source Source) (*Summary, error) 
 	if err != nil {
 		return nil, err
 	}
-	for _, stream := range f.verifier.summary.Streams {
+	for _, stream := range f.verifier.streams {
 		if err := f.writeStream(ctx, source, stream, findStream(certified.History, stream).GetHead()); err != nil {
 			return nil, err
 		}
@@ -239,6 +239,10 @@ func (f *File) writeStream(ctx context.Context, source Source, stream api.EventS
 		for event, err := range source.ListEvents(ctx, &api.Query{Stream: stream, AfterEvent: target.number, BeforeEvent: head.Number + 1}) {
 			if err != nil {
 				return err
+			}
+			if event.Stream != stream {
+				// The query also returns the events of the overflow stream.
+				continue
 			}
 			if event.Sequence != target.sequence+1 {
 				break

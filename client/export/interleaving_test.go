@@ -42,8 +42,8 @@ func (s *singleEventSource) ListEvents(_ context.Context, query *api.Query) iter
 
 // verifyEvents returns a verifier of all streams after events.
 func verifyEvents(events []*api.Event) (*verifier, error) {
-	v := &verifier{chains: map[api.EventStream]*chain{}, summary: Summary{Streams: api.ListEventStreams()}}
-	for _, stream := range v.summary.Streams {
+	v := &verifier{chains: map[api.EventStream]*chain{}, streams: api.ListEventStreams()}
+	for _, stream := range v.streams {
 		v.chains[stream] = &chain{}
 	}
 	for _, event := range events {

@@ -61,8 +61,10 @@ type chain struct {
 
 // verifier checks records in the order of the file.
 type verifier struct {
-	trust  *certificate.Trust
-	chains map[api.EventStream]*chain
+	trust *certificate.Trust
+	// streams holds those of the header and their overflow streams, which a cluster can gain during an export.
+	streams []api.EventStream
+	chains  map[api.EventStream]*chain
 	// summary includes the records after the last checkpoint, of which there are uncertifiedCount.
 	summary          Summary
 	uncertifiedCount int
@@ -114,6 +116,9 @@ func (v *verifier) addHeader(header *api.ExportHeader) error {
 		if index > 0 && stream <= header.Streams[index-1] {
 			return fmt.Errorf("the stream %s is repeated or out of order in the header", apijson.FormatEnum(stream))
 		}
+	}
+	v.streams = api.AddOverflowStreams(header.Streams...)
+	for _, stream := range v.streams {
 		v.chains[stream] = &chain{}
 	}
 	return nil
@@ -152,7 +157,7 @@ func (v *verifier) addEvent(target *chain, event *api.Event) error {
 	}
 	v.highestNumber = max(v.highestNumber, event.Number)
 	// A round returns to an earlier stream only after an interruption, and then with events that have happened since.
-	for _, stream := range v.summary.Streams[:slices.Index(v.summary.Streams, event.Stream)] {
+	for _, stream := range v.streams[:slices.Index(v.streams, event.Stream)] {
 		v.chains[stream].completeNumber = v.highestNumber
 	}
 	v.closeGap(target, event.TimeMs)
@@ -175,18 +180,18 @@ func (v *verifier) addCheckpoint(certified *api.ExportCheckpoint) error {
 	if err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	for _, stream := range v.summary.Streams {
+	for _, stream := range v.streams {
 		target, info := v.chains[stream], findStream(certified.History, stream)
 		switch head := info.GetHead(); {
-		case info == nil:
+		case info == nil && !stream.IsOverflow():
 			return fmt.Errorf("the cluster has no stream %s", apijson.FormatEnum(stream))
 		case head.GetSequence() != target.sequence:
 			return fmt.Errorf("the stream %s ends at sequence %d, and the checkpoint at %d", apijson.FormatEnum(stream), target.sequence, head.GetSequence())
 		case certificate.GetChainHash(head) != target.hash:
 			return fmt.Errorf("the stream %s differs from what the managers signed: a record since the previous checkpoint was changed", apijson.FormatEnum(stream))
 		}
-		v.closeGap(target, info.Head.GetTimeMs())
-		target.moveTo(info.Head)
+		v.closeGap(target, info.GetHead().GetTimeMs())
+		target.moveTo(info.GetHead())
 		target.hasUncertifiedEvents = false
 	}
 	v.summary.Height, v.summary.TimeMs, v.uncertifiedCount = checkpoint.Height, certified.History.TimeMs, 0

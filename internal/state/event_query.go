@@ -31,11 +31,10 @@ func (s *State) ListSegments() iter.Seq[*statepb.SegmentRecord] { return s.histo
 func (s *State) HasSegment(record *statepb.SegmentRecord) bool { return s.history.HasSegment(record) }
 
 // ListStreams describes each event stream.
-func (s *State) ListStreams() [history.StreamCount]*api.StreamInfo { return s.history.ListStreams() }
+func (s *State) ListStreams() []*api.StreamInfo { return s.history.ListStreams() }
 
 func (s *State) describeHistory() *api.EventHistory {
-	streams := s.history.ListStreams()
-	return &api.EventHistory{Streams: streams[:], WritesHash: s.writesHash[:], TimeMs: s.header.TimeMs}
+	return &api.EventHistory{Streams: s.history.ListStreams(), WritesHash: s.writesHash[:], TimeMs: s.header.TimeMs}
 }
 
 // eventPosition is the page token of an event query. Pages list events oldest first, so a search for the newest events
@@ -76,6 +75,7 @@ func newEventSelection(reader authority, query *api.Query) (history.Selection, e
 	case query.OmitRejections:
 		selection.Streams = changeStreams
 	}
+	selection.Streams = api.AddOverflowStreams(selection.Streams...)
 	// The rarest keys come first, because a segment's filter is read until one is absent.
 	addKey := func(value string, key history.Key) {
 		if value != "" {

@@ -63,14 +63,6 @@ func (s *State) appendEvent(class eventClass, event *api.Event) {
 	s.newEvents = append(s.newEvents, queuedEvent{class, event})
 }
 
-// writeEvent is appendEvent and storeEvents without retaining event. Only finishBlock may call it, at feature level 2
-// and after storeEvents.
-func (s *State) writeEvent(class eventClass, event *api.Event) {
-	s.numberEvent(event)
-	event.Stream = selectStream(class, event)
-	s.history.Append(event)
-}
-
 // storeEvents moves the queued events to the history.
 func (s *State) storeEvents() {
 	if s.IsLevel1() {

@@ -145,8 +145,13 @@ func (e *Effects) encodeResults() {
 }
 
 func (s *State) storeFleetEvents(effects orchestrator.Effects) {
-	for _, event := range effects.Events {
-		s.appendEvent(eventClassWorkload, &api.Event{Action: event.Action, Target: event.Target, Message: event.Message})
+	for _, effect := range effects.Events {
+		if event := (&api.Event{Action: effect.Action, Target: effect.Target, Message: effect.Message}); s.hasOverflowStreams() && isServiceEvent(event) {
+			s.storeEvents()
+			s.writeServiceEvent(eventClassWorkload, effect.Owner, event)
+		} else {
+			s.appendEvent(eventClassWorkload, event)
+		}
 	}
 	s.storeEvents()
 	if !s.IsLevel1() {

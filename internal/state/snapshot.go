@@ -39,7 +39,7 @@ func (s *State) WriteSnapshot(output io.Writer) error {
 	}
 	if !s.IsLevel1() {
 		writer.WriteBytes(s.writesHash[:])
-		s.history.WriteSnapshot(writer)
+		s.history.WriteSnapshot(writer, s.countStreams())
 	}
 	snapshot.Write(s.getStore(), writer)
 	return writer.Flush()
@@ -87,7 +87,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	}
 	if s.history = history.New(); !s.IsLevel1() {
 		copy(s.writesHash[:], reader.ReadBytes())
-		s.history = history.ReadSnapshot(reader)
+		s.history = history.ReadSnapshot(reader, s.countStreams())
 	}
 	if err := reader.Err(); err != nil {
 		return nil, err

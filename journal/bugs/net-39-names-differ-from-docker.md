@@ -12,4 +12,17 @@ server may have no TCP. An agent used to adopt the running resolver of an earlie
 
 **Tests.** `TestResponseDependsOnTheClient`, `TestResponseAboveTheQuerysLimitIsForwarded` and `TestUpgradedWorkersKeepTheirContainersRunningAndReachable`.
 
-**Still open.** `docker stats` shows no traffic, because the engine knows no network of the container.
+**Traffic.** `docker stats` still shows no traffic. The worker's metrics `quorate_task_network_{receive,transmit}_bytes_total` have the right figures, from the router's end of each
+veth pair (`TestTrafficEqualsTheCountersOfTheTasksInterface`, `TestEachTaskOfASlotHasItsOwnTrafficSeries`). They have the label `task` too, because a slot can have two tasks on a worker.
+
+**Why the engine cannot show it.** In moby 21e3f5ed3f, `GetContainerStats` (`daemon/stats.go`) omits the networks of a container with `NetworkDisabled`. Otherwise it calls
+`Sandbox.Statistics` (`daemon/libnetwork/sandbox_linux.go`), which reads the links named in the engine's own list of the interfaces that it has moved into the sandbox. It never lists the
+namespace, and no API adds to that list except the attachment to one of the engine's networks. `--network container:ID` uses the other container's list. So the engine would have to attach each task:
+
+| attachment | why not |
+| --- | --- |
+| A user-defined network, also of a plugin that hands over our veth | The engine then installs its own DNS server at 127.0.0.11, our resolver's address, with iptables rules in the task. That took 110 ms in [service-data-path](../service-data-path.md). With a plugin, the engine also waits for a stopped agent when a container exits. |
+| The default bridge, whose `eth0` we then replace | This should work, because the lookup is by name. But each task would need the bridge that [task-network](../task-network.md) removed, where a start took 670 instead of 223 ms, and `docker inspect` would show an address that the task does not have. |
+| The same, connected after the start | The engine's sandbox must exist from the start, which took 312 instead of 179 ms in service-data-path. The attachment would then add an interface and a default route to a running task. |
+
+None was built. The limit is thus a consequence of the design, and not an impossibility: the second row would trade a missing figure for a wrong address and slower starts.

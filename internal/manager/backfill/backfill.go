@@ -108,8 +108,7 @@ func (b *Backfiller) Run(ctx context.Context) {
 				b.config.Logger.Warn("removing expired event segments failed", "error", err)
 			}
 			if committed := b.config.States.GetLatest(); committed != nil {
-				streams := committed.State.ListStreams()
-				earlierStreams = streams[:]
+				earlierStreams = committed.State.ListStreams()
 			}
 		}
 		b.checkArchive()

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -23,8 +25,8 @@ type openChunk struct {
 var openChunks = sync.Pool{New: func() any { return &openChunk{} }}
 
 // Append sets the sequence of event, whose number exceeds all earlier ones, and adds it to its stream. It does not
-// retain event.
-func (h *History) Append(event *api.Event) {
+// retain event, and returns the size of its record.
+func (h *History) Append(event *api.Event) (sizeBytes int) {
 	index := int(event.Stream) - 1
 	s, open := h.streams[index], h.openChunks[index]
 	if open == nil {
@@ -44,6 +46,7 @@ func (h *History) Append(event *api.Event) {
 		s.expireSegments(uint64(h.limits.streams[event.Stream].retainedBytes))
 		h.sweepBudgets(event.TimeMs)
 	}
+	return protowire.SizeBytes(size)
 }
 
 // closeChunk moves the open chunk of a stream to its tail, and returns the new, writable stream.
@@ -71,11 +74,15 @@ func (h *History) closeChunk(index int) *stream {
 // EndBlock returns the segments that the block has sealed. It writes to hasher what certificate.HashState does not
 // cover: the budgets that the block has written, and the extent of each stream.
 func (h *History) EndBlock(hasher io.Writer) (sealed []*Segment) {
+	h.closeCharges()
 	h.budgets.Flush(hasher)
 	extents := make([]byte, 0, 2*StreamCount*binary.MaxVarintLen64)
 	for index, s := range h.streams {
 		if h.openChunks[index] != nil {
 			s = h.closeChunk(index)
+		}
+		if s.isUnusedOverflow() {
+			continue
 		}
 		extents = binary.AppendUvarint(binary.AppendUvarint(extents, s.info.Expired.GetSequence()), uint64(s.segments.Len()))
 	}

@@ -17,19 +17,26 @@ func encodeBudgetKey(signer certificate.PublicKey, stream api.EventStream) strin
 
 // GetBudgetDelayMs returns how long after timeMs signer has a budget in stream again, or 0 if it has one.
 func (h *History) GetBudgetDelayMs(signer certificate.PublicKey, stream api.EventStream, timeMs int64) int64 {
-	budget, _ := h.budgets.Get(encodeBudgetKey(signer, stream))
+	return h.getDelayMs(encodeBudgetKey(signer, stream), stream, timeMs)
+}
+
+func (h *History) getDelayMs(key string, stream api.EventStream, timeMs int64) int64 {
+	budget, _ := h.budgets.Get(key)
 	limits := h.limits.streams[stream]
 	return max(0, budget.GetFullAtUs()/1000-timeMs-1000*limits.burstBytes/limits.bytesPerSecond)
 }
 
 // ChargeBudget takes the size of event from signer's budget in the event's stream.
 func (h *History) ChargeBudget(signer certificate.PublicKey, event *api.Event) {
-	key := encodeBudgetKey(signer, event.Stream)
-	budget, _ := h.budgets.Get(key)
 	// The event has no sequence yet, which is at most its number.
 	size := getRecordSize(event) + (&api.Event{Sequence: event.Number}).SizeVT()
-	costUs := int64(size)*microsecondsPerSecond/h.limits.streams[event.Stream].bytesPerSecond + 1
-	h.budgets.Set(key, &statepb.EventBudget{FullAtUs: max(budget.GetFullAtUs(), 1000*event.TimeMs) + costUs, ReportedAtMs: budget.GetReportedAtMs()})
+	h.chargeBytes(encodeBudgetKey(signer, event.Stream), event.Stream, size, event.TimeMs)
+}
+
+func (h *History) chargeBytes(key string, stream api.EventStream, size int, timeMs int64) {
+	budget, _ := h.budgets.Get(key)
+	costUs := int64(size)*microsecondsPerSecond/h.limits.streams[stream].bytesPerSecond + 1
+	h.budgets.Set(key, &statepb.EventBudget{FullAtUs: max(budget.GetFullAtUs(), 1000*timeMs) + costUs, ReportedAtMs: budget.GetReportedAtMs()})
 }
 
 // ClaimBudgetReport reports whether an event about signer's exhausted budget in stream is due, and if so records it.

@@ -16,11 +16,13 @@ type History struct {
 	limits *limits
 	// streams is indexed by api.EventStream - 1. A stream is never modified after the call that created it.
 	streams [StreamCount]*stream
-	// budgets is keyed by encodeBudgetKey.
+	// budgets is keyed by encodeBudgetKey or ownedStream.encodeKey.
 	budgets table.Table[string, *statepb.EventBudget]
-	// openChunks and sealed are empty between blocks.
-	openChunks [StreamCount]*openChunk
-	sealed     []*Segment
+	// The remaining fields are empty between blocks.
+	charges      []*openCharge
+	chargesByKey map[ownedStream]*openCharge
+	openChunks   [StreamCount]*openChunk
+	sealed       []*Segment
 }
 
 type stream struct {
@@ -53,10 +55,13 @@ func (h *History) Fork() History {
 	return History{limits: h.limits, streams: h.streams, budgets: h.budgets.Fork()}
 }
 
-// ListStreams describes each stream.
-func (h *History) ListStreams() (infos [StreamCount]*api.StreamInfo) {
-	for index, s := range h.streams {
-		infos[index] = s.info
+// ListStreams describes each stream, except the overflow streams that have never had an event.
+func (h *History) ListStreams() []*api.StreamInfo {
+	infos := make([]*api.StreamInfo, 0, StreamCount)
+	for _, s := range h.streams {
+		if !s.isUnusedOverflow() {
+			infos = append(infos, s.info)
+		}
 	}
 	return infos
 }

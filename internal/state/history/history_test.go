@@ -153,7 +153,7 @@ func TestStreamsAreBoundedAndTheirChainsCoverAllEvents(t *testing.T) {
 func encodeSnapshot(t *testing.T, source *history.History) []byte {
 	var buffer bytes.Buffer
 	writer := table.NewWriter(&buffer)
-	source.WriteSnapshot(writer)
+	source.WriteSnapshot(writer, history.StreamCount)
 	require.NoError(t, writer.Flush())
 	return buffer.Bytes()
 }
@@ -164,7 +164,7 @@ func TestHistoryFromASnapshotSealsTheSameSegments(t *testing.T) {
 		original.appendBlocks(5)
 		reloaded.appendBlocks(5)
 		reader := table.NewReader(bytes.NewReader(encodeSnapshot(t, &reloaded.history)))
-		reloaded.history = history.ReadSnapshot(reader)
+		reloaded.history = history.ReadSnapshot(reader, history.StreamCount)
 		reloaded.history.CopyLimits(&original.history)
 		require.NoError(t, reader.Finish())
 	}

@@ -3,7 +3,10 @@ package history
 import "github.com/quorate/quorate/api"
 
 // StreamCount is the number of streams. Their api.EventStream values start at 1.
-const StreamCount = 6
+const StreamCount = 9
+
+// Level4StreamCount is the number of streams below feature level 5, which has added the overflow streams.
+const Level4StreamCount = 6
 
 // These limits are part of the state machine's behavior: changing one needs a new feature level.
 const (
@@ -35,8 +38,12 @@ var defaultLimits = limits{
 		api.EventStream_EVENT_STREAM_ACCESS:      {retainedBytes: 128 << 20, burstBytes: 16 << 20, bytesPerSecond: 1 << 10},
 		api.EventStream_EVENT_STREAM_COMMANDS:    {retainedBytes: 6 << 30, burstBytes: 256 << 20, bytesPerSecond: 64 << 10},
 		api.EventStream_EVENT_STREAM_REJECTIONS:  {retainedBytes: 256 << 20, burstBytes: 32 << 20, bytesPerSecond: 2 << 10},
-		api.EventStream_EVENT_STREAM_CLUSTER:     {retainedBytes: 256 << 20},
-		api.EventStream_EVENT_STREAM_TASKS:       {retainedBytes: 2 << 30},
-		api.EventStream_EVENT_STREAM_SCALE_DOWNS: {retainedBytes: 1 << 30},
+		api.EventStream_EVENT_STREAM_CLUSTER:     {retainedBytes: 256 << 20, burstBytes: 32 << 20, bytesPerSecond: 2 << 10},
+		api.EventStream_EVENT_STREAM_TASKS:       {retainedBytes: 2 << 30, burstBytes: 256 << 20, bytesPerSecond: 16 << 10},
+		api.EventStream_EVENT_STREAM_SCALE_DOWNS: {retainedBytes: 1 << 30, burstBytes: 128 << 20, bytesPerSecond: 8 << 10},
+
+		api.EventStream_EVENT_STREAM_CLUSTER_OVERFLOW:     {retainedBytes: 256 << 20},
+		api.EventStream_EVENT_STREAM_TASKS_OVERFLOW:       {retainedBytes: 2 << 30},
+		api.EventStream_EVENT_STREAM_SCALE_DOWNS_OVERFLOW: {retainedBytes: 1 << 30},
 	},
 }

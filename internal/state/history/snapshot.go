@@ -9,10 +9,10 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// WriteSnapshot writes the budgets and, for each stream, its description, its segment records and its tail.
-func (h *History) WriteSnapshot(writer *table.Writer) {
+// WriteSnapshot writes the budgets and, for each of the first streamCount streams, its description, its segment records and its tail.
+func (h *History) WriteSnapshot(writer *table.Writer, streamCount int) {
 	h.budgets.WriteSnapshot(writer)
-	for _, s := range h.streams {
+	for _, s := range h.streams[:streamCount] {
 		writer.WriteMessage(s.info)
 		writer.WriteUint(uint64(s.segments.Len()))
 		for _, record := range s.segments.All() {
@@ -24,10 +24,10 @@ func (h *History) WriteSnapshot(writer *table.Writer) {
 }
 
 // ReadSnapshot reverses WriteSnapshot. Failures are kept in reader.
-func ReadSnapshot(reader *table.Reader) History {
+func ReadSnapshot(reader *table.Reader, streamCount int) History {
 	h := New()
 	table.ReadSnapshot(reader, &h.budgets)
-	for index, s := range h.streams {
+	for index, s := range h.streams[:streamCount] {
 		if reader.ReadMessage(s.info); s.info.Stream != api.EventStream(index+1) {
 			reader.Fail(fmt.Errorf("event stream %d is at position %d", int32(s.info.Stream), index+1))
 		}

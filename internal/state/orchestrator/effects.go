@@ -16,7 +16,11 @@ type Effects struct {
 }
 
 // Event is something that the fleet did by itself, such as rollout.paused or worker.down.
-type Event struct{ Action, Target, Message string }
+type Event struct {
+	Action, Target, Message string
+	// Owner is the operator that has deployed the service named Target, if there is one.
+	Owner string
+}
 
 // effectRecorder collects the task changes and the events of the current block.
 type effectRecorder struct {
@@ -28,7 +32,7 @@ type effectRecorder struct {
 }
 
 func (e *effectRecorder) emitEvent(action, target, message string) {
-	e.events = append(e.events, Event{Action: action, Target: target, Message: message})
+	e.events = append(e.events, Event{Action: action, Target: target, Message: message, Owner: getDeployer(e.store.LookUpService(target))})
 }
 
 var changeBufferPool = sync.Pool{New: func() any { return new([]TaskChange) }}

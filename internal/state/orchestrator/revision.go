@@ -47,6 +47,7 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 	if index := selectEvictedRevision(c.store, kept); index >= 0 {
 		kept = slices.Concat(kept[:index], kept[index+1:])
 	}
+	added.Deployer = selectDeployer(c.store, s, cause)
 	next := *previous
 	next.ParsedRevision, next.Revisions = store.ParseRevision(s.ID, added), append(slices.Clip(kept), added)
 	if c.store.IsLevel1() {
@@ -56,7 +57,7 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 	}
 	replaced := &api.Revision{
 		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: kept[len(kept)-1].GetCreatedAtMs(), Outcome: c.evaluateRevision(s),
-		ChecksImageVolumes: previous.ChecksImageVolumes,
+		ChecksImageVolumes: previous.ChecksImageVolumes, Deployer: getDeployer(s),
 	}
 	next.Revisions[len(kept)-1] = replaced
 	if store.ReplacesTasks(previous.Spec, nextSpec) {

@@ -131,6 +131,7 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 	// A compare-and-set with the version of an earlier service of the same name must fail.
 	s.CreatedAtMs, s.Version = o.store.TimeMs, o.store.RemovedServiceVersion
 	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: o.store.TimeMs, ChecksImageVolumes: checksImageVolumes(o.store, nil, next)}
+	first.Deployer = selectDeployer(o.store, nil, cause)
 	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
 	o.store.IndexName(s, true)
 	o.volumes.recordCreation(s, cause)

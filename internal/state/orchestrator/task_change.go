@@ -22,6 +22,8 @@ type TaskChange struct {
 	origin *api.Cause
 	// linked is the ended task that a start replaces, or the started replacement of an end, if any.
 	linked store.TaskLocation
+	// deployer is that of the service at the change.
+	deployer string
 	// exit is set if the task exited by itself.
 	exit *api.TaskInfo
 }
@@ -73,6 +75,7 @@ func (e *effectRecorder) recordChange(t *store.Task, cause *api.Cause) *TaskChan
 	}
 	*changes = append(*changes, TaskChange{
 		TaskID: t.ID, Service: t.Template.ServiceName, Worker: e.store.GetWorkerOf(t.ID).Spec.GetName(), Cause: cause, origin: cause, task: t,
+		deployer: getDeployer(e.store.FindService(t.Template.ServiceID)),
 	})
 	return &(*changes)[len(*changes)-1]
 }
