@@ -18,7 +18,7 @@ func (s *State) writeServiceEvent(class eventClass, owner string, event *api.Eve
 
 func (s *State) hasOverflowStreams() bool { return !s.IsBelowLevel5() }
 
-// countStreams returns the number of streams in a snapshot.
+// countStreams returns the number of streams at the active feature level.
 func (s *State) countStreams() int {
 	if s.hasOverflowStreams() {
 		return history.StreamCount

@@ -63,12 +63,12 @@ func decodeEventPosition(token []byte, limit uint64) (position eventPosition, er
 	return position, errors.New("page_token is not one of this query")
 }
 
-func newEventSelection(reader authority, query *api.Query) (history.Selection, error) {
+func (s *State) newEventSelection(reader authority, query *api.Query) (history.Selection, error) {
 	selection := history.Selection{
 		Streams: defaultStreams, AfterNumber: query.AfterEvent, BeforeNumber: query.BeforeEvent, SinceMs: query.SinceMs, UntilMs: query.UntilMs,
 	}
 	switch {
-	case query.Stream < 0 || query.Stream > history.StreamCount:
+	case query.Stream < 0 || int(query.Stream) > s.countStreams():
 		return selection, fmt.Errorf("event stream %d is unknown", int32(query.Stream))
 	case query.Stream != api.EventStream_EVENT_STREAM_UNSPECIFIED:
 		selection.Streams = []api.EventStream{query.Stream}
@@ -101,7 +101,7 @@ func newEventSelection(reader authority, query *api.Query) (history.Selection, e
 
 // queryEvents puts one page of the events that query selects into result.
 func (s *State) queryEvents(archive history.Archive, reader authority, query *api.Query, result *api.QueryResult) error {
-	selection, err := newEventSelection(reader, query)
+	selection, err := s.newEventSelection(reader, query)
 	if err != nil {
 		return err
 	}
