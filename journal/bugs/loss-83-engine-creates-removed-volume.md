@@ -6,6 +6,6 @@
 
 **Cause.** The engine creates each missing volume of a container. The driver recognized that substitute by a label, but only for its own volumes of the local driver. On a plugin's volume, no other worker would see the label.
 
-**Fix.** The mount of each external or required volume names no driver, and has an option that the local driver rejects. The engine ignores it for an existing volume, and otherwise creates nothing. The label is gone.
+**Fix.** The mount of each named volume names no driver, and has an option that the local driver rejects. The engine ignores it for an existing volume, and otherwise creates nothing. The label is gone.
 
 **Test.** `TestDockerCreatesNoVolumeThatIsRemovedAfterItsCheck`, on Docker 20.10.24. It replaces `TestSubstituteOfARemovedVolumeIsNotAdopted`, which used a fake engine.

@@ -1,4 +1,4 @@
-# TASK-78: a crash of the engine during the creation of a volume blocks its slot (partly fixed)
+# TASK-78: a crash of the engine during the creation of a volume blocks its slot
 
 Found by an independent tester of containers (a model), in 3 of 3 runs with Docker 20.10.24.
 
@@ -17,7 +17,8 @@ in 4 of 4 runs. Workers must remove no named volume, which matters more than thi
 **Fix,** from level 5. The engine's volume for a copy has a name that only the cluster uses, and holds no data. The driver defines it again if it is empty and has no options or labels, and likewise
 a shared volume with a device. The creation of a plugin's volume follows a marker that records the intent.
 
-**What remains.** A named volume with the scope disposable has no marker, and the objection above still holds for it.
+**Second fix,** for every named local volume and level. The driver creates the volume's directory before its request, with the file `quorate-incomplete`, and removes that file before a task uses the volume. An empty volume
+with the file is created again. Unlike a record in the agent, the file ends with the directory, which a rejected request removes, so a volume that is then created by hand stays. This needs `CAP_DAC_OVERRIDE`, which the packaged unit has.
 
-**Tests.** `TestIncompleteVolumeOfACopyIsUsableAfterAnEngineCrash`, `TestDockerReplacesAWrongDefinitionOfACopy` and `TestInterruptedCreationOfAPluginVolumeIsNotForeign`.
-`TestIncompleteVolumeIsUsableAfterAnEngineCrash` is expected to fail.
+**Tests.** `TestDockerCrashDuringTheCreationOfADisposableVolumeLeavesItUsable`, `TestDockerKeepsAVolumeThatIsCreatedByHandAfterARejectedCreation`, `TestIncompleteVolumeOfACopyIsUsableAfterAnEngineCrash`,
+`TestDockerReplacesAWrongDefinitionOfACopy` and `TestInterruptedCreationOfAPluginVolumeIsNotForeign`.

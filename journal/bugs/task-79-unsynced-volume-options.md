@@ -1,4 +1,4 @@
-# TASK-79: a power loss after the creation of a volume keeps the engine from starting (partly fixed)
+# TASK-79: a power loss after the creation of a volume keeps the engine from starting
 
 Found by an independent tester of the driver (a model), in 3 of 3 runs with Docker 20.10.24 on ext4. 0.3.0 passed 2 of 2.
 
@@ -16,10 +16,18 @@ Found by an independent tester of the driver (a model), in 3 of 3 runs with Dock
 
 **Cost.** One sync for each new volume. In the fallback, the first start waits for all pending writes of that file system.
 
-**Still open.** The file is not synced if the engine's data directory is on a file system of which the agent may open no directory. A crash of the engine or machine during the creation itself
-can also leave it empty. Deleting the empty file lets the engine start.
+**What that left.** A crash during the creation itself could still leave the file empty, and from level 5 each copy has such a volume. The file of an anonymous volume with options was never synced.
 
-**Tests.** `TestOptionsOfANewVolumeAreSynced` fails without the fix. `TestOptionsOfANewVolumeAreSyncedOnAnInaccessibleFileSystem` is expected to fail.
+| Option | Outcome |
+| --- | --- |
+| [Plain bind mounts](../volume-store.md) of the copies | The agent would have to seed them crash-safely and relabel them for SELinux. Volumes with a device, such as NFS, would keep the bug. Not built. |
+| Deleting an empty file while the engine is down | It races with the limit of the engine's restarts, and the engine would then mount the volume without its options. Not built. |
+| **A link into tmpfs during the creation** | The engine ignores a file that it cannot open, so no state of the disk keeps it from starting. |
 
-**Independent check.** A second reader (a model) found a gap, so this is no inherent limit. The defect is the engine's, and unavoidable for a volume whose spec has options. But the driver itself chooses the options of
-every other copy, and a [plain bind mount](../volume-store.md) would need none.
+**Second fix.** For a named volume, the driver creates the link before its request, and then replaces it by fsync and rename. A reboot, a failed request or the agent's next start removes the link's target, and the volume is
+[created again](task-78-engine-crash-leaves-incomplete-volume.md). Version 28 writes the file atomically, and gets no link. The options of an anonymous volume are synced before its task starts.
+
+**What is inherent.** The engine names an anonymous volume, so a crash between its write and that sync can leave the file empty, if the spec gives it options. An agent without the packaged unit's `CAP_DAC_OVERRIDE`
+cannot reach the file, and has only the first fix. Deleting the empty file lets the engine start.
+
+**Tests.** `TestDockerCrashDuringTheCreationOfACopyLeavesItUsable` writes the empty file itself, and kills and restarts Docker 20.10.24. `TestOptionsOfANewVolumeAreSynced` and `TestOptionsOfAnAnonymousVolumeAreSynced` use a fake engine.

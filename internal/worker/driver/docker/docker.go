@@ -101,6 +101,8 @@ type Driver struct {
 	// lacksGates is set if a container without an attachment cannot run a gate.
 	lacksGates  atomic.Bool
 	holderWatch holderWatch
+	// volumeMutexes belongs to lockVolume.
+	volumeMutexes [64]sync.Mutex
 
 	// mutex guards the fields below and the mutable fields of the tasks. It is never held during a request to the engine.
 	mutex sync.Mutex
@@ -149,6 +151,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	endEngineContext := d.renewEngineContext()
 	if err = d.openDirectory(); err == nil {
+		d.removeOrphanedOptions()
 		d.openRouter()
 		err = d.adoptContainers(ctx)
 	}

@@ -159,6 +159,9 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 			return err
 		}
 	}
+	if err := d.syncAnonymousVolumes(ctx, created.ID, request.Spec.GetContainer().GetMounts()); err != nil {
+		return err
+	}
 	for _, warning := range created.Warnings {
 		// The engine only warns if the kernel cannot enforce a limit.
 		if strings.Contains(warning, "discarded") {

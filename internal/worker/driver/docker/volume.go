@@ -72,15 +72,10 @@ func (d *Driver) prepareVolumes(ctx context.Context, request driver.Task, image 
 	if err := checkImageVolumes(request, image); err != nil {
 		return nil, err
 	}
-	// The engine creates a volume that has been removed since ensureVolumes, and would give it no options.
+	// The engine would create a volume that has been removed since ensureVolumes: empty, and without options or labels.
 	for index, specMount := range request.Spec.GetContainer().GetMounts() {
-		described, options := describeVolume(request, index), host.Mounts[index].VolumeOptions
-		switch {
-		case !isNamedVolume(specMount):
-		case specMount.External || described.missingError != nil:
-			options.DriverConfig = forbidCreation()
-		case specMount.UsesPlugin() || len(specMount.VolumeOptions) > 0:
-			options.DriverConfig = &mount.Driver{Name: specMount.VolumeDriver, Options: convertLabels(specMount.VolumeOptions)}
+		if isNamedVolume(specMount) {
+			host.Mounts[index].VolumeOptions.DriverConfig = forbidCreation()
 		}
 	}
 	return d.ensureVolumes(ctx, request)
@@ -112,6 +107,9 @@ func (d *Driver) ensureVolumes(ctx context.Context, request driver.Task) (names 
 // that would give the task more than its spec says: the data of another application, or a host path that is mounted through the
 // volume's options.
 func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error {
+	if !request.External && !request.UsesPlugin() {
+		defer d.lockVolume(request.Source)()
+	}
 	existing, err := d.findVolume(ctx, request.Source)
 	switch {
 	case err != nil:
@@ -122,7 +120,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error 
 		return nil
 	case existing == nil && request.missingError != nil && !(request.isSharedPlugin && d.mayDefineSharedVolume(ctx, request.Mount)):
 		return request.missingError
-	case existing != nil && isReplaceable(existing, request):
+	case existing != nil && (isReplaceable(existing, request) || request.missingError == nil && isIncomplete(existing)):
 		if _, err := d.getEngine().VolumeRemove(ctx, request.Source, client.VolumeRemoveOptions{}); ignoreNotFound(err) != nil {
 			return explainActiveMounts(err)
 		}
@@ -164,10 +162,13 @@ func (d *Driver) createVolume(ctx context.Context, request volumeRequest) (*volu
 	if request.resistsPrune && !request.UsesPlugin() && len(options) == 0 {
 		options[sizeOption] = unlimitedSize
 	}
-	created, err := d.getEngine().VolumeCreate(ctx, client.VolumeCreateOptions{
+	createOptions := client.VolumeCreateOptions{
 		Name: request.Source, Driver: cmp.Or(request.VolumeDriver, "local"), DriverOpts: options, Labels: map[string]string{ownerLabel: d.owner},
-	})
-	d.syncVolumeOptions(created.Volume)
+	}
+	if !request.UsesPlugin() {
+		return d.createLocalVolume(ctx, createOptions)
+	}
+	created, err := d.getEngine().VolumeCreate(ctx, createOptions)
 	return &created.Volume, err
 }
 

@@ -7,10 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/moby/moby/api/types/container"
+	"github.com/moby/moby/api/types/volume"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // checkVolumeOptionsAreSynced creates a volume below /var/lib/docker, which is on the file system at mountPoint.
@@ -46,6 +47,20 @@ func TestOptionsOfANewVolumeAreSynced(t *testing.T) {
 	require.NoError(t, checkVolumeOptionsAreSynced(t, false, "/var"), "an agent without access to the engine's directory")
 }
 
-func TestOptionsOfANewVolumeAreSyncedOnAnInaccessibleFileSystem(t *testing.T) {
-	knownissue.ExpectFailure(t, "TASK-79", checkVolumeOptionsAreSynced(t, false, "/var/lib/docker"))
+func TestOptionsOfAnAnonymousVolumeAreSynced(t *testing.T) {
+	e := newFakeEngine(t)
+	var syncedPaths []string
+	e.config.syncPath = func(path string, _ bool) error {
+		syncedPaths = append(syncedPaths, path)
+		return nil
+	}
+	e.restartAgent()
+	e.configure(func() {
+		e.volumes["generated"] = volume.Volume{Driver: "local", Mountpoint: "/volumes/generated/_data", Options: map[string]string{"type": "tmpfs"}}
+		e.routes["GET /containers/{id}/json"] = func(*http.Request) (int, any) {
+			return http.StatusOK, container.InspectResponse{Mounts: []container.MountPoint{{Name: "generated", Driver: "local"}}}
+		}
+	})
+	require.NoError(t, e.Prepare(t.Context(), createTask(1, &api.Mount{Target: "/data", VolumeOptions: []*api.Label{{Key: "type", Value: "tmpfs"}}})))
+	require.Equal(t, []string{"/volumes/generated/opts.json"}, syncedPaths)
 }

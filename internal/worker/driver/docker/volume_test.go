@@ -85,11 +85,6 @@ func TestIncompleteVolumeOfACopyIsUsableAfterAnEngineCrash(t *testing.T) {
 	require.NoError(t, prepareAfterEngineCrash(t, request))
 }
 
-func TestIncompleteVolumeIsUsableAfterAnEngineCrash(t *testing.T) {
-	request := createTask(1, &api.Mount{Source: "data", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE})
-	knownissue.ExpectFailure(t, "TASK-78", prepareAfterEngineCrash(t, request))
-}
-
 func TestPluginVolumeOutlastsAFailedLookup(t *testing.T) {
 	e, request := newFakeEngine(t), createTask(1, &api.Mount{Source: "data", VolumeDriver: "blockstore"})
 	e.prepareTask(request)
