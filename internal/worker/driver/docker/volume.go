@@ -118,7 +118,7 @@ func (d *Driver) ensureVolume(ctx context.Context, request volumeRequest) error 
 		return errors.New("no such volume")
 	case request.External:
 		return nil
-	case existing == nil && request.missingError != nil && !(request.isSharedPlugin && d.mayDefineSharedVolume(ctx, request.Mount)):
+	case existing == nil && request.missingError != nil && (!request.isSharedPlugin || !d.mayDefineSharedVolume(ctx, request.Mount)):
 		return request.missingError
 	case existing != nil && (isReplaceable(existing, request) || request.missingError == nil && isIncomplete(existing)):
 		if _, err := d.getEngine().VolumeRemove(ctx, request.Source, client.VolumeRemoveOptions{}); ignoreNotFound(err) != nil {

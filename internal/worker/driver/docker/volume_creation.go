@@ -51,7 +51,7 @@ func (d *Driver) lockVolume(name string) (unlock func()) {
 // createLocalVolume creates the volume of options so that no crash leaves a part of it.
 func (d *Driver) createLocalVolume(ctx context.Context, options client.VolumeCreateOptions) (*volume.Volume, error) {
 	creation, err := d.beginCreation(ctx, options)
-	defer os.RemoveAll(creation.memoryDirectory) //nolint:errcheck // The next Open repeats it.
+	defer os.RemoveAll(creation.memoryDirectory)
 	if err == nil {
 		created, err := d.getEngine().VolumeCreate(ctx, options)
 		if err == nil {

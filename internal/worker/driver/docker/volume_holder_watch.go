@@ -73,7 +73,7 @@ func (d *Driver) waitForSignal(ctx context.Context, containerID string, since ti
 	select {
 	case <-stream.Messages:
 		return true
-	case <-stream.Err:
+	case <-stream.Err: //nolint:errcheck // The caller opens another stream after any error.
 		return false
 	}
 }
