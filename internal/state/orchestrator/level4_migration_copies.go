@@ -129,6 +129,12 @@ func (m *migration) ensureStore(workerKey []byte, workerName string) uint32 {
 // ensureCopy returns the copy for the source of v in d, and has its marker ordered.
 func (m *migration) ensureCopy(v *store.VolumeObject, d level4Directory) *store.VolumeCopy {
 	id := d.getCopyID(v.Definition.Source)
+	if v.Definition.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH && !m.store.Catalog.IsMigrating && m.store.Catalog.GetCopy(id) == nil {
+		// A copy that the volume has got on that store since the raise is the same directory.
+		if joined := m.store.Catalog.FindJoinableCopy(v, m.ensureStore(d.workerKey, d.workerName)); joined != nil {
+			id = joined.Id
+		}
+	}
 	if m.changedCopyIDs = append(m.changedCopyIDs, id); m.store.Catalog.GetCopy(id) == nil {
 		m.store.WriteCopy(&statepb.CopyRecord{Id: id, StoreId: m.ensureStore(d.workerKey, d.workerName), Source: v.Definition.Source})
 		if m.mayCreate == nil {

@@ -86,3 +86,20 @@ func TestGlobalTaskOnARenamedMachineDoesNotStartBesideTheVolumeOfItsEarlierName(
 		require.Contains(t, s.listWaitingSlots()[0], "run that machine's agent as worker w1")
 	})
 }
+
+func TestClaimThatIsConvertedLateJoinsTheCopyOfItsHostPath(t *testing.T) {
+	requireNoViolationAfterRaise(t, 1, func(s scenario) {
+		s.deploy(buildSpec("a", pathTarget))
+		s.submitCommand(buildRemoveService("a"))
+		s.wait()
+	}, func(s scenario) {
+		job := buildSpec("b", pathTarget)
+		setMode(job, true, true, 0)
+		listMounts(job)[0].Volume = "shop:" + hostPath
+		s.deploy(job)
+		s.deploy(buildSpec("a", pathTarget))
+		instances := s.cluster.listInstances()
+		require.Len(t, instances, 2)
+		require.Equal(t, instances[0].CopyId, instances[1].CopyId)
+	})
+}

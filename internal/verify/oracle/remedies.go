@@ -236,6 +236,10 @@ func (w *world) moveUnnamedOccupant(a advice) bool {
 
 // repeatUpdate replaces all tasks of a service at once, so that no slot keeps an earlier revision.
 func (w *world) repeatUpdate(a advice) bool {
+	if w.findService(a.groups[1]) == nil {
+		// Another remedy has removed the service.
+		return false
+	}
 	d := &deployment{specs: []*api.ServiceSpec{w.findService(a.groups[1]).Spec.CloneVT()}}
 	d.specs[0].Update.Parallelism, d.specs[0].Update.FailureAction = new(uint32(0)), api.FailureAction_FAILURE_ACTION_CONTINUE
 	d.specs[0].Task.ForceUpdate++
