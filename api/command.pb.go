@@ -584,6 +584,9 @@ type Operation struct {
 	//	*Operation_RemoveVolume
 	//	*Operation_MoveVolume
 	//	*Operation_FinishRestore
+	//	*Operation_PromoteService
+	//	*Operation_PauseService
+	//	*Operation_ResumeService
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -977,6 +980,33 @@ func (x *Operation) GetFinishRestore() *FinishRestore {
 	return nil
 }
 
+func (x *Operation) GetPromoteService() *PromoteService {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_PromoteService); ok {
+			return x.PromoteService
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetPauseService() *PauseService {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_PauseService); ok {
+			return x.PauseService
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetResumeService() *ResumeService {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ResumeService); ok {
+			return x.ResumeService
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1137,6 +1167,18 @@ type Operation_FinishRestore struct {
 	FinishRestore *FinishRestore `protobuf:"bytes,103,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type Operation_PromoteService struct {
+	PromoteService *PromoteService `protobuf:"bytes,140,opt,name=promote_service,json=promoteService,proto3,oneof"`
+}
+
+type Operation_PauseService struct {
+	PauseService *PauseService `protobuf:"bytes,141,opt,name=pause_service,json=pauseService,proto3,oneof"`
+}
+
+type Operation_ResumeService struct {
+	ResumeService *ResumeService `protobuf:"bytes,142,opt,name=resume_service,json=resumeService,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -1214,6 +1256,12 @@ func (*Operation_RemoveVolume) isOperation_Kind() {}
 func (*Operation_MoveVolume) isOperation_Kind() {}
 
 func (*Operation_FinishRestore) isOperation_Kind() {}
+
+func (*Operation_PromoteService) isOperation_Kind() {}
+
+func (*Operation_PauseService) isOperation_Kind() {}
+
+func (*Operation_ResumeService) isOperation_Kind() {}
 
 // DeployService creates a service or replaces its spec. From feature level 5, the services that one command deploys may write a
 // volume together, so the deploy of a stack must include its unchanged services that have volumes.
@@ -1399,7 +1447,10 @@ type RollbackService struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 0 selects the previous revision.
-	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// If set, the operation aborts this unfinished update, and is rejected if the service has another. It excludes revision.
+	// From feature level 5.
+	Abort         *UpdateReference `protobuf:"bytes,140,opt,name=abort,proto3" json:"abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1448,6 +1499,210 @@ func (x *RollbackService) GetRevision() uint64 {
 	return 0
 }
 
+func (x *RollbackService) GetAbort() *UpdateReference {
+	if x != nil {
+		return x.Abort
+	}
+	return nil
+}
+
+// UpdateReference identifies an update by ServiceInfo.id and revision, so that a delayed command affects no later one.
+type UpdateReference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId     uint64                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateReference) Reset() {
+	*x = UpdateReference{}
+	mi := &file_api_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateReference) ProtoMessage() {}
+
+func (x *UpdateReference) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateReference.ProtoReflect.Descriptor instead.
+func (*UpdateReference) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UpdateReference) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *UpdateReference) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// PromoteService continues an update whose canaries are ready. From feature level 5.
+type PromoteService struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Required.
+	Update        *UpdateReference `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromoteService) Reset() {
+	*x = PromoteService{}
+	mi := &file_api_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromoteService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromoteService) ProtoMessage() {}
+
+func (x *PromoteService) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromoteService.ProtoReflect.Descriptor instead.
+func (*PromoteService) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PromoteService) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PromoteService) GetUpdate() *UpdateReference {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+// PauseService makes an update or a rollback begin no further batch. From feature level 5.
+type PauseService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseService) Reset() {
+	*x = PauseService{}
+	mi := &file_api_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseService) ProtoMessage() {}
+
+func (x *PauseService) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseService.ProtoReflect.Descriptor instead.
+func (*PauseService) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PauseService) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ResumeService reverses PauseService, and retries a rollout that has paused after a failure. From feature level 5.
+type ResumeService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeService) Reset() {
+	*x = ResumeService{}
+	mi := &file_api_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeService) ProtoMessage() {}
+
+func (x *ResumeService) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeService.ProtoReflect.Descriptor instead.
+func (*ResumeService) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ResumeService) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // RebalanceService moves tasks, at a limited rate, until the service is spread evenly.
 type RebalanceService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1458,7 +1713,7 @@ type RebalanceService struct {
 
 func (x *RebalanceService) Reset() {
 	*x = RebalanceService{}
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1725,7 @@ func (x *RebalanceService) String() string {
 func (*RebalanceService) ProtoMessage() {}
 
 func (x *RebalanceService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1738,7 @@ func (x *RebalanceService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceService.ProtoReflect.Descriptor instead.
 func (*RebalanceService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{10}
+	return file_api_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RebalanceService) GetName() string {
@@ -1507,7 +1762,7 @@ type MoveTask struct {
 
 func (x *MoveTask) Reset() {
 	*x = MoveTask{}
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1774,7 @@ func (x *MoveTask) String() string {
 func (*MoveTask) ProtoMessage() {}
 
 func (x *MoveTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1787,7 @@ func (x *MoveTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTask.ProtoReflect.Descriptor instead.
 func (*MoveTask) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{11}
+	return file_api_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveTask) GetService() string {
@@ -1566,7 +1821,7 @@ type AddWorker struct {
 
 func (x *AddWorker) Reset() {
 	*x = AddWorker{}
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1833,7 @@ func (x *AddWorker) String() string {
 func (*AddWorker) ProtoMessage() {}
 
 func (x *AddWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1846,7 @@ func (x *AddWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorker.ProtoReflect.Descriptor instead.
 func (*AddWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{12}
+	return file_api_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddWorker) GetSpec() *WorkerSpec {
@@ -1613,7 +1868,7 @@ type JoinWorker struct {
 
 func (x *JoinWorker) Reset() {
 	*x = JoinWorker{}
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1880,7 @@ func (x *JoinWorker) String() string {
 func (*JoinWorker) ProtoMessage() {}
 
 func (x *JoinWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1893,7 @@ func (x *JoinWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorker.ProtoReflect.Descriptor instead.
 func (*JoinWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{13}
+	return file_api_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinWorker) GetSpec() *WorkerSpec {
@@ -1657,18 +1912,20 @@ func (x *JoinWorker) GetPossessionProof() []byte {
 
 // UpdateWorker drains, pauses, activates or relabels a worker.
 type UpdateWorker struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Availability  *Availability          `protobuf:"varint,2,opt,name=availability,proto3,enum=quorate.v1.Availability,oneof" json:"availability,omitempty"`
-	AddLabels     []*Label               `protobuf:"bytes,3,rep,name=add_labels,json=addLabels,proto3" json:"add_labels,omitempty"`
-	RemoveLabels  []string               `protobuf:"bytes,4,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Availability *Availability          `protobuf:"varint,2,opt,name=availability,proto3,enum=quorate.v1.Availability,oneof" json:"availability,omitempty"`
+	AddLabels    []*Label               `protobuf:"bytes,3,rep,name=add_labels,json=addLabels,proto3" json:"add_labels,omitempty"`
+	RemoveLabels []string               `protobuf:"bytes,4,rep,name=remove_labels,json=removeLabels,proto3" json:"remove_labels,omitempty"`
+	// Sets WorkerSpec.gpus. From feature level 5.
+	Gpus          *uint32 `protobuf:"varint,140,opt,name=gpus,proto3,oneof" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateWorker) Reset() {
 	*x = UpdateWorker{}
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1937,7 @@ func (x *UpdateWorker) String() string {
 func (*UpdateWorker) ProtoMessage() {}
 
 func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1950,7 @@ func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorker.ProtoReflect.Descriptor instead.
 func (*UpdateWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{14}
+	return file_api_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UpdateWorker) GetName() string {
@@ -1724,6 +1981,13 @@ func (x *UpdateWorker) GetRemoveLabels() []string {
 	return nil
 }
 
+func (x *UpdateWorker) GetGpus() uint32 {
+	if x != nil && x.Gpus != nil {
+		return *x.Gpus
+	}
+	return 0
+}
+
 // RemoveWorker revokes a worker's key.
 type RemoveWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1736,7 +2000,7 @@ type RemoveWorker struct {
 
 func (x *RemoveWorker) Reset() {
 	*x = RemoveWorker{}
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +2012,7 @@ func (x *RemoveWorker) String() string {
 func (*RemoveWorker) ProtoMessage() {}
 
 func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2025,7 @@ func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorker.ProtoReflect.Descriptor instead.
 func (*RemoveWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{15}
+	return file_api_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveWorker) GetName() string {
@@ -1788,7 +2052,7 @@ type RemoveOperator struct {
 
 func (x *RemoveOperator) Reset() {
 	*x = RemoveOperator{}
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2064,7 @@ func (x *RemoveOperator) String() string {
 func (*RemoveOperator) ProtoMessage() {}
 
 func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2077,7 @@ func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveOperator.ProtoReflect.Descriptor instead.
 func (*RemoveOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{16}
+	return file_api_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveOperator) GetName() string {
@@ -1838,7 +2102,7 @@ type UpdateOperator struct {
 
 func (x *UpdateOperator) Reset() {
 	*x = UpdateOperator{}
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2114,7 @@ func (x *UpdateOperator) String() string {
 func (*UpdateOperator) ProtoMessage() {}
 
 func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2127,7 @@ func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
 func (*UpdateOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{17}
+	return file_api_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateOperator) GetName() string {
@@ -1904,7 +2168,7 @@ type SuspendOperator struct {
 
 func (x *SuspendOperator) Reset() {
 	*x = SuspendOperator{}
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2180,7 @@ func (x *SuspendOperator) String() string {
 func (*SuspendOperator) ProtoMessage() {}
 
 func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2193,7 @@ func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
 func (*SuspendOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{18}
+	return file_api_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SuspendOperator) GetName() string {
@@ -1949,7 +2213,7 @@ type SetApprovalThreshold struct {
 
 func (x *SetApprovalThreshold) Reset() {
 	*x = SetApprovalThreshold{}
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2225,7 @@ func (x *SetApprovalThreshold) String() string {
 func (*SetApprovalThreshold) ProtoMessage() {}
 
 func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2238,7 @@ func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
 func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{19}
+	return file_api_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetApprovalThreshold) GetThreshold() uint32 {
@@ -2007,7 +2271,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2283,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2296,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{20}
+	return file_api_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccessChange) GetKind() isAccessChange_Kind {
@@ -2206,7 +2470,7 @@ type CreateProposal struct {
 
 func (x *CreateProposal) Reset() {
 	*x = CreateProposal{}
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2482,7 @@ func (x *CreateProposal) String() string {
 func (*CreateProposal) ProtoMessage() {}
 
 func (x *CreateProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2495,7 @@ func (x *CreateProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
 func (*CreateProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{21}
+	return file_api_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreateProposal) GetChanges() []*AccessChange {
@@ -2251,7 +2515,7 @@ type ApproveProposal struct {
 
 func (x *ApproveProposal) Reset() {
 	*x = ApproveProposal{}
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2527,7 @@ func (x *ApproveProposal) String() string {
 func (*ApproveProposal) ProtoMessage() {}
 
 func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2540,7 @@ func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
 func (*ApproveProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{22}
+	return file_api_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApproveProposal) GetId() []byte {
@@ -2296,7 +2560,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2572,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2585,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{23}
+	return file_api_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WithdrawProposal) GetId() []byte {
@@ -2346,7 +2610,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2622,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2635,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{24}
+	return file_api_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Proposal) GetId() []byte {
@@ -2412,7 +2676,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2688,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2701,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{25}
+	return file_api_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -2461,7 +2725,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2737,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2750,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{26}
+	return file_api_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PutSecret) GetName() string {
@@ -2534,7 +2798,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2810,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2823,7 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{27}
+	return file_api_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveSecret) GetName() string {
@@ -2579,7 +2843,7 @@ type ReleaseSecret struct {
 
 func (x *ReleaseSecret) Reset() {
 	*x = ReleaseSecret{}
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2855,7 @@ func (x *ReleaseSecret) String() string {
 func (*ReleaseSecret) ProtoMessage() {}
 
 func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2868,7 @@ func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSecret.ProtoReflect.Descriptor instead.
 func (*ReleaseSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{28}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseSecret) GetName() string {
@@ -2628,7 +2892,7 @@ type ReshareSecret struct {
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2904,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2917,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{29}
+	return file_api_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -2695,7 +2959,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2971,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2984,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{30}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -2748,7 +3012,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +3024,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +3037,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -2793,7 +3057,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +3069,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +3082,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -2837,7 +3101,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +3113,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3126,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{37}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -2877,7 +3141,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3153,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3166,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -2930,7 +3194,7 @@ type SetRoundTrips struct {
 
 func (x *SetRoundTrips) Reset() {
 	*x = SetRoundTrips{}
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3206,7 @@ func (x *SetRoundTrips) String() string {
 func (*SetRoundTrips) ProtoMessage() {}
 
 func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3219,7 @@ func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundTrips.ProtoReflect.Descriptor instead.
 func (*SetRoundTrips) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{35}
+	return file_api_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetRoundTrips) GetRoundTripsUs() []uint32 {
@@ -2975,7 +3239,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3251,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3264,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{36}
+	return file_api_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -3022,7 +3286,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3298,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3311,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{37}
+	return file_api_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -3082,7 +3346,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3358,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3371,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{38}
+	return file_api_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -3127,7 +3391,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3403,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3416,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{39}
+	return file_api_command_proto_rawDescGZIP(), []int{43}
 }
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
@@ -3169,7 +3433,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3445,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3458,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{40}
+	return file_api_command_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LogGrant) GetService() string {
@@ -3254,7 +3518,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3530,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3543,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{41}
+	return file_api_command_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -3405,7 +3669,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x85\x15\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd4\x16\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -3450,7 +3714,10 @@ const file_api_command_proto_rawDesc = "" +
 	"\rremove_volume\x18e \x01(\v2\x18.quorate.v1.RemoveVolumeH\x00R\fremoveVolume\x129\n" +
 	"\vmove_volume\x18f \x01(\v2\x16.quorate.v1.MoveVolumeH\x00R\n" +
 	"moveVolume\x12B\n" +
-	"\x0efinish_restore\x18g \x01(\v2\x19.quorate.v1.FinishRestoreH\x00R\rfinishRestoreB\x06\n" +
+	"\x0efinish_restore\x18g \x01(\v2\x19.quorate.v1.FinishRestoreH\x00R\rfinishRestore\x12F\n" +
+	"\x0fpromote_service\x18\x8c\x01 \x01(\v2\x1a.quorate.v1.PromoteServiceH\x00R\x0epromoteService\x12@\n" +
+	"\rpause_service\x18\x8d\x01 \x01(\v2\x18.quorate.v1.PauseServiceH\x00R\fpauseService\x12C\n" +
+	"\x0eresume_service\x18\x8e\x01 \x01(\v2\x19.quorate.v1.ResumeServiceH\x00R\rresumeServiceB\x06\n" +
 	"\x04kind\"\xef\x01\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
@@ -3462,10 +3729,22 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"#\n" +
 	"\rRemoveService\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"A\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"u\n" +
 	"\x0fRollbackService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"&\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x122\n" +
+	"\x05abort\x18\x8c\x01 \x01(\v2\x1b.quorate.v1.UpdateReferenceR\x05abort\"L\n" +
+	"\x0fUpdateReference\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\x04R\tserviceId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"Y\n" +
+	"\x0ePromoteService\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\x06update\x18\x02 \x01(\v2\x1b.quorate.v1.UpdateReferenceR\x06update\"\"\n" +
+	"\fPauseService\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"#\n" +
+	"\rResumeService\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"&\n" +
 	"\x10RebalanceService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"P\n" +
 	"\bMoveTask\x12\x18\n" +
@@ -3477,14 +3756,16 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"JoinWorker\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12)\n" +
-	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\"\xcd\x01\n" +
+	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\"\xf0\x01\n" +
 	"\fUpdateWorker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\favailability\x18\x02 \x01(\x0e2\x18.quorate.v1.AvailabilityH\x00R\favailability\x88\x01\x01\x120\n" +
 	"\n" +
 	"add_labels\x18\x03 \x03(\v2\x11.quorate.v1.LabelR\taddLabels\x12#\n" +
-	"\rremove_labels\x18\x04 \x03(\tR\fremoveLabelsB\x0f\n" +
-	"\r_availability\"8\n" +
+	"\rremove_labels\x18\x04 \x03(\tR\fremoveLabels\x12\x18\n" +
+	"\x04gpus\x18\x8c\x01 \x01(\rH\x01R\x04gpus\x88\x01\x01B\x0f\n" +
+	"\r_availabilityB\a\n" +
+	"\x05_gpus\"8\n" +
 	"\fRemoveWorker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"$\n" +
@@ -3619,7 +3900,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
@@ -3633,54 +3914,58 @@ var file_api_command_proto_goTypes = []any{
 	(*ScaleService)(nil),         // 9: quorate.v1.ScaleService
 	(*RemoveService)(nil),        // 10: quorate.v1.RemoveService
 	(*RollbackService)(nil),      // 11: quorate.v1.RollbackService
-	(*RebalanceService)(nil),     // 12: quorate.v1.RebalanceService
-	(*MoveTask)(nil),             // 13: quorate.v1.MoveTask
-	(*AddWorker)(nil),            // 14: quorate.v1.AddWorker
-	(*JoinWorker)(nil),           // 15: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),         // 16: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),         // 17: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),       // 18: quorate.v1.RemoveOperator
-	(*UpdateOperator)(nil),       // 19: quorate.v1.UpdateOperator
-	(*SuspendOperator)(nil),      // 20: quorate.v1.SuspendOperator
-	(*SetApprovalThreshold)(nil), // 21: quorate.v1.SetApprovalThreshold
-	(*AccessChange)(nil),         // 22: quorate.v1.AccessChange
-	(*CreateProposal)(nil),       // 23: quorate.v1.CreateProposal
-	(*ApproveProposal)(nil),      // 24: quorate.v1.ApproveProposal
-	(*WithdrawProposal)(nil),     // 25: quorate.v1.WithdrawProposal
-	(*Proposal)(nil),             // 26: quorate.v1.Proposal
-	(*RevokeJoinToken)(nil),      // 27: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),            // 28: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),         // 29: quorate.v1.RemoveSecret
-	(*ReleaseSecret)(nil),        // 30: quorate.v1.ReleaseSecret
-	(*ReshareSecret)(nil),        // 31: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),     // 32: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),      // 33: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil),  // 34: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),    // 35: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),       // 36: quorate.v1.GrantLogAccess
-	(*SetRoundTrips)(nil),        // 37: quorate.v1.SetRoundTrips
-	(*SetFeatureLevel)(nil),      // 38: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),          // 39: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),        // 40: quorate.v1.CancelCommand
-	(*DryRun)(nil),               // 41: quorate.v1.DryRun
-	(*LogGrant)(nil),             // 42: quorate.v1.LogGrant
-	(*Result)(nil),               // 43: quorate.v1.Result
-	(*Operator)(nil),             // 44: quorate.v1.Operator
-	(*JoinToken)(nil),            // 45: quorate.v1.JoinToken
-	(*UpdateNetwork)(nil),        // 46: quorate.v1.UpdateNetwork
-	(*SelectVolume)(nil),         // 47: quorate.v1.SelectVolume
-	(*RemoveVolume)(nil),         // 48: quorate.v1.RemoveVolume
-	(*MoveVolume)(nil),           // 49: quorate.v1.MoveVolume
-	(*FinishRestore)(nil),        // 50: quorate.v1.FinishRestore
-	(*ServiceSpec)(nil),          // 51: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 52: quorate.v1.WorkerSpec
-	(Availability)(0),            // 53: quorate.v1.Availability
-	(*Label)(nil),                // 54: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 55: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 56: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 57: quorate.v1.SecretShares
-	(*Manager)(nil),              // 58: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 59: quorate.v1.KeyOffer
+	(*UpdateReference)(nil),      // 12: quorate.v1.UpdateReference
+	(*PromoteService)(nil),       // 13: quorate.v1.PromoteService
+	(*PauseService)(nil),         // 14: quorate.v1.PauseService
+	(*ResumeService)(nil),        // 15: quorate.v1.ResumeService
+	(*RebalanceService)(nil),     // 16: quorate.v1.RebalanceService
+	(*MoveTask)(nil),             // 17: quorate.v1.MoveTask
+	(*AddWorker)(nil),            // 18: quorate.v1.AddWorker
+	(*JoinWorker)(nil),           // 19: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),         // 20: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),         // 21: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),       // 22: quorate.v1.RemoveOperator
+	(*UpdateOperator)(nil),       // 23: quorate.v1.UpdateOperator
+	(*SuspendOperator)(nil),      // 24: quorate.v1.SuspendOperator
+	(*SetApprovalThreshold)(nil), // 25: quorate.v1.SetApprovalThreshold
+	(*AccessChange)(nil),         // 26: quorate.v1.AccessChange
+	(*CreateProposal)(nil),       // 27: quorate.v1.CreateProposal
+	(*ApproveProposal)(nil),      // 28: quorate.v1.ApproveProposal
+	(*WithdrawProposal)(nil),     // 29: quorate.v1.WithdrawProposal
+	(*Proposal)(nil),             // 30: quorate.v1.Proposal
+	(*RevokeJoinToken)(nil),      // 31: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),            // 32: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),         // 33: quorate.v1.RemoveSecret
+	(*ReleaseSecret)(nil),        // 34: quorate.v1.ReleaseSecret
+	(*ReshareSecret)(nil),        // 35: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),     // 36: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),      // 37: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),  // 38: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),    // 39: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),       // 40: quorate.v1.GrantLogAccess
+	(*SetRoundTrips)(nil),        // 41: quorate.v1.SetRoundTrips
+	(*SetFeatureLevel)(nil),      // 42: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 43: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 44: quorate.v1.CancelCommand
+	(*DryRun)(nil),               // 45: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 46: quorate.v1.LogGrant
+	(*Result)(nil),               // 47: quorate.v1.Result
+	(*Operator)(nil),             // 48: quorate.v1.Operator
+	(*JoinToken)(nil),            // 49: quorate.v1.JoinToken
+	(*UpdateNetwork)(nil),        // 50: quorate.v1.UpdateNetwork
+	(*SelectVolume)(nil),         // 51: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),         // 52: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),           // 53: quorate.v1.MoveVolume
+	(*FinishRestore)(nil),        // 54: quorate.v1.FinishRestore
+	(*ServiceSpec)(nil),          // 55: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 56: quorate.v1.WorkerSpec
+	(Availability)(0),            // 57: quorate.v1.Availability
+	(*Label)(nil),                // 58: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 59: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 60: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 61: quorate.v1.SecretShares
+	(*Manager)(nil),              // 62: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 63: quorate.v1.KeyOffer
 }
 var file_api_command_proto_depIdxs = []int32{
 	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -3693,76 +3978,81 @@ var file_api_command_proto_depIdxs = []int32{
 	9,  // 7: quorate.v1.Operation.scale_service:type_name -> quorate.v1.ScaleService
 	10, // 8: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
 	11, // 9: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
-	12, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
-	14, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
-	16, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
-	17, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
-	15, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	44, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
-	18, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	45, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
-	27, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
-	28, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
-	29, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
-	31, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
-	32, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	33, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
-	34, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
-	35, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	36, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	38, // 27: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	39, // 28: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	40, // 29: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	19, // 30: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
-	20, // 31: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	21, // 32: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	23, // 33: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
-	24, // 34: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
-	25, // 35: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	13, // 36: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
-	37, // 37: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
-	41, // 38: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	46, // 39: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	30, // 40: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
-	47, // 41: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
-	48, // 42: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
-	49, // 43: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
-	50, // 44: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
-	51, // 45: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 46: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	52, // 47: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	52, // 48: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	53, // 49: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	54, // 50: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	55, // 51: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	44, // 52: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	18, // 53: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	32, // 54: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	35, // 55: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	38, // 56: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	39, // 57: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	19, // 58: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	20, // 59: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	21, // 60: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	46, // 61: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	22, // 62: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	22, // 63: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 64: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	56, // 65: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	57, // 66: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	54, // 67: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	57, // 68: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	58, // 69: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	59, // 70: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 71: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	42, // 72: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	5,  // 73: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	5,  // 74: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	16, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
+	18, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
+	20, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
+	21, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
+	19, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
+	48, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	22, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
+	49, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	31, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
+	32, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
+	33, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
+	35, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
+	36, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	37, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
+	38, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
+	39, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	40, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
+	42, // 27: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	43, // 28: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	44, // 29: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	23, // 30: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	24, // 31: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	25, // 32: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	27, // 33: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	28, // 34: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	29, // 35: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	17, // 36: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
+	41, // 37: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
+	45, // 38: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	50, // 39: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	34, // 40: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
+	51, // 41: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
+	52, // 42: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
+	53, // 43: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
+	54, // 44: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
+	13, // 45: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
+	14, // 46: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
+	15, // 47: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
+	55, // 48: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 49: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	12, // 50: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
+	12, // 51: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
+	56, // 52: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	56, // 53: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	57, // 54: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	58, // 55: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	59, // 56: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	48, // 57: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	22, // 58: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	36, // 59: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	39, // 60: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	42, // 61: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	43, // 62: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	23, // 63: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	24, // 64: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	25, // 65: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	50, // 66: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	26, // 67: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	26, // 68: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 69: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	60, // 70: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	61, // 71: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	58, // 72: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	61, // 73: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	62, // 74: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	63, // 75: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 76: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	46, // 77: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	5,  // 78: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	5,  // 79: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3814,10 +4104,13 @@ func file_api_command_proto_init() {
 		(*Operation_RemoveVolume)(nil),
 		(*Operation_MoveVolume)(nil),
 		(*Operation_FinishRestore)(nil),
+		(*Operation_PromoteService)(nil),
+		(*Operation_PauseService)(nil),
+		(*Operation_ResumeService)(nil),
 	}
-	file_api_command_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[17].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[20].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[24].OneofWrappers = []any{
 		(*AccessChange_AddOperator)(nil),
 		(*AccessChange_RemoveOperator)(nil),
 		(*AccessChange_BeginReplacement)(nil),
@@ -3835,7 +4128,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

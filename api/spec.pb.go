@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Priority orders the pending replicas of services, and says which tasks they may preempt.
+type Priority int32
+
+const (
+	Priority_PRIORITY_NORMAL Priority = 0
+	Priority_PRIORITY_LOW    Priority = 1
+	// It needs a grant.
+	Priority_PRIORITY_HIGH Priority = 2
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0: "PRIORITY_NORMAL",
+		1: "PRIORITY_LOW",
+		2: "PRIORITY_HIGH",
+	}
+	Priority_value = map[string]int32{
+		"PRIORITY_NORMAL": 0,
+		"PRIORITY_LOW":    1,
+		"PRIORITY_HIGH":   2,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_spec_proto_enumTypes[0].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_api_spec_proto_enumTypes[0]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_api_spec_proto_rawDescGZIP(), []int{0}
+}
+
 // Runtime says what a task is. A task is placed only on workers of its own runtime.
 type Runtime int32
 
@@ -53,11 +104,11 @@ func (x Runtime) String() string {
 }
 
 func (Runtime) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[0].Descriptor()
+	return file_api_spec_proto_enumTypes[1].Descriptor()
 }
 
 func (Runtime) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[0]
+	return &file_api_spec_proto_enumTypes[1]
 }
 
 func (x Runtime) Number() protoreflect.EnumNumber {
@@ -66,7 +117,7 @@ func (x Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Runtime.Descriptor instead.
 func (Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{0}
+	return file_api_spec_proto_rawDescGZIP(), []int{1}
 }
 
 // MountType says where the content of a Mount comes from.
@@ -104,11 +155,11 @@ func (x MountType) String() string {
 }
 
 func (MountType) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[1].Descriptor()
+	return file_api_spec_proto_enumTypes[2].Descriptor()
 }
 
 func (MountType) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[1]
+	return &file_api_spec_proto_enumTypes[2]
 }
 
 func (x MountType) Number() protoreflect.EnumNumber {
@@ -117,7 +168,7 @@ func (x MountType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MountType.Descriptor instead.
 func (MountType) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{1}
+	return file_api_spec_proto_rawDescGZIP(), []int{2}
 }
 
 // InstanceMode is a value of a mount's key "instance" other than a number.
@@ -156,11 +207,11 @@ func (x InstanceMode) String() string {
 }
 
 func (InstanceMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[2].Descriptor()
+	return file_api_spec_proto_enumTypes[3].Descriptor()
 }
 
 func (InstanceMode) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[2]
+	return &file_api_spec_proto_enumTypes[3]
 }
 
 func (x InstanceMode) Number() protoreflect.EnumNumber {
@@ -169,7 +220,7 @@ func (x InstanceMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InstanceMode.Descriptor instead.
 func (InstanceMode) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{2}
+	return file_api_spec_proto_rawDescGZIP(), []int{3}
 }
 
 // MountScope says where the data of a volume or bind mount is, and so where and when its task may be replaced.
@@ -213,11 +264,11 @@ func (x MountScope) String() string {
 }
 
 func (MountScope) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[3].Descriptor()
+	return file_api_spec_proto_enumTypes[4].Descriptor()
 }
 
 func (MountScope) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[3]
+	return &file_api_spec_proto_enumTypes[4]
 }
 
 func (x MountScope) Number() protoreflect.EnumNumber {
@@ -226,7 +277,7 @@ func (x MountScope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MountScope.Descriptor instead.
 func (MountScope) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{3}
+	return file_api_spec_proto_rawDescGZIP(), []int{4}
 }
 
 // FailureAction is what a failed rollout does.
@@ -263,11 +314,11 @@ func (x FailureAction) String() string {
 }
 
 func (FailureAction) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[4].Descriptor()
+	return file_api_spec_proto_enumTypes[5].Descriptor()
 }
 
 func (FailureAction) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[4]
+	return &file_api_spec_proto_enumTypes[5]
 }
 
 func (x FailureAction) Number() protoreflect.EnumNumber {
@@ -276,7 +327,7 @@ func (x FailureAction) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FailureAction.Descriptor instead.
 func (FailureAction) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{4}
+	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
 // RestartCondition selects the exits after which a task is replaced.
@@ -313,11 +364,11 @@ func (x RestartCondition) String() string {
 }
 
 func (RestartCondition) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[5].Descriptor()
+	return file_api_spec_proto_enumTypes[6].Descriptor()
 }
 
 func (RestartCondition) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[5]
+	return &file_api_spec_proto_enumTypes[6]
 }
 
 func (x RestartCondition) Number() protoreflect.EnumNumber {
@@ -326,7 +377,7 @@ func (x RestartCondition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestartCondition.Descriptor instead.
 func (RestartCondition) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{5}
+	return file_api_spec_proto_rawDescGZIP(), []int{6}
 }
 
 // OfflineRestart says whether a worker that has no lease restarts the tasks of a service.
@@ -362,11 +413,11 @@ func (x OfflineRestart) String() string {
 }
 
 func (OfflineRestart) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[6].Descriptor()
+	return file_api_spec_proto_enumTypes[7].Descriptor()
 }
 
 func (OfflineRestart) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[6]
+	return &file_api_spec_proto_enumTypes[7]
 }
 
 func (x OfflineRestart) Number() protoreflect.EnumNumber {
@@ -375,7 +426,7 @@ func (x OfflineRestart) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OfflineRestart.Descriptor instead.
 func (OfflineRestart) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{6}
+	return file_api_spec_proto_rawDescGZIP(), []int{7}
 }
 
 // Availability says whether a worker accepts and keeps tasks.
@@ -412,11 +463,11 @@ func (x Availability) String() string {
 }
 
 func (Availability) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[7].Descriptor()
+	return file_api_spec_proto_enumTypes[8].Descriptor()
 }
 
 func (Availability) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[7]
+	return &file_api_spec_proto_enumTypes[8]
 }
 
 func (x Availability) Number() protoreflect.EnumNumber {
@@ -425,7 +476,7 @@ func (x Availability) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Availability.Descriptor instead.
 func (Availability) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{7}
+	return file_api_spec_proto_rawDescGZIP(), []int{8}
 }
 
 // Role is the set of operations that an operator may run. Each role includes the ones before it.
@@ -468,11 +519,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_spec_proto_enumTypes[8].Descriptor()
+	return file_api_spec_proto_enumTypes[9].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_api_spec_proto_enumTypes[8]
+	return &file_api_spec_proto_enumTypes[9]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -481,7 +532,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{8}
+	return file_api_spec_proto_rawDescGZIP(), []int{9}
 }
 
 // Label is a key and a value. Lists of labels are sorted by key, because map fields have no canonical encoding.
@@ -564,8 +615,10 @@ type ServiceSpec struct {
 	Job bool `protobuf:"varint,40,opt,name=job,proto3" json:"job,omitempty"`
 	// How long a running task of a job may finish once it has to leave its worker. 0 selects one hour. From feature level 5.
 	JobDrainTimeoutMs uint32 `protobuf:"varint,41,opt,name=job_drain_timeout_ms,json=jobDrainTimeoutMs,proto3" json:"job_drain_timeout_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A change of the priority replaces no task. From feature level 5.
+	Priority      Priority `protobuf:"varint,140,opt,name=priority,proto3,enum=quorate.v1.Priority" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceSpec) Reset() {
@@ -703,6 +756,13 @@ func (x *ServiceSpec) GetJobDrainTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *ServiceSpec) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
+}
+
 // TaskSpec is all that a worker needs to run a task. A change to it replaces the service's tasks.
 type TaskSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +797,9 @@ type TaskSpec struct {
 	Container *ContainerSpec       `protobuf:"bytes,17,opt,name=container,proto3" json:"container,omitempty"`
 	Networks  []*NetworkAttachment `protobuf:"bytes,18,rep,name=networks,proto3" json:"networks,omitempty"`
 	// Time between a task's removal from the endpoints and its stop signal. Default: 2 s for a task that serves a port, else 0.
-	StopDelayMs   *uint32 `protobuf:"varint,19,opt,name=stop_delay_ms,json=stopDelayMs,proto3,oneof" json:"stop_delay_ms,omitempty"`
+	StopDelayMs *uint32 `protobuf:"varint,19,opt,name=stop_delay_ms,json=stopDelayMs,proto3,oneof" json:"stop_delay_ms,omitempty"`
+	// The number of its worker's GPUs that each task has to itself. From feature level 5.
+	Gpus          uint32 `protobuf:"varint,140,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +960,13 @@ func (x *TaskSpec) GetStopDelayMs() uint32 {
 	return 0
 }
 
+func (x *TaskSpec) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // ContainerSpec holds the settings that only a container engine applies. Those that reach beyond the container need a Grant.
 type ContainerSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -934,10 +1003,12 @@ type ContainerSpec struct {
 	// The size of /dev/shm. 0 selects the engine's default.
 	ShmSizeBytes uint64 `protobuf:"varint,23,opt,name=shm_size_bytes,json=shmSizeBytes,proto3" json:"shm_size_bytes,omitempty"`
 	// Each of these four needs a grant.
-	Privileged    bool `protobuf:"varint,24,opt,name=privileged,proto3" json:"privileged,omitempty"`
-	HostNetwork   bool `protobuf:"varint,25,opt,name=host_network,json=hostNetwork,proto3" json:"host_network,omitempty"`
-	HostPid       bool `protobuf:"varint,26,opt,name=host_pid,json=hostPid,proto3" json:"host_pid,omitempty"`
-	HostIpc       bool `protobuf:"varint,27,opt,name=host_ipc,json=hostIpc,proto3" json:"host_ipc,omitempty"`
+	Privileged  bool `protobuf:"varint,24,opt,name=privileged,proto3" json:"privileged,omitempty"`
+	HostNetwork bool `protobuf:"varint,25,opt,name=host_network,json=hostNetwork,proto3" json:"host_network,omitempty"`
+	HostPid     bool `protobuf:"varint,26,opt,name=host_pid,json=hostPid,proto3" json:"host_pid,omitempty"`
+	HostIpc     bool `protobuf:"varint,27,opt,name=host_ipc,json=hostIpc,proto3" json:"host_ipc,omitempty"`
+	// Each needs a grant. From feature level 5.
+	Devices       []*Device `protobuf:"bytes,140,rep,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1232,77 @@ func (x *ContainerSpec) GetHostIpc() bool {
 	return false
 }
 
+func (x *ContainerSpec) GetDevices() []*Device {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+// Device is a device file of the worker's host in a container. Other containers can have the same one.
+type Device struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An absolute path.
+	HostPath string `protobuf:"bytes,1,opt,name=host_path,json=hostPath,proto3" json:"host_path,omitempty"`
+	// An absolute path. Default: host_path.
+	ContainerPath string `protobuf:"bytes,2,opt,name=container_path,json=containerPath,proto3" json:"container_path,omitempty"`
+	// Any of r (read), w (write) and m (mknod). Default: rwm.
+	Permissions   string `protobuf:"bytes,3,opt,name=permissions,proto3" json:"permissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Device) Reset() {
+	*x = Device{}
+	mi := &file_api_spec_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Device) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Device) ProtoMessage() {}
+
+func (x *Device) ProtoReflect() protoreflect.Message {
+	mi := &file_api_spec_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Device.ProtoReflect.Descriptor instead.
+func (*Device) Descriptor() ([]byte, []int) {
+	return file_api_spec_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Device) GetHostPath() string {
+	if x != nil {
+		return x.HostPath
+	}
+	return ""
+}
+
+func (x *Device) GetContainerPath() string {
+	if x != nil {
+		return x.ContainerPath
+	}
+	return ""
+}
+
+func (x *Device) GetPermissions() string {
+	if x != nil {
+		return x.Permissions
+	}
+	return ""
+}
+
 // Ulimit is a resource limit of a container's processes, such as nofile. -1 means unlimited.
 type Ulimit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1173,7 +1315,7 @@ type Ulimit struct {
 
 func (x *Ulimit) Reset() {
 	*x = Ulimit{}
-	mi := &file_api_spec_proto_msgTypes[4]
+	mi := &file_api_spec_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1327,7 @@ func (x *Ulimit) String() string {
 func (*Ulimit) ProtoMessage() {}
 
 func (x *Ulimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[4]
+	mi := &file_api_spec_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1340,7 @@ func (x *Ulimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ulimit.ProtoReflect.Descriptor instead.
 func (*Ulimit) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{4}
+	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ulimit) GetName() string {
@@ -1260,7 +1402,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_api_spec_proto_msgTypes[5]
+	mi := &file_api_spec_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1414,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[5]
+	mi := &file_api_spec_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1427,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{5}
+	return file_api_spec_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mount) GetType() MountType {
@@ -1417,7 +1559,7 @@ type ConfigFile struct {
 
 func (x *ConfigFile) Reset() {
 	*x = ConfigFile{}
-	mi := &file_api_spec_proto_msgTypes[6]
+	mi := &file_api_spec_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1571,7 @@ func (x *ConfigFile) String() string {
 func (*ConfigFile) ProtoMessage() {}
 
 func (x *ConfigFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[6]
+	mi := &file_api_spec_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1584,7 @@ func (x *ConfigFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigFile.ProtoReflect.Descriptor instead.
 func (*ConfigFile) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{6}
+	return file_api_spec_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfigFile) GetName() string {
@@ -1501,7 +1643,7 @@ type NetworkAttachment struct {
 
 func (x *NetworkAttachment) Reset() {
 	*x = NetworkAttachment{}
-	mi := &file_api_spec_proto_msgTypes[7]
+	mi := &file_api_spec_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1655,7 @@ func (x *NetworkAttachment) String() string {
 func (*NetworkAttachment) ProtoMessage() {}
 
 func (x *NetworkAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[7]
+	mi := &file_api_spec_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1668,7 @@ func (x *NetworkAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkAttachment.ProtoReflect.Descriptor instead.
 func (*NetworkAttachment) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{7}
+	return file_api_spec_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NetworkAttachment) GetName() string {
@@ -1556,7 +1698,7 @@ type Grant struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Sorted. Each is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH,
 	// external-volume:NAME or volume-driver:NAME, or from feature level 3 sysctl:NAME, ulimit:NAME, port:NUMBER/PROTOCOL
-	// or long-stop, or from feature level 5 bind-host-control:PATH.
+	// or long-stop, or from feature level 5 bind-host-control:PATH, device:PATH or priority:high.
 	Permissions   []string `protobuf:"bytes,2,rep,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1564,7 +1706,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_spec_proto_msgTypes[8]
+	mi := &file_api_spec_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1718,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[8]
+	mi := &file_api_spec_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1731,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{8}
+	return file_api_spec_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetService() string {
@@ -1633,7 +1775,7 @@ type SecretReference struct {
 
 func (x *SecretReference) Reset() {
 	*x = SecretReference{}
-	mi := &file_api_spec_proto_msgTypes[9]
+	mi := &file_api_spec_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1787,7 @@ func (x *SecretReference) String() string {
 func (*SecretReference) ProtoMessage() {}
 
 func (x *SecretReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[9]
+	mi := &file_api_spec_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1800,7 @@ func (x *SecretReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReference.ProtoReflect.Descriptor instead.
 func (*SecretReference) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{9}
+	return file_api_spec_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SecretReference) GetName() string {
@@ -1754,7 +1896,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_api_spec_proto_msgTypes[10]
+	mi := &file_api_spec_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1908,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[10]
+	mi := &file_api_spec_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1921,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{10}
+	return file_api_spec_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Port) GetTarget() uint32 {
@@ -1835,7 +1977,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_api_spec_proto_msgTypes[11]
+	mi := &file_api_spec_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1989,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[11]
+	mi := &file_api_spec_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2002,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{11}
+	return file_api_spec_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HealthCheck) GetCommand() []string {
@@ -1957,7 +2099,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_api_spec_proto_msgTypes[12]
+	mi := &file_api_spec_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2111,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[12]
+	mi := &file_api_spec_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2124,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{12}
+	return file_api_spec_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Placement) GetConstraints() []string {
@@ -2026,7 +2168,7 @@ type ImagePlatforms struct {
 
 func (x *ImagePlatforms) Reset() {
 	*x = ImagePlatforms{}
-	mi := &file_api_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2180,7 @@ func (x *ImagePlatforms) String() string {
 func (*ImagePlatforms) ProtoMessage() {}
 
 func (x *ImagePlatforms) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2193,7 @@ func (x *ImagePlatforms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImagePlatforms.ProtoReflect.Descriptor instead.
 func (*ImagePlatforms) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{13}
+	return file_api_spec_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImagePlatforms) GetDigest() string {
@@ -2083,14 +2225,16 @@ type UpdatePolicy struct {
 	// How long the rollout may make no progress. 0 selects the default.
 	ProgressDeadlineMs uint32 `protobuf:"varint,7,opt,name=progress_deadline_ms,json=progressDeadlineMs,proto3" json:"progress_deadline_ms,omitempty"`
 	// The order stop-first was stated, so drains and rebalances follow it too. It excludes start_first. From feature level 3.
-	StopFirst     bool `protobuf:"varint,50,opt,name=stop_first,json=stopFirst,proto3" json:"stop_first,omitempty"`
+	StopFirst bool `protobuf:"varint,50,opt,name=stop_first,json=stopFirst,proto3" json:"stop_first,omitempty"`
+	// The number of slots that an update replaces before it waits for PromoteService. Not for rollbacks. From feature level 5.
+	Canaries      uint32 `protobuf:"varint,140,opt,name=canaries,proto3" json:"canaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdatePolicy) Reset() {
 	*x = UpdatePolicy{}
-	mi := &file_api_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2246,7 @@ func (x *UpdatePolicy) String() string {
 func (*UpdatePolicy) ProtoMessage() {}
 
 func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2259,7 @@ func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicy.ProtoReflect.Descriptor instead.
 func (*UpdatePolicy) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{14}
+	return file_api_spec_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdatePolicy) GetParallelism() uint32 {
@@ -2174,6 +2318,13 @@ func (x *UpdatePolicy) GetStopFirst() bool {
 	return false
 }
 
+func (x *UpdatePolicy) GetCanaries() uint32 {
+	if x != nil {
+		return x.Canaries
+	}
+	return 0
+}
+
 // RestartPolicy controls the replacement of tasks that exit.
 type RestartPolicy struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2189,7 +2340,7 @@ type RestartPolicy struct {
 
 func (x *RestartPolicy) Reset() {
 	*x = RestartPolicy{}
-	mi := &file_api_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2352,7 @@ func (x *RestartPolicy) String() string {
 func (*RestartPolicy) ProtoMessage() {}
 
 func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2365,7 @@ func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartPolicy.ProtoReflect.Descriptor instead.
 func (*RestartPolicy) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{15}
+	return file_api_spec_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestartPolicy) GetCondition() RestartCondition {
@@ -2259,14 +2410,16 @@ type WorkerSpec struct {
 	// What the worker's driver runs. From feature level 2.
 	Runtime Runtime `protobuf:"varint,8,opt,name=runtime,proto3,enum=quorate.v1.Runtime" json:"runtime,omitempty"`
 	// The CPU architecture, such as amd64 or arm64. Empty until the agent has stated it. From feature level 5.
-	Architecture  string `protobuf:"bytes,9,opt,name=architecture,proto3" json:"architecture,omitempty"`
+	Architecture string `protobuf:"bytes,9,opt,name=architecture,proto3" json:"architecture,omitempty"`
+	// The number of GPUs. Only an administrator sets it. From feature level 5.
+	Gpus          uint32 `protobuf:"varint,140,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_api_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2431,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2444,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{16}
+	return file_api_spec_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WorkerSpec) GetName() string {
@@ -2357,6 +2510,13 @@ func (x *WorkerSpec) GetArchitecture() string {
 	return ""
 }
 
+func (x *WorkerSpec) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // Operator is a key that may send commands and reads.
 type Operator struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2383,7 +2543,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_api_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2555,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2568,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{17}
+	return file_api_spec_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Operator) GetName() string {
@@ -2488,15 +2648,17 @@ type OperatorBounds struct {
 	// Placement constraints that select the workers on which the key may start tasks. Each deploy gets them added.
 	Constraints []string `protobuf:"bytes,6,rep,name=constraints,proto3" json:"constraints,omitempty"`
 	// The range of the replica counts that a scaler may set. A max_replicas of 0 means no limit.
-	MinReplicas   uint32 `protobuf:"varint,7,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
-	MaxReplicas   uint32 `protobuf:"varint,8,opt,name=max_replicas,json=maxReplicas,proto3" json:"max_replicas,omitempty"`
+	MinReplicas uint32 `protobuf:"varint,7,opt,name=min_replicas,json=minReplicas,proto3" json:"min_replicas,omitempty"`
+	MaxReplicas uint32 `protobuf:"varint,8,opt,name=max_replicas,json=maxReplicas,proto3" json:"max_replicas,omitempty"`
+	// For the GPUs of all replicas. With a prefix, 0 allows none. From feature level 5.
+	GpuQuota      uint64 `protobuf:"varint,140,opt,name=gpu_quota,json=gpuQuota,proto3" json:"gpu_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperatorBounds) Reset() {
 	*x = OperatorBounds{}
-	mi := &file_api_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2670,7 @@ func (x *OperatorBounds) String() string {
 func (*OperatorBounds) ProtoMessage() {}
 
 func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2683,7 @@ func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorBounds.ProtoReflect.Descriptor instead.
 func (*OperatorBounds) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{18}
+	return file_api_spec_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OperatorBounds) GetReplicaQuota() uint64 {
@@ -2580,6 +2742,13 @@ func (x *OperatorBounds) GetMaxReplicas() uint32 {
 	return 0
 }
 
+func (x *OperatorBounds) GetGpuQuota() uint64 {
+	if x != nil {
+		return x.GpuQuota
+	}
+	return 0
+}
+
 // JoinToken is the public half of a token that enrols workers.
 type JoinToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2600,7 +2769,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_api_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2781,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2794,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{19}
+	return file_api_spec_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinToken) GetName() string {
@@ -2692,7 +2861,7 @@ type SecretPayload struct {
 
 func (x *SecretPayload) Reset() {
 	*x = SecretPayload{}
-	mi := &file_api_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2873,7 @@ func (x *SecretPayload) String() string {
 func (*SecretPayload) ProtoMessage() {}
 
 func (x *SecretPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2886,7 @@ func (x *SecretPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretPayload.ProtoReflect.Descriptor instead.
 func (*SecretPayload) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{20}
+	return file_api_spec_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SecretPayload) GetFormatVersion() uint32 {
@@ -2761,7 +2930,7 @@ type SecretShares struct {
 
 func (x *SecretShares) Reset() {
 	*x = SecretShares{}
-	mi := &file_api_spec_proto_msgTypes[21]
+	mi := &file_api_spec_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2942,7 @@ func (x *SecretShares) String() string {
 func (*SecretShares) ProtoMessage() {}
 
 func (x *SecretShares) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[21]
+	mi := &file_api_spec_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2955,7 @@ func (x *SecretShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretShares.ProtoReflect.Descriptor instead.
 func (*SecretShares) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{21}
+	return file_api_spec_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SecretShares) GetEpoch() uint64 {
@@ -2818,7 +2987,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"quorate.v1\"/\n" +
 	"\x05Label\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x94\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xc7\x05\n" +
 	"\vServiceSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stack\x18\x02 \x01(\tR\x05stack\x12)\n" +
@@ -2835,9 +3004,10 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x0foffline_restart\x18F \x01(\x0e2\x1a.quorate.v1.OfflineRestartR\x0eofflineRestart\x12*\n" +
 	"\x0eauto_rebalance\x18G \x01(\bH\x01R\rautoRebalance\x88\x01\x01\x12\x10\n" +
 	"\x03job\x18( \x01(\bR\x03job\x12/\n" +
-	"\x14job_drain_timeout_ms\x18) \x01(\rR\x11jobDrainTimeoutMsB\v\n" +
+	"\x14job_drain_timeout_ms\x18) \x01(\rR\x11jobDrainTimeoutMs\x121\n" +
+	"\bpriority\x18\x8c\x01 \x01(\x0e2\x14.quorate.v1.PriorityR\bpriorityB\v\n" +
 	"\t_replicasB\x11\n" +
-	"\x0f_auto_rebalance\"\xc7\x06\n" +
+	"\x0f_auto_rebalance\"\xdc\x06\n" +
 	"\bTaskSpec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x10\n" +
@@ -2860,12 +3030,13 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x11entrypoint_length\x18\x0f \x01(\rH\x02R\x10entrypointLength\x88\x01\x01\x127\n" +
 	"\tcontainer\x18\x11 \x01(\v2\x19.quorate.v1.ContainerSpecR\tcontainer\x129\n" +
 	"\bnetworks\x18\x12 \x03(\v2\x1d.quorate.v1.NetworkAttachmentR\bnetworks\x12'\n" +
-	"\rstop_delay_ms\x18\x13 \x01(\rH\x03R\vstopDelayMs\x88\x01\x01B\x17\n" +
+	"\rstop_delay_ms\x18\x13 \x01(\rH\x03R\vstopDelayMs\x88\x01\x01\x12\x13\n" +
+	"\x04gpus\x18\x8c\x01 \x01(\rR\x04gpusB\x17\n" +
 	"\x15_stop_grace_period_msB\n" +
 	"\n" +
 	"\b_runtimeB\x14\n" +
 	"\x12_entrypoint_lengthB\x10\n" +
-	"\x0e_stop_delay_ms\"\x94\a\n" +
+	"\x0e_stop_delay_ms\"\xc3\a\n" +
 	"\rContainerSpec\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x1a\n" +
@@ -2902,7 +3073,12 @@ const file_api_spec_proto_rawDesc = "" +
 	"privileged\x12!\n" +
 	"\fhost_network\x18\x19 \x01(\bR\vhostNetwork\x12\x19\n" +
 	"\bhost_pid\x18\x1a \x01(\bR\ahostPid\x12\x19\n" +
-	"\bhost_ipc\x18\x1b \x01(\bR\ahostIpc\"D\n" +
+	"\bhost_ipc\x18\x1b \x01(\bR\ahostIpc\x12-\n" +
+	"\adevices\x18\x8c\x01 \x03(\v2\x12.quorate.v1.DeviceR\adevices\"n\n" +
+	"\x06Device\x12\x1b\n" +
+	"\thost_path\x18\x01 \x01(\tR\bhostPath\x12%\n" +
+	"\x0econtainer_path\x18\x02 \x01(\tR\rcontainerPath\x12 \n" +
+	"\vpermissions\x18\x03 \x01(\tR\vpermissions\"D\n" +
 	"\x06Ulimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04soft\x18\x02 \x01(\x12R\x04soft\x12\x12\n" +
@@ -2982,7 +3158,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x0fimage_platforms\x18\x04 \x01(\v2\x1a.quorate.v1.ImagePlatformsR\x0eimagePlatforms\"N\n" +
 	"\x0eImagePlatforms\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12$\n" +
-	"\rarchitectures\x18\x02 \x03(\tR\rarchitectures\"\xef\x02\n" +
+	"\rarchitectures\x18\x02 \x03(\tR\rarchitectures\"\x8c\x03\n" +
 	"\fUpdatePolicy\x12%\n" +
 	"\vparallelism\x18\x01 \x01(\rH\x00R\vparallelism\x88\x01\x01\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\rR\adelayMs\x12\x1f\n" +
@@ -2994,7 +3170,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x0efailure_action\x18\x06 \x01(\x0e2\x19.quorate.v1.FailureActionR\rfailureAction\x120\n" +
 	"\x14progress_deadline_ms\x18\a \x01(\rR\x12progressDeadlineMs\x12\x1d\n" +
 	"\n" +
-	"stop_first\x182 \x01(\bR\tstopFirstB\x0e\n" +
+	"stop_first\x182 \x01(\bR\tstopFirst\x12\x1b\n" +
+	"\bcanaries\x18\x8c\x01 \x01(\rR\bcanariesB\x0e\n" +
 	"\f_parallelismB\r\n" +
 	"\v_monitor_ms\"\xb8\x01\n" +
 	"\rRestartPolicy\x12:\n" +
@@ -3002,7 +3179,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x02 \x01(\rH\x00R\adelayMs\x88\x01\x01\x12!\n" +
 	"\fmax_attempts\x18\x03 \x01(\rR\vmaxAttempts\x12\x1b\n" +
 	"\twindow_ms\x18\x04 \x01(\rR\bwindowMsB\v\n" +
-	"\t_delay_ms\"\xa0\x02\n" +
+	"\t_delay_ms\"\xb5\x02\n" +
 	"\n" +
 	"WorkerSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -3015,7 +3192,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"memory_mib\x18\x06 \x01(\rR\tmemoryMib\x12)\n" +
 	"\x06labels\x18\a \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12-\n" +
 	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12\"\n" +
-	"\farchitecture\x18\t \x01(\tR\farchitecture\"\xc0\x02\n" +
+	"\farchitecture\x18\t \x01(\tR\farchitecture\x12\x13\n" +
+	"\x04gpus\x18\x8c\x01 \x01(\rR\x04gpus\"\xc0\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12$\n" +
@@ -3026,7 +3204,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\vbackup_only\x18\a \x01(\bR\n" +
 	"backupOnly\x122\n" +
 	"\x06bounds\x18\b \x01(\v2\x1a.quorate.v1.OperatorBoundsR\x06bounds\x12*\n" +
-	"\x11added_after_event\x18\t \x01(\x04R\x0faddedAfterEvent\"\xb9\x02\n" +
+	"\x11added_after_event\x18\t \x01(\x04R\x0faddedAfterEvent\"\xd7\x02\n" +
 	"\x0eOperatorBounds\x12#\n" +
 	"\rreplica_quota\x18\x01 \x01(\x04R\freplicaQuota\x12#\n" +
 	"\rservice_quota\x18\x02 \x01(\x04R\fserviceQuota\x12!\n" +
@@ -3035,7 +3213,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x10memory_mib_quota\x18\x05 \x01(\x04R\x0ememoryMibQuota\x12 \n" +
 	"\vconstraints\x18\x06 \x03(\tR\vconstraints\x12!\n" +
 	"\fmin_replicas\x18\a \x01(\rR\vminReplicas\x12!\n" +
-	"\fmax_replicas\x18\b \x01(\rR\vmaxReplicas\"\xd9\x01\n" +
+	"\fmax_replicas\x18\b \x01(\rR\vmaxReplicas\x12\x1c\n" +
+	"\tgpu_quota\x18\x8c\x01 \x01(\x04R\bgpuQuota\"\xd9\x01\n" +
 	"\tJoinToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\"\n" +
@@ -3054,7 +3233,11 @@ const file_api_spec_proto_rawDesc = "" +
 	"\fSecretShares\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x10manager_set_hash\x18\x02 \x01(\fR\x0emanagerSetHash\x12#\n" +
-	"\rsealed_shares\x18\x03 \x03(\fR\fsealedShares*6\n" +
+	"\rsealed_shares\x18\x03 \x03(\fR\fsealedShares*D\n" +
+	"\bPriority\x12\x13\n" +
+	"\x0fPRIORITY_NORMAL\x10\x00\x12\x10\n" +
+	"\fPRIORITY_LOW\x10\x01\x12\x11\n" +
+	"\rPRIORITY_HIGH\x10\x02*6\n" +
 	"\aRuntime\x12\x14\n" +
 	"\x10RUNTIME_STAND_IN\x10\x00\x12\x15\n" +
 	"\x11RUNTIME_CONTAINER\x10\x01*M\n" +
@@ -3107,77 +3290,81 @@ func file_api_spec_proto_rawDescGZIP() []byte {
 	return file_api_spec_proto_rawDescData
 }
 
-var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
+var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_spec_proto_goTypes = []any{
-	(Runtime)(0),              // 0: quorate.v1.Runtime
-	(MountType)(0),            // 1: quorate.v1.MountType
-	(InstanceMode)(0),         // 2: quorate.v1.InstanceMode
-	(MountScope)(0),           // 3: quorate.v1.MountScope
-	(FailureAction)(0),        // 4: quorate.v1.FailureAction
-	(RestartCondition)(0),     // 5: quorate.v1.RestartCondition
-	(OfflineRestart)(0),       // 6: quorate.v1.OfflineRestart
-	(Availability)(0),         // 7: quorate.v1.Availability
-	(Role)(0),                 // 8: quorate.v1.Role
-	(*Label)(nil),             // 9: quorate.v1.Label
-	(*ServiceSpec)(nil),       // 10: quorate.v1.ServiceSpec
-	(*TaskSpec)(nil),          // 11: quorate.v1.TaskSpec
-	(*ContainerSpec)(nil),     // 12: quorate.v1.ContainerSpec
-	(*Ulimit)(nil),            // 13: quorate.v1.Ulimit
-	(*Mount)(nil),             // 14: quorate.v1.Mount
-	(*ConfigFile)(nil),        // 15: quorate.v1.ConfigFile
-	(*NetworkAttachment)(nil), // 16: quorate.v1.NetworkAttachment
-	(*Grant)(nil),             // 17: quorate.v1.Grant
-	(*SecretReference)(nil),   // 18: quorate.v1.SecretReference
-	(*Port)(nil),              // 19: quorate.v1.Port
-	(*HealthCheck)(nil),       // 20: quorate.v1.HealthCheck
-	(*Placement)(nil),         // 21: quorate.v1.Placement
-	(*ImagePlatforms)(nil),    // 22: quorate.v1.ImagePlatforms
-	(*UpdatePolicy)(nil),      // 23: quorate.v1.UpdatePolicy
-	(*RestartPolicy)(nil),     // 24: quorate.v1.RestartPolicy
-	(*WorkerSpec)(nil),        // 25: quorate.v1.WorkerSpec
-	(*Operator)(nil),          // 26: quorate.v1.Operator
-	(*OperatorBounds)(nil),    // 27: quorate.v1.OperatorBounds
-	(*JoinToken)(nil),         // 28: quorate.v1.JoinToken
-	(*SecretPayload)(nil),     // 29: quorate.v1.SecretPayload
-	(*SecretShares)(nil),      // 30: quorate.v1.SecretShares
+	(Priority)(0),             // 0: quorate.v1.Priority
+	(Runtime)(0),              // 1: quorate.v1.Runtime
+	(MountType)(0),            // 2: quorate.v1.MountType
+	(InstanceMode)(0),         // 3: quorate.v1.InstanceMode
+	(MountScope)(0),           // 4: quorate.v1.MountScope
+	(FailureAction)(0),        // 5: quorate.v1.FailureAction
+	(RestartCondition)(0),     // 6: quorate.v1.RestartCondition
+	(OfflineRestart)(0),       // 7: quorate.v1.OfflineRestart
+	(Availability)(0),         // 8: quorate.v1.Availability
+	(Role)(0),                 // 9: quorate.v1.Role
+	(*Label)(nil),             // 10: quorate.v1.Label
+	(*ServiceSpec)(nil),       // 11: quorate.v1.ServiceSpec
+	(*TaskSpec)(nil),          // 12: quorate.v1.TaskSpec
+	(*ContainerSpec)(nil),     // 13: quorate.v1.ContainerSpec
+	(*Device)(nil),            // 14: quorate.v1.Device
+	(*Ulimit)(nil),            // 15: quorate.v1.Ulimit
+	(*Mount)(nil),             // 16: quorate.v1.Mount
+	(*ConfigFile)(nil),        // 17: quorate.v1.ConfigFile
+	(*NetworkAttachment)(nil), // 18: quorate.v1.NetworkAttachment
+	(*Grant)(nil),             // 19: quorate.v1.Grant
+	(*SecretReference)(nil),   // 20: quorate.v1.SecretReference
+	(*Port)(nil),              // 21: quorate.v1.Port
+	(*HealthCheck)(nil),       // 22: quorate.v1.HealthCheck
+	(*Placement)(nil),         // 23: quorate.v1.Placement
+	(*ImagePlatforms)(nil),    // 24: quorate.v1.ImagePlatforms
+	(*UpdatePolicy)(nil),      // 25: quorate.v1.UpdatePolicy
+	(*RestartPolicy)(nil),     // 26: quorate.v1.RestartPolicy
+	(*WorkerSpec)(nil),        // 27: quorate.v1.WorkerSpec
+	(*Operator)(nil),          // 28: quorate.v1.Operator
+	(*OperatorBounds)(nil),    // 29: quorate.v1.OperatorBounds
+	(*JoinToken)(nil),         // 30: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 31: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 32: quorate.v1.SecretShares
 }
 var file_api_spec_proto_depIdxs = []int32{
-	9,  // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
-	11, // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
-	21, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
-	23, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
-	23, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
-	24, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
-	6,  // 6: quorate.v1.ServiceSpec.offline_restart:type_name -> quorate.v1.OfflineRestart
-	18, // 7: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
-	20, // 8: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
-	19, // 9: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
-	0,  // 10: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
-	12, // 11: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
-	16, // 12: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
-	9,  // 13: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
-	13, // 14: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
-	14, // 15: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
-	15, // 16: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
-	9,  // 17: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
-	1,  // 18: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
-	9,  // 19: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
-	3,  // 20: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
-	2,  // 21: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
-	22, // 22: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
-	4,  // 23: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	5,  // 24: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	9,  // 25: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	0,  // 26: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
-	8,  // 27: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	27, // 28: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
-	9,  // 29: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	10, // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
+	12, // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
+	23, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
+	25, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
+	25, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
+	26, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
+	7,  // 6: quorate.v1.ServiceSpec.offline_restart:type_name -> quorate.v1.OfflineRestart
+	0,  // 7: quorate.v1.ServiceSpec.priority:type_name -> quorate.v1.Priority
+	20, // 8: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
+	22, // 9: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
+	21, // 10: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
+	1,  // 11: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
+	13, // 12: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
+	18, // 13: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
+	10, // 14: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
+	15, // 15: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
+	16, // 16: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
+	17, // 17: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
+	10, // 18: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
+	14, // 19: quorate.v1.ContainerSpec.devices:type_name -> quorate.v1.Device
+	2,  // 20: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
+	10, // 21: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
+	4,  // 22: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
+	3,  // 23: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
+	24, // 24: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
+	5,  // 25: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	6,  // 26: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	10, // 27: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	1,  // 28: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	9,  // 29: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	29, // 30: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	10, // 31: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_spec_proto_init() }
@@ -3187,15 +3374,15 @@ func file_api_spec_proto_init() {
 	}
 	file_api_spec_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_spec_proto_msgTypes[14].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_spec_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   22,
+			NumEnums:      10,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

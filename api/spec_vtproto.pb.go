@@ -54,6 +54,7 @@ func (m *ServiceSpec) CloneVT() *ServiceSpec {
 	r.OfflineRestart = m.OfflineRestart
 	r.Job = m.Job
 	r.JobDrainTimeoutMs = m.JobDrainTimeoutMs
+	r.Priority = m.Priority
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make([]*Label, len(rhs))
 		for k, v := range rhs {
@@ -94,6 +95,7 @@ func (m *TaskSpec) CloneVT() *TaskSpec {
 	r.ForceUpdate = m.ForceUpdate
 	r.UnresolvedImage = m.UnresolvedImage
 	r.Container = m.Container.CloneVT()
+	r.Gpus = m.Gpus
 	if rhs := m.Command; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -242,6 +244,13 @@ func (m *ContainerSpec) CloneVT() *ContainerSpec {
 		copy(tmpContainer, rhs)
 		r.DnsOptions = tmpContainer
 	}
+	if rhs := m.Devices; rhs != nil {
+		tmpContainer := make([]*Device, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Devices = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -250,6 +259,25 @@ func (m *ContainerSpec) CloneVT() *ContainerSpec {
 }
 
 func (m *ContainerSpec) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Device) CloneVT() *Device {
+	if m == nil {
+		return (*Device)(nil)
+	}
+	r := new(Device)
+	r.HostPath = m.HostPath
+	r.ContainerPath = m.ContainerPath
+	r.Permissions = m.Permissions
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Device) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -528,6 +556,7 @@ func (m *UpdatePolicy) CloneVT() *UpdatePolicy {
 	r.FailureAction = m.FailureAction
 	r.ProgressDeadlineMs = m.ProgressDeadlineMs
 	r.StopFirst = m.StopFirst
+	r.Canaries = m.Canaries
 	if rhs := m.Parallelism; rhs != nil {
 		tmpVal := *rhs
 		r.Parallelism = &tmpVal
@@ -582,6 +611,7 @@ func (m *WorkerSpec) CloneVT() *WorkerSpec {
 	r.MemoryMib = m.MemoryMib
 	r.Runtime = m.Runtime
 	r.Architecture = m.Architecture
+	r.Gpus = m.Gpus
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -646,6 +676,7 @@ func (m *OperatorBounds) CloneVT() *OperatorBounds {
 	r.MemoryMibQuota = m.MemoryMibQuota
 	r.MinReplicas = m.MinReplicas
 	r.MaxReplicas = m.MaxReplicas
+	r.GpuQuota = m.GpuQuota
 	if rhs := m.Constraints; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -845,6 +876,9 @@ func (this *ServiceSpec) EqualVT(that *ServiceSpec) bool {
 	if p, q := this.AutoRebalance, that.AutoRebalance; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.Priority != that.Priority {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -967,6 +1001,9 @@ func (this *TaskSpec) EqualVT(that *TaskSpec) bool {
 		}
 	}
 	if p, q := this.StopDelayMs, that.StopDelayMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Gpus != that.Gpus {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1178,11 +1215,53 @@ func (this *ContainerSpec) EqualVT(that *ContainerSpec) bool {
 	if this.HostIpc != that.HostIpc {
 		return false
 	}
+	if len(this.Devices) != len(that.Devices) {
+		return false
+	}
+	for i, vx := range this.Devices {
+		vy := that.Devices[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Device{}
+			}
+			if q == nil {
+				q = &Device{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ContainerSpec) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ContainerSpec)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Device) EqualVT(that *Device) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.HostPath != that.HostPath {
+		return false
+	}
+	if this.ContainerPath != that.ContainerPath {
+		return false
+	}
+	if this.Permissions != that.Permissions {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Device) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Device)
 	if !ok {
 		return false
 	}
@@ -1614,6 +1693,9 @@ func (this *UpdatePolicy) EqualVT(that *UpdatePolicy) bool {
 	if this.StopFirst != that.StopFirst {
 		return false
 	}
+	if this.Canaries != that.Canaries {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1697,6 +1779,9 @@ func (this *WorkerSpec) EqualVT(that *WorkerSpec) bool {
 		return false
 	}
 	if this.Architecture != that.Architecture {
+		return false
+	}
+	if this.Gpus != that.Gpus {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1786,6 +1871,9 @@ func (this *OperatorBounds) EqualVT(that *OperatorBounds) bool {
 		return false
 	}
 	if this.MaxReplicas != that.MaxReplicas {
+		return false
+	}
+	if this.GpuQuota != that.GpuQuota {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1985,6 +2073,13 @@ func (m *ServiceSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Priority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Priority))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AutoRebalance != nil {
 		i--
 		if *m.AutoRebalance {
@@ -2151,6 +2246,13 @@ func (m *TaskSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Gpus != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gpus))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.StopDelayMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StopDelayMs))
@@ -2330,6 +2432,20 @@ func (m *ContainerSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Devices) > 0 {
+		for iNdEx := len(m.Devices) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Devices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x8
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.HostIpc {
 		i--
@@ -2599,6 +2715,60 @@ func (m *ContainerSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.User)
 		copy(dAtA[i:], m.User)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.User)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Device) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Device) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Device) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Permissions) > 0 {
+		i -= len(m.Permissions)
+		copy(dAtA[i:], m.Permissions)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Permissions)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.ContainerPath) > 0 {
+		i -= len(m.ContainerPath)
+		copy(dAtA[i:], m.ContainerPath)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContainerPath)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.HostPath) > 0 {
+		i -= len(m.HostPath)
+		copy(dAtA[i:], m.HostPath)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostPath)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3399,6 +3569,13 @@ func (m *UpdatePolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Canaries != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Canaries))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.StopFirst {
 		i--
 		if m.StopFirst {
@@ -3536,6 +3713,13 @@ func (m *WorkerSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Gpus != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gpus))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Architecture) > 0 {
 		i -= len(m.Architecture)
@@ -3730,6 +3914,13 @@ func (m *OperatorBounds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GpuQuota != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GpuQuota))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MaxReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxReplicas))
@@ -4053,6 +4244,9 @@ func (m *ServiceSpec) SizeVT() (n int) {
 	if m.AutoRebalance != nil {
 		n += 3
 	}
+	if m.Priority != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Priority))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4136,6 +4330,9 @@ func (m *TaskSpec) SizeVT() (n int) {
 	}
 	if m.StopDelayMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.StopDelayMs))
+	}
+	if m.Gpus != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gpus))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4265,6 +4462,34 @@ func (m *ContainerSpec) SizeVT() (n int) {
 	}
 	if m.HostIpc {
 		n += 3
+	}
+	if len(m.Devices) > 0 {
+		for _, e := range m.Devices {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Device) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.HostPath)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ContainerPath)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Permissions)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4627,6 +4852,9 @@ func (m *UpdatePolicy) SizeVT() (n int) {
 	if m.StopFirst {
 		n += 3
 	}
+	if m.Canaries != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Canaries))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4693,6 +4921,9 @@ func (m *WorkerSpec) SizeVT() (n int) {
 	l = len(m.Architecture)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Gpus != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gpus))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4771,6 +5002,9 @@ func (m *OperatorBounds) SizeVT() (n int) {
 	}
 	if m.MaxReplicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxReplicas))
+	}
+	if m.GpuQuota != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GpuQuota))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5422,6 +5656,25 @@ func (m *ServiceSpec) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AutoRebalance = &b
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Priority", wireType)
+			}
+			m.Priority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Priority |= Priority(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5964,6 +6217,25 @@ func (m *TaskSpec) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StopDelayMs = &v
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gpus", wireType)
+			}
+			m.Gpus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gpus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6729,6 +7001,187 @@ func (m *ContainerSpec) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HostIpc = bool(v != 0)
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Devices", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Devices = append(m.Devices, &Device{})
+			if err := m.Devices[len(m.Devices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Device) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Device: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Device: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostPath", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostPath = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContainerPath", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContainerPath = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Permissions", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Permissions = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8999,6 +9452,25 @@ func (m *UpdatePolicy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StopFirst = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Canaries", wireType)
+			}
+			m.Canaries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Canaries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9431,6 +9903,25 @@ func (m *WorkerSpec) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Architecture = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gpus", wireType)
+			}
+			m.Gpus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Gpus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9925,6 +10416,25 @@ func (m *OperatorBounds) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GpuQuota", wireType)
+			}
+			m.GpuQuota = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GpuQuota |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -172,6 +172,8 @@ func (c accessController) joinWorker(request *request, join *api.JoinWorker) err
 		return fmt.Errorf("worker.join has no worker spec")
 	case len(spec.Labels) > 0:
 		return rejection.New(denied, "a joining worker cannot choose labels: it gets those of join token %q", token.Name)
+	case spec.Gpus > 0:
+		return rejection.New(denied, "a joining worker cannot state GPUs: an administrator sets them with 'node update --gpus'")
 	}
 	if err := c.checkJoinProof(request, join); err != nil {
 		return err

@@ -20,6 +20,7 @@ func TestEveryOperationNeedsItsRole(t *testing.T) {
 		"remove_secret": api.Role_ROLE_DEPLOYER, "grant_log_access": api.Role_ROLE_DEPLOYER, "cancel_command": api.Role_ROLE_SCALER,
 		"dry_run": api.Role_ROLE_SCALER, "move_task": api.Role_ROLE_DEPLOYER, "release_secret": api.Role_ROLE_DEPLOYER,
 		"remove_volume": api.Role_ROLE_DEPLOYER, "move_volume": api.Role_ROLE_DEPLOYER,
+		"promote_service": api.Role_ROLE_DEPLOYER, "pause_service": api.Role_ROLE_DEPLOYER, "resume_service": api.Role_ROLE_DEPLOYER,
 	}
 	c := newCluster(t)
 	c.applyOperations(c.buildCreateToken("token", 1), buildAddOperator("limited", api.Role_ROLE_DEPLOYER, "team-"))

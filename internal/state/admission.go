@@ -30,7 +30,8 @@ func (s *State) canApplyInPlace(request *request) bool {
 	case operation.GetDeployService() != nil:
 		requested := operation.GetDeployService().GetSpec()
 		grant, _ := s.grants.Get(requested.GetName())
-		return len(s.getPermissionRules().listMissing(requested.GetTask(), grant.GetPermissions())) == 0
+		return len(s.getPermissionRules().listMissing(requested.GetTask(), grant.GetPermissions())) == 0 &&
+			len(spec.ListMissingServicePermissions(requested, grant.GetPermissions())) == 0
 	}
 	return !revisesStoredSpecs(operation)
 }
@@ -128,11 +129,12 @@ func (a specAdmission) admitSpec(produced *api.ServiceSpec, previousStack string
 }
 
 func (a specAdmission) checkGrant(produced *api.ServiceSpec) error {
-	if !produced.GetTask().IsContainer() {
-		return nil
+	grant, _ := a.state.grants.Get(produced.GetName())
+	missing := spec.ListMissingServicePermissions(produced, grant.GetPermissions())
+	if produced.GetTask().IsContainer() {
+		missing = append(a.state.getPermissionRules().listMissing(produced.Task, grant.GetPermissions()), missing...)
 	}
-	grant, _ := a.state.grants.Get(produced.Name)
-	return newMissingGrantError(produced.Name, a.state.getPermissionRules().listMissing(produced.Task, grant.GetPermissions()))
+	return newMissingGrantError(produced.GetName(), missing)
 }
 
 func newMissingGrantError(service string, missing []string) error {

@@ -25,7 +25,7 @@ func (c *clusterContext) validateBounds(operator *api.Operator) error {
 		return stable.Errorf("operator %q is a deployer, which can replace and remove services, so a replica range cannot bind it: use a quota", operator.Name)
 	case bounds.MaxReplicas != 0 && bounds.MinReplicas > bounds.MaxReplicas:
 		return fmt.Errorf("min_replicas is %d, expected at most max_replicas %d", bounds.MinReplicas, bounds.MaxReplicas)
-	case max(bounds.ReplicaQuota, bounds.ServiceQuota, bounds.SecretQuota, bounds.CpuMillisQuota, bounds.MemoryMibQuota) > maxQuota:
+	case max(bounds.ReplicaQuota, bounds.ServiceQuota, bounds.SecretQuota, bounds.CpuMillisQuota, bounds.MemoryMibQuota, bounds.GpuQuota) > maxQuota:
 		return fmt.Errorf("a quota exceeds the limit of %d", uint64(maxQuota))
 	}
 	parsePlacement := spec.ParsePlacement
@@ -53,7 +53,7 @@ func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleServ
 	}
 	fitsQuota := func(prefix string, quota usage) bool {
 		for resource, amount := range s.getStore().GetUsage(prefix) {
-			if quota[resource] != 0 && amount+growth[resource] > quota[resource] {
+			if quota[resource] != 0 && amount+growth[resource] > max(quota[resource], 0) {
 				return false
 			}
 		}
@@ -130,8 +130,8 @@ const zeroQuota = -1
 var resourceNames = [resourceCount]string{
 	store.ResourceReplicas: "replicas", store.ResourceCPUMillis: "reserved CPU millis", store.ResourceMemoryMiB: "MiB of reserved memory",
 	store.ResourceServices: "services", store.ResourceGlobalServices: "global services", store.ResourceSpecBytes: "bytes of specs and revisions",
-	store.ResourceIngressPorts: "ingress ports", store.ResourceStoppingTasks: "stopping tasks",
 	store.ResourceVolumes: "volumes", store.ResourceCopies: "copies of volumes",
+	store.ResourceIngressPorts: "ingress ports", store.ResourceStoppingTasks: "stopping tasks", store.ResourceGPUs: "GPUs",
 	resourceSecrets: "secrets", resourceSecretBytes: "bytes of secrets",
 }
 
@@ -175,7 +175,7 @@ func (s *State) getUnreservedQuota() usage {
 func listQuotaFields(bounds *api.OperatorBounds) [resourceCount]*uint64 {
 	return [resourceCount]*uint64{
 		store.ResourceReplicas: &bounds.ReplicaQuota, store.ResourceServices: &bounds.ServiceQuota, resourceSecrets: &bounds.SecretQuota,
-		store.ResourceCPUMillis: &bounds.CpuMillisQuota, store.ResourceMemoryMiB: &bounds.MemoryMibQuota,
+		store.ResourceCPUMillis: &bounds.CpuMillisQuota, store.ResourceMemoryMiB: &bounds.MemoryMibQuota, store.ResourceGPUs: &bounds.GpuQuota,
 	}
 }
 
@@ -186,6 +186,7 @@ func (s *State) getQuota(operator *api.Operator) (quota usage) {
 		quota = s.scaleClusterQuota(1, prefixShareDivisor)
 		quota[store.ResourceReplicas], quota[store.ResourceServices], quota[resourceSecrets] = defaultReplicaQuota, defaultServiceQuota, defaultSecretQuota
 		quota[store.ResourceCPUMillis], quota[store.ResourceMemoryMiB] = cpuMillis/defaultCapacityDivisor, memoryMiB/defaultCapacityDivisor
+		quota[store.ResourceGPUs] = zeroQuota
 		if s.getStore().Workers.Len() == 0 && !s.IsBelowLevel4() {
 			quota[store.ResourceCPUMillis], quota[store.ResourceMemoryMiB] = zeroQuota, zeroQuota
 		}
@@ -251,6 +252,8 @@ func checkQuotas(before, after *State, request *request) error {
 // explainQuota returns the end of the rejection for an exceeded quota of resource.
 func (s *State) explainQuota(resource int, quota int64) string {
 	switch {
+	case resource == int(store.ResourceGPUs):
+		return "; an administrator raises it with 'operator update --gpu-quota'"
 	case quota == zeroQuota:
 		return " until a worker has joined"
 	case resource == int(store.ResourceVolumes) || resource == int(store.ResourceCopies):
@@ -270,7 +273,7 @@ func (s *State) fitQuotasToUsage() {
 		operator = operator.CloneVT()
 		operator.Bounds = &api.OperatorBounds{}
 		for resource, field := range listQuotaFields(operator.Bounds) {
-			if field != nil && 2*used[resource] > quota[resource] {
+			if field != nil && 2*used[resource] > max(quota[resource], 0) {
 				*field = uint64(min(2*used[resource], maxQuota))
 			}
 		}

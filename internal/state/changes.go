@@ -78,6 +78,15 @@ func listServiceFields(spec *api.ServiceSpec, revision uint64, replicas uint32) 
 		{"replicas", replicasText}, {"revision", formatNumber(revision)}, {"image", task.GetImage()}, {"command", strings.Join(task.GetCommand(), " ")},
 		{"cpu_millis", formatUnlessZero(task.GetCpuMillis())}, {"memory_mib", formatUnlessZero(task.GetMemoryMib())},
 	}
+	if spec.Priority != api.Priority_PRIORITY_NORMAL {
+		fields = append(fields, field{"priority", stable.ToLower(strings.TrimPrefix(spec.Priority.String(), "PRIORITY_"))})
+	}
+	if task.GetGpus() > 0 {
+		fields = append(fields, field{"gpus", formatNumber(task.GetGpus())})
+	}
+	for _, device := range task.GetContainer().GetDevices() {
+		fields = append(fields, field{"device." + device.GetPath(), device.GetHostPath()})
+	}
 	for _, secret := range task.GetSecrets() {
 		fields = append(fields, field{"secret." + secret.Name, formatNumber(secret.Version)})
 	}
@@ -94,7 +103,7 @@ func listWorkerFields(spec *api.WorkerSpec, availability api.Availability) []fie
 	}
 	return appendLabelFields([]field{
 		{"availability", formatAvailability(availability)},
-		{"region", spec.Region}, {"address", spec.Address}, {"key", formatKey(spec.Key)},
+		{"region", spec.Region}, {"address", spec.Address}, {"key", formatKey(spec.Key)}, {"gpus", formatUnlessZero(spec.Gpus)},
 	}, spec.Labels)
 }
 
@@ -113,6 +122,7 @@ func listOperatorFields(operator *api.Operator) []field {
 		{"replica_quota", formatUnlessZero(bounds.GetReplicaQuota())}, {"service_quota", formatUnlessZero(bounds.GetServiceQuota())},
 		{"secret_quota", formatUnlessZero(bounds.GetSecretQuota())}, {"cpu_millis_quota", formatUnlessZero(bounds.GetCpuMillisQuota())},
 		{"memory_mib_quota", formatUnlessZero(bounds.GetMemoryMibQuota())}, {"constraints", strings.Join(bounds.GetConstraints(), ",")},
+		{"gpu_quota", formatUnlessZero(bounds.GetGpuQuota())},
 	}
 }
 

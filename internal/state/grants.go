@@ -41,6 +41,9 @@ func (r permissionRules) listUncovered(services *query.Reader, name string, gran
 			missing = append(missing, r.listMissing(task, granted)...)
 		}
 	}
+	for _, service := range services.ListActiveSpecs(name) {
+		missing = append(missing, spec.ListMissingServicePermissions(service, granted)...)
+	}
 	slices.Sort(missing)
 	return slices.Compact(missing)
 }

@@ -16,7 +16,7 @@ var operationTable []operationDefinition[*api.Operation]
 
 // A variable initializer cannot build the table, because the operations on proposals refer to it.
 func init() {
-	operationTable = slices.Concat(defineServiceOperations(), defineWorkerOperations(), defineSecretOperations(),
+	operationTable = slices.Concat(addRolloutOperations(defineServiceOperations()), defineWorkerOperations(), defineSecretOperations(),
 		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations())
 }
 

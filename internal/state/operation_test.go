@@ -10,7 +10,8 @@ import (
 
 func TestEveryOperationHasOneDefinitionWithTheLevelOfItsSchema(t *testing.T) {
 	fields := (&api.Operation{}).ProtoReflect().Descriptor().Fields()
-	require.Len(t, operationTable, fields.Len())
+	// An abort is a second definition of RollbackService.
+	require.Len(t, operationTable, fields.Len()+1)
 	isActionUsed := map[string]bool{}
 	for index := range fields.Len() {
 		field, operation := fields.Get(index), &api.Operation{}

@@ -13,7 +13,7 @@ func (s *State) addResultDetails(result *api.Result, operations []*api.Operation
 		switch {
 		case operation.GetCreateProposal() != nil:
 			result.ProposalCreated = true
-		case operation.GetDeployService() != nil, operation.GetRollbackService() != nil:
+		case operation.GetDeployService() != nil, operation.GetRollbackService() != nil, operation.GetPromoteService() != nil, operation.GetResumeService() != nil:
 			names = append(names, getTarget(operation))
 		case operation.GetPutSecret() != nil:
 			names = append(names, s.listCurrentConsumers(operation.GetPutSecret().Name)...)

@@ -1,6 +1,8 @@
 package orchestrator
 
 import (
+	"cmp"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -21,8 +23,9 @@ func (c *rolloutController) repairSlots(s *store.Service) {
 			return
 		}
 		r.Cursor = key + 1
-		if number := store.GetSlotNumber(key); needsRepair(s, s.GetSlot(number), store.GetKeyReadiness(key)&^store.ReadinessCovered) {
-			c.updateSlot(s, number)
+		if number := store.GetSlotNumber(key); needsRepair(s, s.GetSlot(number), store.GetKeyReadiness(key)&^store.ReadinessCovered) &&
+			c.mayTakeSlot(s, s.GetSlot(number)) {
+			c.takeSlot(s, number)
 		}
 		c.store.Block.Cost += slotReadCost
 		c.work.chargeVolumeReads()
@@ -56,8 +59,8 @@ func needsRepair(s *store.Service, sl *store.Slot, class store.Readiness) bool {
 
 // fillBatches takes slots until the rollout has to wait, or none is outdated.
 func (c *rolloutController) fillBatches(s *store.Service) {
-	for r := &s.Rollout; r.Stage == store.StageScanning && c.work.hasBudget(); {
-		number := c.findUnreadyOutdatedSlot(s)
+	for r := &s.Rollout; r.Stage == store.StageScanning && c.work.hasBudget() && !c.closeGate(s); {
+		number := cmp.Or(c.findUnreadyOutdatedSlot(s), findSupersededCanary(s))
 		if number == 0 {
 			number = c.advanceCursor(s)
 		}
@@ -75,7 +78,7 @@ func (c *rolloutController) fillBatches(s *store.Service) {
 			r.Cause = store.DeferCause(r.Cause)
 			return
 		}
-		c.updateSlot(s, number)
+		c.takeSlot(s, number)
 		c.work.chargeVolumeReads()
 	}
 }
@@ -90,7 +93,7 @@ func (c *rolloutController) findUnreadyOutdatedSlot(s *store.Service) uint32 {
 		for class := store.ReadinessFinished; class <= store.ReadinessStarting; class++ {
 			for _, earlier := range s.Config.Retained {
 				number := s.FindUnreadySlot(class|flag, earlier)
-				if number != 0 && (class != store.ReadinessUnassigned || c.findWorkerForUpdate(s, number) != nil) {
+				if number != 0 && c.mayTakeSlot(s, s.GetSlot(number)) && (class != store.ReadinessUnassigned || c.findWorkerForUpdate(s, number) != nil) {
 					return number
 				}
 			}

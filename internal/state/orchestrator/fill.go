@@ -24,6 +24,10 @@ func (c *replicaController) fillSlots(s *store.Service) {
 		c.work.endTurn()
 		return
 	}
+	if c.yieldsToHigherPriority(s) {
+		c.store.Queues.Enqueue(s)
+		return
+	}
 	blocked := false
 	for r := range s.Config.ListSlotRevisions() {
 		blocked = c.fillSlotsOfRevision(s, r) || blocked

@@ -26,7 +26,7 @@ func (c *replicaController) awaitsGlobalScan(s *store.Service) bool {
 }
 
 func reservesResources(template *store.Template) bool {
-	return template.Demand.CPUMillis > 0 || template.Demand.MemoryMiB > 0 || len(template.Ports) > 0
+	return template.Demand.CPUMillis > 0 || template.Demand.MemoryMiB > 0 || len(template.Ports) > 0 || template.GPUCount > 0
 }
 
 // reserveForGlobalSlot returns the reservation with which the slot sl of s, which fits on w now, waits for its turn.

@@ -94,6 +94,8 @@ type budget struct {
 	timerCount int
 	// conversion is for the raise to feature level 5, and for the comparison of the markers after a restore.
 	conversion int
+	// idlePreemption and busyPreemption are for the search for victims, and claimCount is the number of claims that may end in a turn.
+	idlePreemption, busyPreemption, claimCount int
 }
 
 var blockBudget = budget{
@@ -102,9 +104,10 @@ var blockBudget = budget{
 	idleBacklog: 1024 * taskChangeCost, busyBacklog: 256 * taskChangeCost,
 	firstQuantum: 16 * taskChangeCost, backlogQuantum: 96 * taskChangeCost,
 	workers: 1024 * store.SlotWriteCost, workersPerCommand: 16 * store.SlotWriteCost,
-	eviction:   512 * store.SlotWriteCost,
-	timerCount: 512,
-	conversion: 4096 * claimConversionCost,
+	eviction:       512 * store.SlotWriteCost,
+	timerCount:     512,
+	conversion:     4096 * claimConversionCost,
+	idlePreemption: 512 * taskChangeCost, busyPreemption: 64 * taskChangeCost, claimCount: 32,
 }
 
 // maxFirstBatchMonitorMs bounds the wait after the first batch of an update that follows no failed one.

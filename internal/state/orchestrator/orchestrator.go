@@ -8,10 +8,11 @@
 //
 //	workerController    drains, evictions and freed capacity (reconcile_worker.go, eviction.go, recovery.go, waiters.go, timeout.go)
 //	replicaController   scaling, restarts and moves (fill.go, scale_down.go, move.go, global.go)
-//	rolloutController   rolling updates and rollbacks (rollout.go, batch.go, hold.go)
+//	rolloutController   rolling updates and rollbacks (rollout.go, batch.go, hold.go, canaries.go)
 //	taskController      the start and the stop of one task (task.go)
 //	revisionController  the desired spec and replica count (revision.go, resize.go)
 //
+// preemption.go stops tasks for replicas of a higher priority.
 // volume_rules.go has the interface to the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
 // branches on Store.IsLevel1, Store.IsBelowLevel3 and Store.IsBelowLevel4.
 package orchestrator
@@ -108,6 +109,7 @@ func (o *Orchestrator) EndBlock(jobs *parallel.Group, hasher io.Writer) Effects 
 
 func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, available *budget) Effects {
 	o.work.budget = available
+	o.advanceClaims()
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
 	o.workers.checkTimeouts()
@@ -115,6 +117,7 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 	o.rollouts.endHolds()
 	o.fireTimers()
 	o.reconcileServices()
+	o.advanceSweep()
 
 	effects := Effects{ChangedWorkers: o.store.SealBlock(jobs, hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
 	o.scheduler.ReleaseMemory()

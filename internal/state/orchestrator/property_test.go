@@ -19,6 +19,7 @@ import (
 var tinyBudget = budget{
 	foreground: 2 * taskChangeCost, perCommand: store.SlotWriteCost, fullShareCount: 2, idleBacklog: 8 * taskChangeCost, busyBacklog: 1,
 	firstQuantum: store.SlotWriteCost, backlogQuantum: taskChangeCost, workers: 1, eviction: 1, timerCount: 1, conversion: 1,
+	idlePreemption: 2 * taskChangeCost, busyPreemption: 2, claimCount: 1,
 }
 
 func drawOne[T any](t *rapid.T, label string, values ...T) T {
@@ -45,6 +46,9 @@ func hasVolumeObjects(t *rapid.T) bool {
 func drawWorkerSpec(t *rapid.T, number int) *api.WorkerSpec {
 	worker := makeWorkerSpec(number)
 	worker.Runtime = getRuntime(t)
+	if hasWorkloadControls(t) {
+		worker.Gpus = drawOne[uint32](t, "GPUs", 4, 0, 2)
+	}
 	worker.Region = drawOne(t, "region", "north", "east", "south", "")
 	worker.CpuMillis, worker.MemoryMib = drawOne[uint32](t, "cpu", 4000, 1000, 300), drawOne[uint32](t, "memory", 4096, 512)
 	for _, key := range []string{"disk", "rack"} {
@@ -91,6 +95,9 @@ func drawServiceSpec(t *rapid.T, name string) *api.ServiceSpec {
 		}
 		service.Update.StopFirst = !service.Update.StartFirst && !raisesLevel(t) && rapid.Bool().Draw(t, "stop first")
 	}
+	if hasWorkloadControls(t) {
+		drawWorkloadControls(t, service)
+	}
 	if !service.GetGlobal() {
 		service.Replicas = new(rapid.Uint32Range(0, 12).Draw(t, "replicas"))
 		service.Placement.MaxReplicasPerWorker = drawOne[uint32](t, "replica limit", 0, 0, 1, 2)
@@ -109,6 +116,9 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 	}
 	if hasVolumeObjects(t) && rapid.IntRange(0, 7).Draw(t, "volume") == 7 {
 		return s.drawVolumeOperation(t, workerName)
+	}
+	if hasWorkloadControls(t) && rapid.IntRange(0, 7).Draw(t, "control") == 7 {
+		return s.drawWorkloadControl(t, name, workerName)
 	}
 	switch drawOne(t, "operation", "status updates", "deploy", "status updates", "deploy", "scale", "availability", "exit", "down", "up", "status updates",
 		"rollback", "label", "remove", "rebalance", "add worker", "remove worker", "secret", "condition") {
@@ -203,6 +213,10 @@ func runRandomBlocks(t *rapid.T, workerCount int, runBlock func(s *simulation, o
 			s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(3) })
 		}
 		s.timeMs += drawOne[int64](t, "elapsed", 0, 250, 1000)
+		if hasWorkloadControls(t) {
+			// A replica preempts only after several seconds.
+			s.timeMs += maxClockStepMs
+		}
 		var operations []func(*Orchestrator)
 		for range rapid.IntRange(1, 4).Draw(t, "operation count") {
 			operations = append(operations, s.drawOperation(t, workerCount))
@@ -242,6 +256,9 @@ func TestRandomHistoriesKeepInvariantsAndConverge(t *testing.T) {
 			}
 		})
 		s.runUntilSettled()
+		if hasWorkloadControls(t) {
+			s.finishWorkloadControls()
+		}
 		s.require(!s.fleet.HasWork(), "the settled fleet has work")
 		for _, current := range s.fleet.store.Services.Ascend(0) {
 			s.checkConverged(current)

@@ -15,6 +15,10 @@ func (o *Orchestrator) reconcileServices() {
 	available := o.work.budget
 	fullShares := min(o.work.commandCount, available.fullShareCount)
 	allowance := fullShares*available.perCommand + (o.work.commandCount-fullShares)*available.perFurtherCommand
+	if o.store.Priorities.HasPreemptors() {
+		// The commands of this block must not take freed resources from pending replicas of a higher priority.
+		o.workers.wakeWaiters()
+	}
 	o.reconcileForeground(available.foreground + allowance)
 
 	limit, roundCount := available.idleBacklog*o.getBacklogFactor(), math.MaxInt
@@ -49,7 +53,7 @@ func (o *Orchestrator) updateBusyPeriod() bool {
 // commands finish first whatever their position in the block. A service that is behind gets only the short turns:
 // otherwise each drain of one of its workers would spend the whole foreground budget on its earlier work.
 func (o *Orchestrator) reconcileForeground(limit int) {
-	remaining := o.volumes.orderForeground(o.work.foregroundServices)
+	remaining := o.orderByPriority(o.volumes.orderForeground(o.work.foregroundServices))
 	for quantum := o.work.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
 		for _, changed := range remaining {

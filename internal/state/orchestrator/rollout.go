@@ -39,11 +39,13 @@ func (c *rolloutController) advanceRollout(s *store.Service) {
 	c.repairSlots(s)
 	c.fillBatches(s)
 	switch {
-	case !c.work.hasBudget() || c.store.ClockMs < c.getRolloutWakeTime(s):
+	case !c.work.hasBudget() || c.store.ClockMs < c.getRolloutWakeTime(s) || r.AwaitsOperator():
 	case awaitsReadiness(s):
 		c.failStalledRollout(s)
 		// A failure can change the number of slots, and a rollback must repair slots before they are filled.
 		c.work.endTurn()
+	case r.Stage == store.StageMonitoring && r.Canaries != 0:
+		c.awaitPromotion(s)
 	case r.Stage == store.StageMonitoring && !c.awaitsNewSlots(s):
 		c.completeRollout(s)
 	}
@@ -79,7 +81,7 @@ func awaitsReadiness(s *store.Service) bool {
 func (c *rolloutController) getRolloutWakeTime(s *store.Service) int64 {
 	r, policy := &s.Rollout, s.GetRolloutPolicy()
 	switch {
-	case !r.IsActive():
+	case !r.IsActive() || r.AwaitsOperator():
 		return 0
 	case c.store.IsLevel1():
 		return r.ProgressClockMs + getLevel1WaitMs(s)

@@ -24,7 +24,7 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 			deferResizes(s)
 			return
 		}
-		if number == 0 {
+		if number = c.selectCanaryStageRemoval(s, number, canary); number == 0 {
 			number = findPreferredRemoval(s, canary)
 		}
 		if number == 0 {
@@ -32,6 +32,9 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 				if canary != nil && canary.TaskID != 0 {
 					s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), -1)
 					defer s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), 1)
+				}
+				if s.Rollout.Canaries != 0 && s.Rollout.IsActive() {
+					defer c.hideCanaries(s, canary)()
 				}
 				crowded = c.scheduler.NewRemovalSelector(s)
 			}

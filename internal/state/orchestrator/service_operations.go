@@ -38,6 +38,9 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
+	if err := checkCanaryUpdate(existing, next); err != nil {
+		return 0, err
+	}
 	if existing != nil {
 		o.inheritAlternateCredentials(existing.Config.Spec, next)
 	}
@@ -54,8 +57,9 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	}
 	s := o.store.EditService(existing.GetIndex())
 	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1()
-	previousRollout := s.Rollout.Number
+	previousRollout, previousSpec := s.Rollout.Number, s.Config.Spec
 	revised, resized := o.updateSpec(s, next, cause), o.revisions.setReplicas(s, replicas, cause)
+	applyCanaryPolicy(s, previousSpec)
 	if s.Rollout.Number != previousRollout && !o.store.IsBelowLevel4() {
 		// The replicas that this deploy adds belong to its rollout.
 		s.Rollout.Replicas = replicas
@@ -152,7 +156,9 @@ func (o *Orchestrator) updateSpec(s *store.Service, next *api.ServiceSpec, cause
 		o.revisions.addRevision(s, next, false, cause)
 	}
 	if r := &s.Rollout; store.ReplacesTasks(previous, next) || r.IsPaused() {
+		gate := getRolloutGate(s)
 		o.revisions.startRollout(s, previous, api.RolloutState_ROLLOUT_STATE_UPDATING, cause)
+		gate.applyTo(s)
 	} else if !r.IsActive() {
 		r.State, r.Message = api.RolloutState_ROLLOUT_STATE_NONE, ""
 	}
@@ -252,6 +258,7 @@ func (o *Orchestrator) RollSecret(commandID certificate.Hash, name string, versi
 			s := o.store.EditService(consumer.GetIndex())
 			if store.ReplacesTasks(current, next) || o.store.IsBelowLevel4() {
 				o.updateSpec(s, next, cause)
+				o.warnOfDeferredRotation(s, name)
 			} else {
 				// New registry credentials replace no task, so they neither retry a rollout nor clear its outcome.
 				o.revisions.addRevision(s, next, false, cause)

@@ -125,6 +125,9 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 
 		RunsToCompletion: !c.store.IsBelowLevel5() && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY,
 	}
+	if r.Template.GPUCount > 0 {
+		t.GPUMask = c.store.AllocateGPUs(t)
+	}
 	c.volumes.prepareTask(t, r)
 	c.store.WriteTask(nil, t)
 	c.effects.recordStart(t, c.store.LocateNewestTask(s.GetSlot(number)))

@@ -29,6 +29,8 @@ type workQueue struct {
 	volumeUsers map[store.VolumeID][]uint32
 	// hasExpensiveVolumeCheck is set once the block has checked a slot with more than maxCheapVolumeReads.
 	hasExpensiveVolumeCheck bool
+	// hasClaim is set during the turn in which a service takes the resources of its victims.
+	hasClaim bool
 }
 
 func (q *workQueue) hasBudget() bool { return q.store.Block.Cost < q.limit }

@@ -60,6 +60,12 @@ func (o *Orchestrator) UpdateWorker(commandID certificate.Hash, operation *api.U
 		}
 		next.Relabeled = true
 	}
+	if operation.Gpus != nil && operation.GetGpus() != w.Spec.GetGpus() {
+		if next.Spec, err = setGPUCount(w, next.Spec, operation.GetGpus()); err != nil {
+			return err
+		}
+		next.Relabeled = true
+	}
 	// Draining a down worker is the operator's way to evict it in spite of the rate limit and the pause.
 	next.Evicted = next.Evicted || next.Down && next.IsDraining()
 	if next == w.WorkerStatus {

@@ -15,12 +15,13 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 		Id: s.ID, Spec: s.Config.Spec.CloneVT(), Version: s.Version, Revision: s.Config.Number,
 		CreatedAtMs: s.CreatedAtMs, UpdatedAtMs: s.UpdatedAtMs,
 		DesiredTasks: s.GetDesiredCount(), PendingTasks: s.GetPendingCount(), PendingReason: q.scheduler.ExplainPending(s),
-		RolloutState: s.Rollout.State, RolloutMessage: s.Rollout.Message,
-		RunningTasks: uint32(s.Tasks.Running), UpdatedTasks: s.GetUpdatedCount(), StartingTasks: uint32(s.Tasks.Starting),
+		AwaitsPreemption: q.store.AwaitsPreemption(s),
+		RunningTasks:     uint32(s.Tasks.Running), UpdatedTasks: s.GetUpdatedCount(), StartingTasks: uint32(s.Tasks.Starting),
 		StoppingTasks: q.getStoppingCount(s.Tasks), LostTasks: uint32(s.Tasks.Lost), RestartingTasks: s.PhaseCounts[store.PhaseDelayed],
 		CompletedTasks: s.GetCompletedCount(), FailedTasks: s.FailedCount, LastFailure: q.getUnresolvedFailure(s),
 		Rebalancing: !s.IsGlobal() && s.Scan.Cause != nil, AwaitsStoppingTasks: q.scheduler.AwaitsStoppingTasks(s),
 	}
+	info.RolloutState, info.RolloutMessage = s.DescribeRollout()
 	if !s.IsGlobal() {
 		info.Spec.Replicas = new(s.Replicas)
 	} else if !q.store.IsBelowLevel4() {
@@ -76,7 +77,7 @@ func (q *Reader) describeWorker(w *store.Worker, scope spec.Scope) *api.WorkerIn
 		Spec: w.Spec, Index: w.Index, Availability: w.Availability, Down: w.Down,
 		ReservedCpuMillis: w.Reserved.CPUMillis, ReservedMemoryMib: w.Reserved.MemoryMiB, LacksLease: w.LacksLease, HasDuplicateAgent: w.HasDuplicateAgent,
 		TaskCount: w.AssignedCount, Message: q.explainWorker(w, scope), ChangeCounter: w.ChangeCounter, LacksEngine: w.LacksEngine,
-		Tunnel: w.Tunnel, Problem: w.Problem,
+		Tunnel: w.Tunnel, Problem: w.Problem, ReservedGpus: uint32(int(w.Spec.GetGpus()) - w.CountFreeGPUs(0, 0)),
 		PinnedTaskCount: q.countPinnedTasks(w), VolumeStore: w.StoreStatus,
 	}
 }

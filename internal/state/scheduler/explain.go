@@ -22,6 +22,7 @@ var shortageDescriptions = [shortageKindCount]string{
 	ShortageAddress:      "no free address",
 	ShortageProblem:      "a problem that `node ls` describes",
 	ShortageStore:        "no usable volume store",
+	ShortageGPU:          "insufficient GPUs",
 }
 
 // ExplainPending says why the pending tasks of a service fit on no worker. It is empty if there are none.

@@ -20,6 +20,7 @@ const (
 	ShortageAddress
 	ShortageProblem
 	ShortageStore
+	ShortageGPU
 	shortageKindCount
 )
 
@@ -47,6 +48,8 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 		return ShortageProblem
 	case sc.store.LacksStoreFor(w, requested):
 		return ShortageStore
+	case requested.GPUCount > 0 && w.CountFreeGPUs(requested.ServiceID, slotNumber) < int(requested.GPUCount):
+		return ShortageGPU
 	}
 	return ShortageNone
 }

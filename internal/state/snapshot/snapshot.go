@@ -146,7 +146,7 @@ func (l *loader) readService() error {
 		slotRecord = statepb.SlotRecord{}
 		l.reader.ReadMessage(&slotRecord)
 		sl, number := store.ParseSlotRecord(&slotRecord), slotRecord.GetNumber()
-		if number == 0 || number >= 1<<store.SlotNumberBits || sl.Revision > s.Config.Number || !sl.IsWellFormed() {
+		if number == 0 || number >= 1<<store.SlotNumberBits || sl.Revision > s.Config.Number || !sl.IsWellFormed() || s.GetSlot(number) != nil {
 			return stable.Errorf("slot %d of service %q is malformed", number, s.GetName())
 		}
 		l.store.WriteSlot(s, number, sl)

@@ -18,9 +18,10 @@ import (
 var safeFields = map[string]string{
 	"ServiceSpec": "offline_restart auto_rebalance labels global replicas task placement update rollback restart max_disruptions job job_drain_timeout_ms",
 	"TaskSpec": `image command env working_directory secrets health_check stop_signal cpu_millis memory_mib ports
-		force_update runtime unresolved_image entrypoint_length container networks`,
+		force_update runtime unresolved_image entrypoint_length container networks gpus`,
 	"ContainerSpec": `user groups hostname labels cpu_limit_millis memory_limit_bytes pids_limit ulimits cap_drop read_only
-		no_new_privileges init tty open_stdin mounts configs extra_hosts dns_servers dns_search dns_options shm_size_bytes`,
+		no_new_privileges init tty open_stdin mounts configs extra_hosts dns_servers dns_search dns_options shm_size_bytes devices`,
+	"Device":            "container_path permissions",
 	"Ulimit":            "soft",
 	"Mount":             "target no_copy tmpfs_size_bytes tmpfs_mode scope instance instance_mode sharing_all",
 	"ConfigFile":        "name target content uid gid mode",
@@ -31,13 +32,16 @@ var safeFields = map[string]string{
 		disabled start_interval_ms`,
 	"Placement":      "constraints spread max_replicas_per_worker image_platforms",
 	"ImagePlatforms": "digest architectures",
-	"UpdatePolicy":   "parallelism delay_ms start_first stop_first monitor_ms max_failure_ppm failure_action progress_deadline_ms",
+	"UpdatePolicy":   "parallelism delay_ms start_first stop_first monitor_ms max_failure_ppm failure_action progress_deadline_ms canaries",
 	"RestartPolicy":  "condition delay_ms max_attempts window_ms",
 	"Label":          "key value",
 }
 
 // scopedFields hold names that the signer's prefix must cover. Package state checks them.
 var scopedFields = strings.Fields("ServiceSpec.name ServiceSpec.stack SecretReference.name NetworkAttachment.name Mount.volume")
+
+// serviceGrantedFields are those of ListMissingServicePermissions.
+var serviceGrantedFields = []string{"ServiceSpec.priority"}
 
 // grantedFields has, for each field that can need a grant, a task in which it decides which permission is missing.
 var grantedFields = map[string]struct{ task, permission string }{
@@ -60,6 +64,7 @@ var grantedFields = map[string]struct{ task, permission string }{
 	"Mount.propagation": {
 		`container {mounts {type: MOUNT_TYPE_BIND source: "/a" read_only: true propagation: "shared"}}`, "bind:/a",
 	},
+	"Device.host_path":     {`container {devices {host_path: "/dev//fuse"}}`, "device:/dev/fuse"},
 	"Mount.external":       {`container {mounts {source: "old" external: true}}`, "external-volume:old"},
 	"Mount.volume_driver":  {`container {mounts {volume_driver: "nfs"}}`, "volume-driver:nfs"},
 	"Mount.volume_options": {`container {mounts {volume_options {key: "device"}}}`, "volume-driver:local"},
@@ -76,7 +81,7 @@ func collectFields(message protoreflect.MessageDescriptor, names map[string]bool
 }
 
 func TestEverySpecFieldIsClassified(t *testing.T) {
-	classified := slices.AppendSeq(slices.Clone(scopedFields), maps.Keys(grantedFields))
+	classified := slices.AppendSeq(slices.Concat(scopedFields, serviceGrantedFields), maps.Keys(grantedFields))
 	for message, fields := range safeFields {
 		for _, field := range strings.Fields(fields) {
 			classified = append(classified, message+"."+field)

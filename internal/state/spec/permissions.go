@@ -103,10 +103,14 @@ func normalizePermission(permission string) (string, error) {
 		return permission, checkUlimit(&api.Ulimit{Name: argument})
 	case permissionPort:
 		return normalizePortPermission(argument)
+	case permissionDevice:
+		return kind + path.Clean(argument), checkDevicePath("device", argument)
+	case permissionPriority:
+		return normalizePriorityPermission(permission)
 	}
 	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, long-stop, "+
 		"capability:NAME, bind:PATH, bind-read-only:PATH, bind-host-control:PATH, external-volume:NAME, volume-driver:NAME, "+
-		"sysctl:NAME, ulimit:NAME or port:NUMBER[/udp]", Quote(permission))
+		"sysctl:NAME, ulimit:NAME, device:PATH, priority:high or port:NUMBER[/udp]", Quote(permission))
 }
 
 func normalizeBindPermission(kind, source string) (string, error) {
@@ -156,6 +160,9 @@ func listMissingPermissions(task *api.TaskSpec, granted []string, selectReadOnly
 		isLocal := mount.GetVolumeDriver() == "" || mount.GetVolumeDriver() == "local"
 		requireAny(isLocal && len(mount.GetVolumeOptions()) > 0, permissionVolumeDriver+"local")
 		requireAny(!isLocal, permissionVolumeDriver+mount.GetVolumeDriver())
+	}
+	for _, device := range container.GetDevices() {
+		requireAny(true, permissionDevice+path.Clean(device.GetHostPath()))
 	}
 	for _, sysctl := range container.GetSysctls() {
 		requireAny(!slices.Contains(safeSysctls, sysctl.GetKey()), permissionSysctl+sysctl.GetKey())

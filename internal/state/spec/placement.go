@@ -46,6 +46,9 @@ func ListWorkerTerms(worker *api.WorkerSpec) []Term {
 	if worker.GetRuntime() == api.Runtime_RUNTIME_CONTAINER {
 		terms = append(terms, ContainerTerm)
 	}
+	if worker.GetGpus() > 0 {
+		terms = append(terms, gpuTerm)
+	}
 	if worker.GetArchitecture() != "" {
 		terms = append(terms, architectureAttribute, makeTerm(architectureAttribute, worker.GetArchitecture()))
 	}

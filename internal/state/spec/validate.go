@@ -40,7 +40,7 @@ func normalizeService(service *api.ServiceSpec, stopSignalErr error, parseAttrib
 	if err := cmp.Or(
 		validateOptionalName("stack", service.GetStack()), labelsErr, checkMode(service), checkTask(service.GetTask(), stopSignalErr),
 		placementErr, checkUpdatePolicy("update", service.GetUpdate()), checkUpdatePolicy("rollback", service.GetRollback()),
-		checkEnum("restart condition", service.GetRestart().GetCondition(), api.RestartCondition_name),
+		checkEnum("restart condition", service.GetRestart().GetCondition(), api.RestartCondition_name), checkWorkloadControls(service),
 	); err != nil {
 		return nil, stable.Errorf("service %q: %w", service.GetName(), err)
 	}
@@ -60,7 +60,7 @@ func NormalizeWorker(worker *api.WorkerSpec) (*api.WorkerSpec, error) {
 	worker.Labels = labels
 	_, keyErr := certificate.ParsePublicKey(worker.GetKey())
 	err := cmp.Or(keyErr, labelsErr, validateOptionalName("region", worker.GetRegion()),
-		checkEnum("runtime", worker.GetRuntime(), api.Runtime_name))
+		checkEnum("runtime", worker.GetRuntime(), api.Runtime_name), checkGPUCount(worker.GetGpus()))
 	if worker.GetArchitecture() != "" {
 		err = cmp.Or(err, checkArchitecture(worker.GetArchitecture()))
 	}

@@ -15,10 +15,12 @@ type queues struct {
 	Backlog table.Map[uint64, uint32]
 	// Timers is keyed by the time, followed by the service index.
 	Timers table.Map[uint64, struct{}]
+	// rankCounts counts the services in Backlog by their rank in priorities.Pending. The count of rankNone has no meaning.
+	rankCounts [RankLow + 1]int32
 }
 
 func (q *queues) fork() queues {
-	return queues{Sequence: q.Sequence, Backlog: q.Backlog.Fork(), Timers: q.Timers.Fork()}
+	return queues{Sequence: q.Sequence, Backlog: q.Backlog.Fork(), Timers: q.Timers.Fork(), rankCounts: q.rankCounts}
 }
 
 // Enqueue appends a service to the backlog, unless it is there already.
@@ -27,12 +29,14 @@ func (q *queues) Enqueue(s *Service) {
 		q.Sequence++
 		s.QueuePosition = q.Sequence
 		q.Backlog.Set(s.QueuePosition, s.GetIndex())
+		q.rankCounts[s.pendingRank]++
 	}
 }
 
 func (q *queues) Dequeue(s *Service) {
 	if s.QueuePosition != 0 {
 		q.Backlog.Delete(s.QueuePosition)
+		q.rankCounts[s.pendingRank]--
 		s.QueuePosition = 0
 	}
 }

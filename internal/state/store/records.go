@@ -20,7 +20,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
-		Volumes: st.Catalog.makeFleetRecord(),
+		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record,
 	}
 }
 
@@ -31,6 +31,7 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.Level1BusyBlocks, st.BusyUntilClockMs, st.RemovedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
 	st.Trees.Removals.count, st.subnetOffset = record.GetRemovalCount(), record.GetSubnetOffset()
 	st.Trees.isWide = record.GetHasWideIndexes()
+	st.Priorities.Record = record.GetPreemption()
 	st.Network = cmp.Or(record.GetNetwork(), st.Network)
 	st.Recovery = Recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
 }
@@ -61,7 +62,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 	*record = statepb.TaskRecord{
 		Id: t.ID, ServiceId: t.Template.ServiceID, SpecHash: t.Template.Hash[:], Slot: t.Slot, Revision: t.Revision,
-		Failing: t.Failing, RunsToCompletion: t.RunsToCompletion,
+		Failing: t.Failing, RunsToCompletion: t.RunsToCompletion, GpuMask: t.GPUMask,
 		Rollout: t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
 		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs, DrainDeadlineClockMs: t.DrainDeadlineClockMs,
@@ -74,7 +75,7 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 	return &Task{
 		ID: record.GetId(), Slot: record.GetSlot(), Revision: record.GetRevision(), Rollout: record.GetRollout(),
-		Failing: record.GetFailing(), RunsToCompletion: record.GetRunsToCompletion(),
+		Failing: record.GetFailing(), RunsToCompletion: record.GetRunsToCompletion(), GPUMask: record.GetGpuMask(),
 		Started: record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
 		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),
 		Held:          record.GetHeld(),
@@ -160,6 +161,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		Failures: r.Failures, ProgressClockMs: r.ProgressClockMs, ReplacedTasks: r.ReplacedTasks, Cause: r.Cause,
 		Message: r.Message, PlacementChanged: r.PlacementChanged, Replicas: r.Replicas, HasReadyTask: r.HasReadyTask,
 		FirstBatchMonitorMs: r.FirstBatchMonitorMs,
+		Canaries:            r.Canaries, AwaitsPromotion: r.AwaitsPromotion, IsPausedByOperator: r.IsPausedByOperator,
 	}
 	records.scan = statepb.ScanRecord{
 		Cause: s.Scan.Cause, Cursor: s.Scan.Cursor, RemainingPasses: s.Scan.RemainingPasses, Moved: s.Scan.Moved,
@@ -171,7 +173,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.LastFailure, Proven: s.Proven, FallbackReplicas: s.FallbackReplicas,
 		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
 		CreationCommandId: s.CreationCommandID, PredecessorServiceId: s.PredecessorServiceID, InterruptedReplicas: s.InterruptedReplicas,
-		CountChange: s.CountChange,
+		CountChange: s.CountChange, PreemptionClockMs: s.PreemptionClockMs, LacksVictims: s.LacksVictims,
 	}
 	for _, step := range s.Resizes {
 		records.service.Resizes = append(records.service.Resizes, &statepb.ResizeRecord{Target: step.Target, Cause: step.Cause})
@@ -186,6 +188,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 	s.Proven, s.FallbackReplicas, s.CreationCommandID = record.GetProven(), record.FallbackReplicas, record.GetCreationCommandId()
 	s.PredecessorServiceID, s.InterruptedReplicas = record.GetPredecessorServiceId(), record.GetInterruptedReplicas()
 	s.CountChange = record.GetCountChange()
+	s.PreemptionClockMs, s.LacksVictims = record.GetPreemptionClockMs(), record.GetLacksVictims()
 	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}
 	for _, step := range record.GetResizes() {
 		s.Resizes = append(s.Resizes, Resize{Target: step.GetTarget(), Cause: step.GetCause()})
@@ -196,6 +199,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 		BatchRemaining: r.GetBatchRemaining(), Failures: r.GetFailures(), ProgressClockMs: r.GetProgressClockMs(),
 		ReplacedTasks: r.GetReplacedTasks(), Cause: r.GetCause(), Message: r.GetMessage(), PlacementChanged: r.GetPlacementChanged(),
 		Replicas: r.GetReplicas(), HasReadyTask: r.GetHasReadyTask(), FirstBatchMonitorMs: r.GetFirstBatchMonitorMs(),
+		Canaries: r.GetCanaries(), AwaitsPromotion: r.GetAwaitsPromotion(), IsPausedByOperator: r.GetIsPausedByOperator(),
 	}
 	s.Scan = Scan{
 		Cause: position.GetCause(), Cursor: position.GetCursor(), RemainingPasses: position.GetRemainingPasses(),

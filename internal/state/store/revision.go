@@ -31,6 +31,7 @@ func ParseRevision(serviceID uint64, stored *api.Revision) *ParsedRevision {
 	r.Placement, _ = spec.ParsePlacement(r.Spec.GetPlacement())
 	r.statedConstraintCount = len(r.Placement.Constraints)
 	r.Placement.Constraints = append(r.Placement.Constraints, spec.ListImageConstraints(r.Spec)...)
+	r.Placement.Constraints = append(r.Placement.Constraints, spec.ListGPUConstraints(r.Spec.GetTask())...)
 	r.Placement.Constraints = append(r.Placement.Constraints, spec.GetRuntimeConstraint(r.Spec.GetTask()))
 	return r
 }
@@ -152,6 +153,9 @@ func (s *Service) GetNewSlotRevision(st *Store) *ParsedRevision {
 		return s.Config.ParsedRevision
 	}
 	r, stable := &s.Rollout, s.Config.GetStableRevision()
+	if r.Canaries != 0 && len(s.Config.Retained) > 0 {
+		return s.Config.Retained[0]
+	}
 	if r.IsPaused() && stable == nil {
 		// No revision has succeeded, but one that still runs is a better choice than one that has failed.
 		for _, earlier := range s.Config.Retained {
@@ -180,7 +184,7 @@ func (s *Service) HasOutdatedTasks() bool {
 
 // IsNextSlotInRollout reports whether the next new slot was desired when the active rollout began.
 func (s *Service) IsNextSlotInRollout() bool {
-	return s.Rollout.IsActive() && s.Slots.Len() < int(s.Rollout.Replicas)
+	return s.Rollout.IsActive() && s.Slots.Len() < int(s.Rollout.Replicas) && s.Rollout.Canaries == 0 && !s.Rollout.IsPausedByOperator
 }
 
 // ReplacesTasks reports whether a change from one spec to another needs a rollout.
@@ -194,7 +198,7 @@ func ReplacesTasks(previous, next *api.ServiceSpec) bool {
 // RestrictsEqually reports whether two specs have the same rules on where a task may run, and on which instances it mounts.
 func RestrictsEqually(a, b *api.ServiceSpec) bool {
 	return slices.Equal(a.GetPlacement().GetConstraints(), b.GetPlacement().GetConstraints()) &&
-		slices.Equal(spec.ListImageArchitectures(a), spec.ListImageArchitectures(b)) &&
+		slices.Equal(spec.ListImageArchitectures(a), spec.ListImageArchitectures(b)) && (a.GetTask().GetGpus() == 0) == (b.GetTask().GetGpus() == 0) &&
 		a.GetPlacement().GetMaxReplicasPerWorker() == b.GetPlacement().GetMaxReplicasPerWorker() && BindsEqually(a, b)
 }
 
@@ -221,6 +225,7 @@ func (st *Store) retainConfig(s *Service, c *ServiceConfig, delta int) {
 		return
 	}
 	st.Totals.SpecBytes += delta * int(c.footprint.specBytes)
+	st.Priorities.serviceCounts[getRank(c.Spec)] += int32(delta)
 	st.retainSecrets(s.ID, c.Fallback.GetSpec().GetTask(), delta)
 	for r := range c.ListSlotRevisions() {
 		st.retainSecrets(s.ID, r.Spec.GetTask(), delta)

@@ -39,6 +39,10 @@ type Rollout struct {
 	HasReadyTask bool
 	// FirstBatchMonitorMs is how long the first batch must have been ready before the second begins. It is 0 afterwards.
 	FirstBatchMonitorMs int64
+	// Canaries is the number of slots that the update may take until it is promoted. It is 0 outside that stage.
+	Canaries uint32
+	// AwaitsPromotion is set once the canaries have been monitored, and IsPausedByOperator from PauseService to ResumeService.
+	AwaitsPromotion, IsPausedByOperator bool
 
 	// Batch is derived from the slots.
 	Batch batchTally

@@ -20,11 +20,11 @@ type SlotReservation struct {
 // NewReservation returns the reservation that keeps the resources for a task of template on a worker, or nil if it needs none.
 func NewReservation(workerIndex uint32, template *Template) *statepb.ReservationRecord {
 	demand := template.Demand
-	if demand.CPUMillis == 0 && demand.MemoryMiB == 0 && len(template.Ports) == 0 {
+	if demand.CPUMillis == 0 && demand.MemoryMiB == 0 && len(template.Ports) == 0 && template.GPUCount == 0 {
 		return nil
 	}
 	return &statepb.ReservationRecord{
-		WorkerIndex: workerIndex, CpuMillis: demand.CPUMillis, MemoryMib: demand.MemoryMiB, Ports: template.Ports,
+		WorkerIndex: workerIndex, CpuMillis: demand.CPUMillis, MemoryMib: demand.MemoryMiB, Ports: template.Ports, Gpus: template.GPUCount,
 	}
 }
 
@@ -60,6 +60,9 @@ func (st *Store) indexReservation(r SlotReservation, isPresent bool) {
 
 // loadReservations indexes the reservations of a snapshot, whose slots precede its workers.
 func (st *Store) loadReservations() {
+	for _, claim := range st.Priorities.Record.GetClaims() {
+		st.IndexClaim(claim, 1)
+	}
 	for _, s := range st.Services.Ascend(0) {
 		for key := range s.UnsteadySlots.Ascend(0) {
 			number := GetSlotNumber(key)
@@ -77,6 +80,7 @@ func (st *Store) DropReservation(s *Service, number uint32) {
 
 // DropReservationsOf ends all reservations on w, which is being removed.
 func (st *Store) DropReservationsOf(w *Worker) {
+	st.dropClaimsOf(w)
 	// The order of w.Reservations differs after a snapshot.
 	for _, r := range slices.SortedStableFunc(slices.Values(w.Reservations), func(left, right SlotReservation) int {
 		return cmp.Or(cmp.Compare(left.ServiceID, right.ServiceID), cmp.Compare(left.Slot, right.Slot))

@@ -23,6 +23,8 @@ type Task struct {
 	UpdatedClockMs int64
 	// DrainDeadlineClockMs is set while the task of a job has to leave its worker. It may finish there until that time.
 	DrainDeadlineClockMs int64
+	// GPUMask is that of workerpb.AssignedTask.
+	GPUMask uint64
 	// RequiredVolumeMask and AdoptedVolumeMask are those of workerpb.AssignedTask.
 	RequiredVolumeMask, AdoptedVolumeMask uint64
 	Slot                                  uint32
@@ -148,7 +150,7 @@ func (st *Store) DescribeTask(t *Task) *api.TaskInfo {
 	info := &api.TaskInfo{
 		Id: t.ID, Service: t.Template.ServiceName, Slot: t.GetPublicSlot(), Worker: w.Spec.GetName(),
 		Image: t.Template.Spec.GetImage(), Revision: t.Revision, Assigned: !t.IsStopping(), Cause: t.Cause, UpdatedAtMs: t.UpdatedAtMs,
-		Runtime: t.Template.Spec.GetRuntime(),
+		Runtime: t.Template.Spec.GetRuntime(), GpuIndexes: api.ListGPUIndexes(t.GPUMask),
 	}
 	switch {
 	case w.Down:

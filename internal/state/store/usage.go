@@ -26,6 +26,7 @@ const (
 	// ResourceVolumes and ResourceCopies outlast their services. For a prefix, a copy counts for each instance that lists it.
 	ResourceVolumes
 	ResourceCopies
+	ResourceGPUs
 	ResourceCount
 )
 
@@ -45,7 +46,7 @@ func (st *Store) GetClusterQuota() Usage {
 // specFootprint is the part of a footprint that derives from a config. It has the maximum over the specs that the
 // service may run without a further command, so that an automatic rollback raises no usage.
 type specFootprint struct {
-	cpuMillis, memoryMiB, ingressPorts, specBytes uint32
+	cpuMillis, memoryMiB, gpus, ingressPorts, specBytes uint32
 	// maxSurge is the number of slots that an unfinished start-first rollout may give a second task.
 	maxSurge uint32
 }
@@ -62,6 +63,7 @@ func measureSpecFootprint(c *ServiceConfig) specFootprint {
 	for active := range c.ListActiveSpecs() {
 		task := active.GetTask()
 		result.cpuMillis, result.memoryMiB = max(result.cpuMillis, task.GetCpuMillis()), max(result.memoryMiB, task.GetMemoryMib())
+		result.gpus = max(result.gpus, task.GetGpus())
 		result.ingressPorts = max(result.ingressPorts, uint32(len(listIngressPorts(task))))
 	}
 	for _, policy := range [...]*api.UpdatePolicy{c.Spec.GetUpdate(), c.Spec.GetRollback()} {
@@ -76,16 +78,17 @@ func measureSpecFootprint(c *ServiceConfig) specFootprint {
 type usageSum struct {
 	fixed Usage
 	// The reservations of the global services on one worker.
-	globalCPUMillis, globalMemoryMiB int64
+	globalCPUMillis, globalMemoryMiB, globalGPUs int64
 	// surge holds the reservations of second tasks, and workerSurge those that global services add on each worker.
 	surge, workerSurge reservation
 }
 
-type reservation struct{ cpuMillis, memoryMiB int64 }
+type reservation struct{ cpuMillis, memoryMiB, gpus int64 }
 
 func (r *reservation) addTasks(p *footprint, taskCount int64) {
 	r.cpuMillis += taskCount * int64(p.cpuMillis)
 	r.memoryMiB += taskCount * int64(p.memoryMiB)
+	r.gpus += taskCount * int64(p.gpus)
 }
 
 func (u *usageSum) add(p *footprint, sign int64) {
@@ -96,6 +99,7 @@ func (u *usageSum) add(p *footprint, sign int64) {
 	u.fixed[ResourceReplicas] += sign * int64(p.replicas)
 	u.fixed[ResourceCPUMillis] += sign * int64(p.replicas) * int64(p.cpuMillis)
 	u.fixed[ResourceMemoryMiB] += sign * int64(p.replicas) * int64(p.memoryMiB)
+	u.fixed[ResourceGPUs] += sign * int64(p.replicas) * int64(p.gpus)
 	switch {
 	case !p.isGlobal:
 		u.surge.addTasks(p, sign*int64(min(p.maxSurge, p.replicas)))
@@ -106,6 +110,7 @@ func (u *usageSum) add(p *footprint, sign int64) {
 	}
 	if p.isGlobal {
 		u.fixed[ResourceGlobalServices] += sign
+		u.globalGPUs += sign * int64(p.gpus)
 		u.globalCPUMillis, u.globalMemoryMiB = u.globalCPUMillis+sign*int64(p.cpuMillis), u.globalMemoryMiB+sign*int64(p.memoryMiB)
 	}
 }
@@ -246,6 +251,7 @@ func (st *Store) GetUsage(prefix string) Usage {
 	}
 	usage[ResourceCPUMillis] += workerCount * sum.globalCPUMillis
 	usage[ResourceMemoryMiB] += workerCount * sum.globalMemoryMiB
+	usage[ResourceGPUs] += sum.surge.gpus + workerCount*(sum.globalGPUs+sum.workerSurge.gpus)
 	return usage
 }
 
@@ -254,13 +260,14 @@ func (st *Store) MeasureGrowth(name string, replicas uint32) Usage {
 	var sum usageSum
 	if s := st.LookUpService(name); s != nil {
 		added := footprint{replicas: replicas - min(replicas, s.Replicas)}
-		added.cpuMillis, added.memoryMiB = s.Config.footprint.cpuMillis, s.Config.footprint.memoryMiB
+		added.cpuMillis, added.memoryMiB, added.gpus = s.Config.footprint.cpuMillis, s.Config.footprint.memoryMiB, s.Config.footprint.gpus
 		if !st.IsBelowLevel4() {
 			added.maxSurge = max(s.Config.footprint.maxSurge, s.footprint.maxSurge)
 		}
 		sum.add(&added, 1)
 		sum.fixed[ResourceCPUMillis] += sum.surge.cpuMillis
 		sum.fixed[ResourceMemoryMiB] += sum.surge.memoryMiB
+		sum.fixed[ResourceGPUs] += sum.surge.gpus
 	}
 	return sum.fixed
 }

@@ -48,6 +48,13 @@ func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string
 	if class := r.Template.class; class.HasVolumes && !st.IsBelowLevel5() {
 		key = append(append(key, "\nvolumes"...), byte(CountIf(class.IsPinned)))
 	}
+	if r.Template.GPUCount > 0 {
+		key = append(append(key, "\ngpus"...), byte(r.Template.GPUCount))
+	}
+	if rank := getRank(r.Spec); rank != RankNormal {
+		// Each priority has its own first member, so that freed capacity wakes the highest.
+		key = append(append(key, "\npriority"...), byte(rank))
+	}
 	if r.Template.Spec.HasSecretFiles() && !st.IsBelowLevel4() {
 		key = append(key, "\nsecret files"...)
 	}

@@ -30,6 +30,8 @@ type Worker struct {
 	StoreID uint32
 	// stoppingDemand is the part of Reserved that only stopping tasks need.
 	stoppingDemand Resources
+	// claimedGPUs is the number of GPUs that the claims of preemptions reserve. Reserved includes their CPU and memory.
+	claimedGPUs int32
 	// Reservations is immutable and in no particular order. Reserved includes it.
 	Reservations []SlotReservation
 	// reservedPorts counts the Reservations of each host port. In the result of CopyWithoutReservation, it still includes the

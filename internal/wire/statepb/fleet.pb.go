@@ -60,7 +60,9 @@ type FleetRecord struct {
 	WaiterScanCursor      uint64 `protobuf:"varint,71,opt,name=waiter_scan_cursor,json=waiterScanCursor,proto3" json:"waiter_scan_cursor,omitempty"`
 	IsWaiterScanRequested bool   `protobuf:"varint,72,opt,name=is_waiter_scan_requested,json=isWaiterScanRequested,proto3" json:"is_waiter_scan_requested,omitempty"`
 	// From feature level 5.
-	Volumes       *VolumeFleetRecord `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	Volumes *VolumeFleetRecord `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	// Absent until a replica may preempt a task. From feature level 5.
+	Preemption    *PreemptionRecord `protobuf:"bytes,140,opt,name=preemption,proto3" json:"preemption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,259 @@ func (x *FleetRecord) GetVolumes() *VolumeFleetRecord {
 	return nil
 }
 
+func (x *FleetRecord) GetPreemption() *PreemptionRecord {
+	if x != nil {
+		return x.Preemption
+	}
+	return nil
+}
+
+// PreemptionRecord is the progress of the sweep over the services with pending replicas, and the preemptions in progress.
+type PreemptionRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest key in the index of pending services that the sweep has yet to finish.
+	ServiceCursor uint64 `protobuf:"varint,1,opt,name=service_cursor,json=serviceCursor,proto3" json:"service_cursor,omitempty"`
+	// The step of the search for that service, and the position in it.
+	Pass   uint32 `protobuf:"varint,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	Cursor uint64 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The sweep does not continue before this time.
+	ResumeClockMs int64 `protobuf:"varint,4,opt,name=resume_clock_ms,json=resumeClockMs,proto3" json:"resume_clock_ms,omitempty"`
+	// The time until which the victims so far have used up the rate limit.
+	RateClockMs   int64              `protobuf:"varint,5,opt,name=rate_clock_ms,json=rateClockMs,proto3" json:"rate_clock_ms,omitempty"`
+	Claims        []*PreemptionClaim `protobuf:"bytes,6,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreemptionRecord) Reset() {
+	*x = PreemptionRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreemptionRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreemptionRecord) ProtoMessage() {}
+
+func (x *PreemptionRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreemptionRecord.ProtoReflect.Descriptor instead.
+func (*PreemptionRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PreemptionRecord) GetServiceCursor() uint64 {
+	if x != nil {
+		return x.ServiceCursor
+	}
+	return 0
+}
+
+func (x *PreemptionRecord) GetPass() uint32 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
+}
+
+func (x *PreemptionRecord) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *PreemptionRecord) GetResumeClockMs() int64 {
+	if x != nil {
+		return x.ResumeClockMs
+	}
+	return 0
+}
+
+func (x *PreemptionRecord) GetRateClockMs() int64 {
+	if x != nil {
+		return x.RateClockMs
+	}
+	return 0
+}
+
+func (x *PreemptionRecord) GetClaims() []*PreemptionClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// PreemptionClaim keeps the resources of preempted tasks for a pending replica until they have all exited.
+type PreemptionClaim struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ServiceId uint64                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// 0 unless the slot is unplaced.
+	Slot        uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	WorkerIndex uint32 `protobuf:"varint,3,opt,name=worker_index,json=workerIndex,proto3" json:"worker_index,omitempty"`
+	// The stopping tasks that still have a part of demand.
+	VictimIds []uint64        `protobuf:"varint,4,rep,packed,name=victim_ids,json=victimIds,proto3" json:"victim_ids,omitempty"`
+	Demand    *ResourceAmount `protobuf:"bytes,5,opt,name=demand,proto3" json:"demand,omitempty"`
+	// The part of demand that the claim reserves on the worker.
+	Reserved      *ResourceAmount `protobuf:"bytes,6,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	ExpiryClockMs int64           `protobuf:"varint,7,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreemptionClaim) Reset() {
+	*x = PreemptionClaim{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreemptionClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreemptionClaim) ProtoMessage() {}
+
+func (x *PreemptionClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreemptionClaim.ProtoReflect.Descriptor instead.
+func (*PreemptionClaim) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PreemptionClaim) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *PreemptionClaim) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *PreemptionClaim) GetWorkerIndex() uint32 {
+	if x != nil {
+		return x.WorkerIndex
+	}
+	return 0
+}
+
+func (x *PreemptionClaim) GetVictimIds() []uint64 {
+	if x != nil {
+		return x.VictimIds
+	}
+	return nil
+}
+
+func (x *PreemptionClaim) GetDemand() *ResourceAmount {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
+func (x *PreemptionClaim) GetReserved() *ResourceAmount {
+	if x != nil {
+		return x.Reserved
+	}
+	return nil
+}
+
+func (x *PreemptionClaim) GetExpiryClockMs() int64 {
+	if x != nil {
+		return x.ExpiryClockMs
+	}
+	return 0
+}
+
+// ResourceAmount is an amount of each resource that preemption frees.
+type ResourceAmount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CpuMillis     uint32                 `protobuf:"varint,1,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib     uint32                 `protobuf:"varint,2,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Gpus          uint32                 `protobuf:"varint,3,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResourceAmount) Reset() {
+	*x = ResourceAmount{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResourceAmount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResourceAmount) ProtoMessage() {}
+
+func (x *ResourceAmount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResourceAmount.ProtoReflect.Descriptor instead.
+func (*ResourceAmount) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ResourceAmount) GetCpuMillis() uint32 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *ResourceAmount) GetMemoryMib() uint32 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *ResourceAmount) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
 type WorkerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +535,7 @@ type WorkerRecord struct {
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[1]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +547,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[1]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +560,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerRecord) GetIndex() uint32 {
@@ -459,7 +714,7 @@ type ExclusionList struct {
 
 func (x *ExclusionList) Reset() {
 	*x = ExclusionList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +726,7 @@ func (x *ExclusionList) String() string {
 func (*ExclusionList) ProtoMessage() {}
 
 func (x *ExclusionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +739,7 @@ func (x *ExclusionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExclusionList.ProtoReflect.Descriptor instead.
 func (*ExclusionList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExclusionList) GetEntries() []*Exclusion {
@@ -505,7 +760,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +772,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +785,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Exclusion) GetServiceId() uint64 {
@@ -560,7 +815,7 @@ type TemplateRecord struct {
 
 func (x *TemplateRecord) Reset() {
 	*x = TemplateRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +827,7 @@ func (x *TemplateRecord) String() string {
 func (*TemplateRecord) ProtoMessage() {}
 
 func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +840,7 @@ func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TemplateRecord.ProtoReflect.Descriptor instead.
 func (*TemplateRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TemplateRecord) GetServiceName() string {
@@ -649,13 +904,15 @@ type TaskRecord struct {
 	DrainDeadlineClockMs int64 `protobuf:"varint,17,opt,name=drain_deadline_clock_ms,json=drainDeadlineClockMs,proto3" json:"drain_deadline_clock_ms,omitempty"`
 	// AssignedTask.runs_to_completion. From feature level 5.
 	RunsToCompletion bool `protobuf:"varint,120,opt,name=runs_to_completion,json=runsToCompletion,proto3" json:"runs_to_completion,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// AssignedTask.gpu_mask. From feature level 5.
+	GpuMask       uint64 `protobuf:"varint,140,opt,name=gpu_mask,json=gpuMask,proto3" json:"gpu_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskRecord) Reset() {
 	*x = TaskRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +924,7 @@ func (x *TaskRecord) String() string {
 func (*TaskRecord) ProtoMessage() {}
 
 func (x *TaskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +937,7 @@ func (x *TaskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskRecord.ProtoReflect.Descriptor instead.
 func (*TaskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TaskRecord) GetId() uint64 {
@@ -865,6 +1122,13 @@ func (x *TaskRecord) GetRunsToCompletion() bool {
 	return false
 }
 
+func (x *TaskRecord) GetGpuMask() uint64 {
+	if x != nil {
+		return x.GpuMask
+	}
+	return 0
+}
+
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
 type SlotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -896,7 +1160,7 @@ type SlotRecord struct {
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1172,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1185,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SlotRecord) GetServiceId() uint64 {
@@ -1043,14 +1307,16 @@ type ReservationRecord struct {
 	CpuMillis   uint32                 `protobuf:"varint,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
 	MemoryMib   uint32                 `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// The host ports, in the form 80/tcp.
-	Ports         []string `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	Ports []string `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	// From feature level 5.
+	Gpus          uint32 `protobuf:"varint,140,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReservationRecord) Reset() {
 	*x = ReservationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1328,7 @@ func (x *ReservationRecord) String() string {
 func (*ReservationRecord) ProtoMessage() {}
 
 func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1341,7 @@ func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRecord.ProtoReflect.Descriptor instead.
 func (*ReservationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReservationRecord) GetWorkerIndex() uint32 {
@@ -1104,6 +1370,13 @@ func (x *ReservationRecord) GetPorts() []string {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *ReservationRecord) GetGpus() uint32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
 }
 
 // VolumeClaimRecord says on which worker one slot uses one volume. From feature level 4, at which it replaces
@@ -1159,7 +1432,7 @@ type VolumeClaimRecord struct {
 
 func (x *VolumeClaimRecord) Reset() {
 	*x = VolumeClaimRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1444,7 @@ func (x *VolumeClaimRecord) String() string {
 func (*VolumeClaimRecord) ProtoMessage() {}
 
 func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1457,7 @@ func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeClaimRecord.ProtoReflect.Descriptor instead.
 func (*VolumeClaimRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VolumeClaimRecord) GetKey() []byte {
@@ -1356,7 +1629,7 @@ type VolumeLocationRecord struct {
 
 func (x *VolumeLocationRecord) Reset() {
 	*x = VolumeLocationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1641,7 @@ func (x *VolumeLocationRecord) String() string {
 func (*VolumeLocationRecord) ProtoMessage() {}
 
 func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1654,7 @@ func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLocationRecord.ProtoReflect.Descriptor instead.
 func (*VolumeLocationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VolumeLocationRecord) GetKey() []byte {
@@ -1430,7 +1703,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1715,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1728,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestartRecord) GetDueClockMs() int64 {
@@ -1542,14 +1815,18 @@ type ServiceRecord struct {
 	// From feature level 5.
 	RegionLosses *RegionLossList `protobuf:"bytes,171,opt,name=region_losses,json=regionLosses,proto3" json:"region_losses,omitempty"`
 	// Set if the newest change of the service changed only its replica count. From feature level 5.
-	CountChange   *CountChangeRecord `protobuf:"bytes,30,opt,name=count_change,json=countChange,proto3" json:"count_change,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CountChange *CountChangeRecord `protobuf:"bytes,30,opt,name=count_change,json=countChange,proto3" json:"count_change,omitempty"`
+	// The time from which the pending replicas may preempt tasks, and whether a search has since found no victims.
+	// From feature level 5.
+	PreemptionClockMs int64 `protobuf:"varint,140,opt,name=preemption_clock_ms,json=preemptionClockMs,proto3" json:"preemption_clock_ms,omitempty"`
+	LacksVictims      bool  `protobuf:"varint,141,opt,name=lacks_victims,json=lacksVictims,proto3" json:"lacks_victims,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1838,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1851,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServiceRecord) GetId() uint64 {
@@ -1738,6 +2015,20 @@ func (x *ServiceRecord) GetCountChange() *CountChangeRecord {
 	return nil
 }
 
+func (x *ServiceRecord) GetPreemptionClockMs() int64 {
+	if x != nil {
+		return x.PreemptionClockMs
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetLacksVictims() bool {
+	if x != nil {
+		return x.LacksVictims
+	}
+	return false
+}
+
 // CountChangeRecord is a change of the replica count that made no revision.
 type CountChangeRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1750,7 +2041,7 @@ type CountChangeRecord struct {
 
 func (x *CountChangeRecord) Reset() {
 	*x = CountChangeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +2053,7 @@ func (x *CountChangeRecord) String() string {
 func (*CountChangeRecord) ProtoMessage() {}
 
 func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +2066,7 @@ func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountChangeRecord.ProtoReflect.Descriptor instead.
 func (*CountChangeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CountChangeRecord) GetPreviousReplicas() uint32 {
@@ -1805,7 +2096,7 @@ type RegionLossList struct {
 
 func (x *RegionLossList) Reset() {
 	*x = RegionLossList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2108,7 @@ func (x *RegionLossList) String() string {
 func (*RegionLossList) ProtoMessage() {}
 
 func (x *RegionLossList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2121,7 @@ func (x *RegionLossList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLossList.ProtoReflect.Descriptor instead.
 func (*RegionLossList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RegionLossList) GetEntries() []*RegionLoss {
@@ -1862,7 +2153,7 @@ type RegionLoss struct {
 
 func (x *RegionLoss) Reset() {
 	*x = RegionLoss{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2165,7 @@ func (x *RegionLoss) String() string {
 func (*RegionLoss) ProtoMessage() {}
 
 func (x *RegionLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2178,7 @@ func (x *RegionLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoss.ProtoReflect.Descriptor instead.
 func (*RegionLoss) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegionLoss) GetRegion() string {
@@ -1929,7 +2220,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2232,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2245,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -1991,13 +2282,17 @@ type RolloutRecord struct {
 	HasReadyTask bool `protobuf:"varint,13,opt,name=has_ready_task,json=hasReadyTask,proto3" json:"has_ready_task,omitempty"`
 	// How long the first batch must have been ready before the second begins.
 	FirstBatchMonitorMs int64 `protobuf:"varint,14,opt,name=first_batch_monitor_ms,json=firstBatchMonitorMs,proto3" json:"first_batch_monitor_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// UpdatePolicy.canaries, until the update is promoted. From feature level 5, like the next two.
+	Canaries           uint32 `protobuf:"varint,140,opt,name=canaries,proto3" json:"canaries,omitempty"`
+	AwaitsPromotion    bool   `protobuf:"varint,141,opt,name=awaits_promotion,json=awaitsPromotion,proto3" json:"awaits_promotion,omitempty"`
+	IsPausedByOperator bool   `protobuf:"varint,142,opt,name=is_paused_by_operator,json=isPausedByOperator,proto3" json:"is_paused_by_operator,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2304,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2317,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -2123,6 +2418,27 @@ func (x *RolloutRecord) GetFirstBatchMonitorMs() int64 {
 	return 0
 }
 
+func (x *RolloutRecord) GetCanaries() uint32 {
+	if x != nil {
+		return x.Canaries
+	}
+	return 0
+}
+
+func (x *RolloutRecord) GetAwaitsPromotion() bool {
+	if x != nil {
+		return x.AwaitsPromotion
+	}
+	return false
+}
+
+func (x *RolloutRecord) GetIsPausedByOperator() bool {
+	if x != nil {
+		return x.IsPausedByOperator
+	}
+	return false
+}
+
 // ScanRecord is the position of a scan that spans blocks.
 type ScanRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2137,7 +2453,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2465,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2478,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -2220,7 +2536,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2548,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2561,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -2295,7 +2611,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xac\a\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xeb\a\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2318,7 +2634,33 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x12volume_claim_count\x18F \x01(\x04R\x10volumeClaimCount\x12,\n" +
 	"\x12waiter_scan_cursor\x18G \x01(\x04R\x10waiterScanCursor\x127\n" +
 	"\x18is_waiter_scan_requested\x18H \x01(\bR\x15isWaiterScanRequested\x127\n" +
-	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeFleetRecordR\avolumes\"\xdd\x06\n" +
+	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeFleetRecordR\avolumes\x12=\n" +
+	"\n" +
+	"preemption\x18\x8c\x01 \x01(\v2\x1c.quorate.v1.PreemptionRecordR\n" +
+	"preemption\"\xe6\x01\n" +
+	"\x10PreemptionRecord\x12%\n" +
+	"\x0eservice_cursor\x18\x01 \x01(\x04R\rserviceCursor\x12\x12\n" +
+	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +
+	"\x0fresume_clock_ms\x18\x04 \x01(\x03R\rresumeClockMs\x12\"\n" +
+	"\rrate_clock_ms\x18\x05 \x01(\x03R\vrateClockMs\x123\n" +
+	"\x06claims\x18\x06 \x03(\v2\x1b.quorate.v1.PreemptionClaimR\x06claims\"\x9a\x02\n" +
+	"\x0fPreemptionClaim\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x01 \x01(\x04R\tserviceId\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12!\n" +
+	"\fworker_index\x18\x03 \x01(\rR\vworkerIndex\x12\x1d\n" +
+	"\n" +
+	"victim_ids\x18\x04 \x03(\x04R\tvictimIds\x122\n" +
+	"\x06demand\x18\x05 \x01(\v2\x1a.quorate.v1.ResourceAmountR\x06demand\x126\n" +
+	"\breserved\x18\x06 \x01(\v2\x1a.quorate.v1.ResourceAmountR\breserved\x12&\n" +
+	"\x0fexpiry_clock_ms\x18\a \x01(\x03R\rexpiryClockMs\"b\n" +
+	"\x0eResourceAmount\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x01 \x01(\rR\tcpuMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\x02 \x01(\rR\tmemoryMib\x12\x12\n" +
+	"\x04gpus\x18\x03 \x01(\rR\x04gpus\"\xdd\x06\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -2355,7 +2697,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xe0\a\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xfc\a\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2385,7 +2727,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x06mounts\x18d \x03(\v2\x1b.quorate.v1.TaskMountRecordR\x06mounts\x120\n" +
 	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\x125\n" +
 	"\x17drain_deadline_clock_ms\x18\x11 \x01(\x03R\x14drainDeadlineClockMs\x12,\n" +
-	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\"\xb0\x04\n" +
+	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\x12\x1a\n" +
+	"\bgpu_mask\x18\x8c\x01 \x01(\x04R\agpuMask\"\xb0\x04\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -2407,14 +2750,15 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"lastWorker\x12&\n" +
 	"\x0fawaited_task_id\x182 \x01(\x04R\rawaitedTaskId\x12%\n" +
 	"\x0eawaited_worker\x183 \x01(\rR\rawaitedWorker\x12?\n" +
-	"\vreservation\x18F \x01(\v2\x1d.quorate.v1.ReservationRecordR\vreservation\"\x8a\x01\n" +
+	"\vreservation\x18F \x01(\v2\x1d.quorate.v1.ReservationRecordR\vreservation\"\x9f\x01\n" +
 	"\x11ReservationRecord\x12!\n" +
 	"\fworker_index\x18\x01 \x01(\rR\vworkerIndex\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\"\xb6\x06\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\x12\x13\n" +
+	"\x04gpus\x18\x8c\x01 \x01(\rR\x04gpus\"\xb6\x06\n" +
 	"\x11VolumeClaimRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2461,7 +2805,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x80\b\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xd7\b\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2486,7 +2830,9 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x14 \x01(\rR\x13interruptedReplicas\x125\n" +
 	"\x16offline_restart_cursor\x18\xaa\x01 \x01(\rR\x14offlineRestartCursor\x12@\n" +
 	"\rregion_losses\x18\xab\x01 \x01(\v2\x1a.quorate.v1.RegionLossListR\fregionLosses\x12@\n" +
-	"\fcount_change\x18\x1e \x01(\v2\x1d.quorate.v1.CountChangeRecordR\vcountChangeB\x14\n" +
+	"\fcount_change\x18\x1e \x01(\v2\x1d.quorate.v1.CountChangeRecordR\vcountChange\x12/\n" +
+	"\x13preemption_clock_ms\x18\x8c\x01 \x01(\x03R\x11preemptionClockMs\x12$\n" +
+	"\rlacks_victims\x18\x8d\x01 \x01(\bR\flacksVictimsB\x14\n" +
 	"\x12_fallback_replicas\"[\n" +
 	"\x11CountChangeRecord\x12+\n" +
 	"\x11previous_replicas\x18\x01 \x01(\rR\x10previousReplicas\x12\x19\n" +
@@ -2503,7 +2849,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\thas_moved\x18\x04 \x01(\bR\bhasMoved\"O\n" +
 	"\fResizeRecord\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12'\n" +
-	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x84\x04\n" +
+	"\x05cause\x18\x02 \x01(\v2\x11.quorate.v1.CauseR\x05cause\"\x81\x05\n" +
 	"\rRolloutRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.quorate.v1.RolloutStateR\x05state\x12\x14\n" +
@@ -2519,7 +2865,10 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11placement_changed\x18\v \x01(\bR\x10placementChanged\x12\x1a\n" +
 	"\breplicas\x18\f \x01(\rR\breplicas\x12$\n" +
 	"\x0ehas_ready_task\x18\r \x01(\bR\fhasReadyTask\x123\n" +
-	"\x16first_batch_monitor_ms\x18\x0e \x01(\x03R\x13firstBatchMonitorMs\"\xb6\x01\n" +
+	"\x16first_batch_monitor_ms\x18\x0e \x01(\x03R\x13firstBatchMonitorMs\x12\x1b\n" +
+	"\bcanaries\x18\x8c\x01 \x01(\rR\bcanaries\x12*\n" +
+	"\x10awaits_promotion\x18\x8d\x01 \x01(\bR\x0fawaitsPromotion\x122\n" +
+	"\x15is_paused_by_operator\x18\x8e\x01 \x01(\bR\x12isPausedByOperator\"\xb6\x01\n" +
 	"\n" +
 	"ScanRecord\x12'\n" +
 	"\x05cause\x18\x01 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12\x16\n" +
@@ -2547,80 +2896,87 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),           // 0: quorate.v1.FleetRecord
-	(*WorkerRecord)(nil),          // 1: quorate.v1.WorkerRecord
-	(*ExclusionList)(nil),         // 2: quorate.v1.ExclusionList
-	(*Exclusion)(nil),             // 3: quorate.v1.Exclusion
-	(*TemplateRecord)(nil),        // 4: quorate.v1.TemplateRecord
-	(*TaskRecord)(nil),            // 5: quorate.v1.TaskRecord
-	(*SlotRecord)(nil),            // 6: quorate.v1.SlotRecord
-	(*ReservationRecord)(nil),     // 7: quorate.v1.ReservationRecord
-	(*VolumeClaimRecord)(nil),     // 8: quorate.v1.VolumeClaimRecord
-	(*VolumeLocationRecord)(nil),  // 9: quorate.v1.VolumeLocationRecord
-	(*RestartRecord)(nil),         // 10: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),         // 11: quorate.v1.ServiceRecord
-	(*CountChangeRecord)(nil),     // 12: quorate.v1.CountChangeRecord
-	(*RegionLossList)(nil),        // 13: quorate.v1.RegionLossList
-	(*RegionLoss)(nil),            // 14: quorate.v1.RegionLoss
-	(*ResizeRecord)(nil),          // 15: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),         // 16: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),            // 17: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),  // 18: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),   // 19: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),     // 20: quorate.v1.VolumeFleetRecord
-	(*api.WorkerSpec)(nil),        // 21: quorate.v1.WorkerSpec
-	(api.Availability)(0),         // 22: quorate.v1.Availability
-	(*api.Cause)(nil),             // 23: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),      // 24: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),     // 25: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil), // 26: quorate.v1.VolumeStoreStatus
-	(*api.RestartPolicy)(nil),     // 27: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),       // 28: quorate.v1.TaskMountRecord
-	(api.RolloutState)(0),         // 29: quorate.v1.RolloutState
-	(*api.Revision)(nil),          // 30: quorate.v1.Revision
-	(*api.TaskInfo)(nil),          // 31: quorate.v1.TaskInfo
+	(*PreemptionRecord)(nil),      // 1: quorate.v1.PreemptionRecord
+	(*PreemptionClaim)(nil),       // 2: quorate.v1.PreemptionClaim
+	(*ResourceAmount)(nil),        // 3: quorate.v1.ResourceAmount
+	(*WorkerRecord)(nil),          // 4: quorate.v1.WorkerRecord
+	(*ExclusionList)(nil),         // 5: quorate.v1.ExclusionList
+	(*Exclusion)(nil),             // 6: quorate.v1.Exclusion
+	(*TemplateRecord)(nil),        // 7: quorate.v1.TemplateRecord
+	(*TaskRecord)(nil),            // 8: quorate.v1.TaskRecord
+	(*SlotRecord)(nil),            // 9: quorate.v1.SlotRecord
+	(*ReservationRecord)(nil),     // 10: quorate.v1.ReservationRecord
+	(*VolumeClaimRecord)(nil),     // 11: quorate.v1.VolumeClaimRecord
+	(*VolumeLocationRecord)(nil),  // 12: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),         // 13: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),         // 14: quorate.v1.ServiceRecord
+	(*CountChangeRecord)(nil),     // 15: quorate.v1.CountChangeRecord
+	(*RegionLossList)(nil),        // 16: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),            // 17: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),          // 18: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),         // 19: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),            // 20: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),  // 21: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),   // 22: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),     // 23: quorate.v1.VolumeFleetRecord
+	(*api.WorkerSpec)(nil),        // 24: quorate.v1.WorkerSpec
+	(api.Availability)(0),         // 25: quorate.v1.Availability
+	(*api.Cause)(nil),             // 26: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),      // 27: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),     // 28: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil), // 29: quorate.v1.VolumeStoreStatus
+	(*api.RestartPolicy)(nil),     // 30: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),       // 31: quorate.v1.TaskMountRecord
+	(api.RolloutState)(0),         // 32: quorate.v1.RolloutState
+	(*api.Revision)(nil),          // 33: quorate.v1.Revision
+	(*api.TaskInfo)(nil),          // 34: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	19, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	20, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
-	21, // 2: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	22, // 3: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	23, // 4: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	23, // 5: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	24, // 6: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	25, // 7: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
-	2,  // 8: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	26, // 9: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	3,  // 10: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	23, // 11: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
-	4,  // 12: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	23, // 13: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	27, // 14: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	28, // 15: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	23, // 16: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	10, // 17: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	7,  // 18: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	15, // 19: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	16, // 20: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	17, // 21: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	13, // 22: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	12, // 23: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	14, // 24: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	23, // 25: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	29, // 26: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	23, // 27: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	23, // 28: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	30, // 29: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	30, // 30: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	31, // 31: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	30, // 32: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	22, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	23, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	1,  // 2: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
+	2,  // 3: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
+	3,  // 4: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
+	3,  // 5: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
+	24, // 6: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	25, // 7: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	26, // 8: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	26, // 9: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	27, // 10: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	28, // 11: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	5,  // 12: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
+	29, // 13: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	6,  // 14: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	26, // 15: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	7,  // 16: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	26, // 17: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	30, // 18: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	31, // 19: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	26, // 20: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	13, // 21: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	10, // 22: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	18, // 23: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	19, // 24: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	20, // 25: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	16, // 26: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	15, // 27: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	17, // 28: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	26, // 29: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	32, // 30: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	26, // 31: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	26, // 32: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	33, // 33: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	33, // 34: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	34, // 35: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	33, // 36: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -2629,14 +2985,14 @@ func file_internal_wire_statepb_fleet_proto_init() {
 		return
 	}
 	file_internal_wire_statepb_volume_proto_init()
-	file_internal_wire_statepb_fleet_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_wire_statepb_fleet_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

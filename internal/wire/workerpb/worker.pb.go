@@ -157,8 +157,10 @@ type AssignedTask struct {
 	ChecksImageVolumes bool `protobuf:"varint,101,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
 	// The restart condition was not "any" at the task's creation, so the exit code decides what happens next. From feature level 5.
 	RunsToCompletion bool `protobuf:"varint,120,opt,name=runs_to_completion,json=runsToCompletion,proto3" json:"runs_to_completion,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Bit n is set if the task has GPU n of the worker. No other task that can run at the same time has it. From feature level 5.
+	GpuMask       uint64 `protobuf:"varint,140,opt,name=gpu_mask,json=gpuMask,proto3" json:"gpu_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssignedTask) Reset() {
@@ -273,6 +275,13 @@ func (x *AssignedTask) GetRunsToCompletion() bool {
 		return x.RunsToCompletion
 	}
 	return false
+}
+
+func (x *AssignedTask) GetGpuMask() uint64 {
+	if x != nil {
+		return x.GpuMask
+	}
+	return 0
 }
 
 // AssignmentUpdate is an assignment with its proof.
@@ -1329,7 +1338,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\vcopy_orders\x18e \x03(\v2\x15.quorate.v1.CopyOrderR\n" +
 	"copyOrders\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18f \x01(\x04R\trestoreId\"\xb9\x03\n" +
+	"restore_id\x18f \x01(\x04R\trestoreId\"\xd5\x03\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -1342,7 +1351,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x13adopted_volume_mask\x18\x15 \x01(\x04R\x11adoptedVolumeMask\x12\x19\n" +
 	"\bcopy_ids\x18d \x03(\x06R\acopyIds\x120\n" +
 	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\x12,\n" +
-	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\"\xb6\x01\n" +
+	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\x12\x1a\n" +
+	"\bgpu_mask\x18\x8c\x01 \x01(\x04R\agpuMask\"\xb6\x01\n" +
 	"\x10AssignmentUpdate\x12\x1e\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\fR\n" +

@@ -80,6 +80,7 @@ func (m *AssignedTask) CloneVT() *AssignedTask {
 	r.AdoptedVolumeMask = m.AdoptedVolumeMask
 	r.ChecksImageVolumes = m.ChecksImageVolumes
 	r.RunsToCompletion = m.RunsToCompletion
+	r.GpuMask = m.GpuMask
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -557,6 +558,9 @@ func (this *AssignedTask) EqualVT(that *AssignedTask) bool {
 		return false
 	}
 	if this.RunsToCompletion != that.RunsToCompletion {
+		return false
+	}
+	if this.GpuMask != that.GpuMask {
 		return false
 	}
 	if !this.OfflineRestart.EqualVT(that.OfflineRestart) {
@@ -1195,6 +1199,13 @@ func (m *AssignedTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.GpuMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GpuMask))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RunsToCompletion {
 		i--
@@ -2352,6 +2363,9 @@ func (m *AssignedTask) SizeVT() (n int) {
 	if m.RunsToCompletion {
 		n += 3
 	}
+	if m.GpuMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GpuMask))
+	}
 	if m.OfflineRestart != nil {
 		l = m.OfflineRestart.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3286,6 +3300,25 @@ func (m *AssignedTask) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RunsToCompletion = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GpuMask", wireType)
+			}
+			m.GpuMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GpuMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OfflineRestart", wireType)

@@ -1,0 +1,189 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+const (
+	// MaxVictims is the most tasks that one replica preempts.
+	MaxVictims = 64
+	// stopMarginMs is how long, beyond the stop time of its spec, a stopping task is expected to free its resources.
+	stopMarginMs = 30_000
+	// victimReadCost is the cost of reading the service and the slot of a task, and of sorting it.
+	victimReadCost = 2
+)
+
+// Victim is a task whose resources a replica of a higher priority may take, or the reservation of a slot between two tasks.
+type Victim struct {
+	// Task is nil for a reservation. It may be stopping already.
+	Task    *store.Task
+	Service *store.Service
+	Slot    uint32
+	Amount  store.Amount
+	// rank is that of Service, or rankStopping.
+	rank store.Rank
+	// share is the part of the deficit that the victim covers, in thousandths of each resource.
+	share int64
+}
+
+// rankStopping is below every priority, because waiting for a stopping task preempts nothing.
+const rankStopping = store.RankLow + 1
+
+// PreemptionRequest describes the replica for which PlanPreemption makes room.
+type PreemptionRequest struct {
+	Service  *store.Service
+	Revision *store.ParsedRevision
+	// Slot is 0 unless the replica depends on one worker.
+	Slot uint32
+	// HighestRank is that of the most important victims.
+	HighestRank store.Rank
+	// ClaimedTasks holds the IDs of the stopping tasks whose resources other replicas wait for.
+	ClaimedTasks map[uint64]bool
+}
+
+// PreemptionPlan is the victims on one worker.
+type PreemptionPlan struct {
+	WorkerIndex uint32
+	Victims     []Victim
+	// NormalCount and StopCount count the victims with the priority normal, and all that are not stopping yet.
+	NormalCount, StopCount int
+}
+
+// GetStopTimeoutMs returns the time from the stop of t after which its exit is no longer expected.
+func GetStopTimeoutMs(t *store.Task) int64 { return spec.GetMaxStopMs(t.Template.Spec) + stopMarginMs }
+
+// PlanPreemption returns victims on w whose resources let the replica fit, and none of which is unnecessary. It takes those of the
+// lowest priority first, and among them the largest. found is false if no victims help, or if none are needed.
+func (sc *Scheduler) PlanPreemption(request *PreemptionRequest, w *store.Worker) (plan PreemptionPlan, found bool) {
+	sc.store.Block.Cost += victimReadCost * (1 + len(w.Tasks) + len(w.Reservations))
+	deficit := measureDeficit(request, w)
+	if !deficit.HasPositivePart() || !sc.HasRoom(w.CopyWithFreed(store.ParseAmount(deficit.MakeRecord())), request.Revision, request.Slot) {
+		return plan, false
+	}
+	candidates := sc.listCandidates(request, w)
+	for index := range candidates {
+		candidates[index].share = measureShare(candidates[index].Amount, deficit)
+	}
+	slices.SortFunc(candidates, func(left, right Victim) int {
+		return cmp.Or(cmp.Compare(right.rank, left.rank), cmp.Compare(right.share, left.share),
+			cmp.Compare(store.CountIf(left.Task.IsServing()), store.CountIf(right.Task.IsServing())), cmp.Compare(right.getTaskID(), left.getTaskID()),
+			cmp.Compare(right.Service.ID, left.Service.ID), cmp.Compare(right.Slot, left.Slot))
+	})
+	plan.WorkerIndex = w.Index
+	for _, candidate := range candidates {
+		if len(plan.Victims) < MaxVictims && measureShare(candidate.Amount, deficit) > 0 && !plan.takesLastReadyTask(candidate) {
+			plan.Victims, deficit = append(plan.Victims, candidate), deficit.Add(candidate.Amount, -1)
+		}
+	}
+	if deficit.HasPositivePart() {
+		return PreemptionPlan{}, false
+	}
+	for index, victim := range slices.Backward(plan.Victims) {
+		if restored := deficit.Add(victim.Amount, 1); !restored.HasPositivePart() {
+			plan.Victims, deficit = slices.Delete(plan.Victims, index, index+1), restored
+			continue
+		}
+		plan.NormalCount += store.CountIf(victim.rank == store.RankNormal)
+		plan.StopCount += store.CountIf(victim.rank != rankStopping)
+	}
+	return plan, true
+}
+
+func (v *Victim) getTaskID() uint64 {
+	if v.Task == nil {
+		return 0
+	}
+	return v.Task.ID
+}
+
+// measureDeficit returns what w lacks for the replica, of the resources that it reserves.
+func measureDeficit(request *PreemptionRequest, w *store.Worker) (deficit store.Amount) {
+	w = w.CopyWithoutReservation(request.Service.ID, request.Slot)
+	demand, capacity := request.Revision.Template.GetAmount(), w.GetCapacity()
+	if demand.CPUMillis > 0 {
+		deficit.CPUMillis = int64(w.Reserved.CPUMillis) + demand.CPUMillis - int64(capacity.CPUMillis)
+	}
+	if demand.MemoryMiB > 0 {
+		deficit.MemoryMiB = int64(w.Reserved.MemoryMiB) + demand.MemoryMiB - int64(capacity.MemoryMiB)
+	}
+	if demand.GPUs > 0 {
+		deficit.GPUs = demand.GPUs - int64(w.CountFreeGPUs(request.Service.ID, request.Slot))
+	}
+	return deficit
+}
+
+// measureShare is positive if amount lowers a positive part of deficit.
+func measureShare(amount, deficit store.Amount) (share int64) {
+	for _, part := range [...][2]int64{{amount.CPUMillis, deficit.CPUMillis}, {amount.MemoryMiB, deficit.MemoryMiB}, {amount.GPUs, deficit.GPUs}} {
+		if freed, lacking := part[0], part[1]; freed > 0 && lacking > 0 {
+			share += 1 + 1000*min(freed, lacking)/lacking
+		}
+	}
+	return share
+}
+
+// takesLastReadyTask reports whether a service with the priority normal would have no ready task without candidate and the victims.
+func (p *PreemptionPlan) takesLastReadyTask(candidate Victim) bool {
+	if candidate.rank != store.RankNormal || !candidate.Task.IsServing() {
+		return false
+	}
+	remaining := int(candidate.Service.Tasks.Running)
+	for _, victim := range p.Victims {
+		remaining -= store.CountIf(victim.Service == candidate.Service && victim.Task.IsServing())
+	}
+	return remaining <= 1
+}
+
+// listCandidates returns all on w that the replica may preempt, in no particular order.
+func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker) (candidates []Victim) {
+	for _, t := range w.Tasks {
+		if t.Held || !t.Template.GetAmount().HasPositivePart() {
+			continue
+		}
+		s := sc.store.FindService(t.Template.ServiceID)
+		candidate, sl := Victim{Task: t, Service: s, Slot: t.Slot, Amount: t.Template.GetAmount(), rank: s.GetRank()}, s.GetSlot(t.Slot)
+		// The tasks of one slot on one worker share their resources, so the stop of one may free none.
+		if t.IsStopping() {
+			isExpected := !request.ClaimedTasks[t.ID] && sc.store.ClockMs-t.UpdatedClockMs < GetStopTimeoutMs(t)
+			if candidate.rank = rankStopping; isExpected && (sl == nil || s.GetRank() >= request.HighestRank) && sc.isAloneInSlot(w, t) {
+				candidates = append(candidates, candidate)
+			}
+		} else if sc.isPreemptible(request, s, t.Template) && sl.TaskID == t.ID && sl.PredecessorID == 0 && sl.AwaitedTaskID == 0 && sc.isAloneInSlot(w, t) {
+			candidates = append(candidates, candidate)
+		}
+	}
+	// A task in a crash loop would otherwise keep its resources for good.
+	for _, reservation := range w.Reservations {
+		s := sc.store.FindService(reservation.ServiceID)
+		if sl := s.GetSlot(reservation.Slot); sl.Phase == store.PhaseDelayed && sc.isPreemptible(request, s, s.GetSlotRevision(sl).Template) {
+			candidates = append(candidates, Victim{Service: s, Slot: reservation.Slot, Amount: reservation.GetAmount(), rank: s.GetRank()})
+		}
+	}
+	return candidates
+}
+
+// isAloneInSlot reports whether t is the only task of its slot on w. t is stopping, or its slot has no predecessor.
+func (sc *Scheduler) isAloneInSlot(w *store.Worker, t *store.Task) bool {
+	const tasksPerCostUnit = 16
+	if !t.IsStopping() && int(w.AssignedCount) == len(w.Tasks) {
+		return true
+	}
+	sc.store.Block.Cost += len(w.Tasks) / tasksPerCostUnit
+	return w.CountTasks(func(other *store.Task) bool {
+		return other.Slot == t.Slot && other.Template.ServiceID == t.Template.ServiceID
+	}) == 1
+}
+
+// isPreemptible reports whether a task of template can run again elsewhere without loss, and its service s has a low enough priority.
+func (sc *Scheduler) isPreemptible(request *PreemptionRequest, s *store.Service, template *store.Template) bool {
+	rank := s.GetRank()
+	if rank < request.HighestRank || template.Global || s.Removed {
+		return false
+	}
+	class := sc.store.ClassifyData(template)
+	return !class.HasVolumes && !class.IsStateful() && (!s.Config.Spec.GetJob() || rank == store.RankLow && !sc.store.RunsJobAtMostOnce(s))
+}
