@@ -83,6 +83,11 @@ func (o *Orchestrator) advanceClaims() {
 	}
 }
 
+// hasCompleteClaim reports whether a claim waits only for the next block.
+func (o *Orchestrator) hasCompleteClaim() bool {
+	return slices.ContainsFunc(o.store.Priorities.Record.GetClaims(), func(claim *statepb.PreemptionClaim) bool { return len(claim.GetVictimIds()) == 0 })
+}
+
 func countUnassignedReplicas(s *store.Service) uint32 {
 	return s.GetMissingCount() + s.PhaseCounts[store.PhaseVacant] + s.PhaseCounts[store.PhaseUnplaced]
 }
@@ -134,6 +139,8 @@ func (o *Orchestrator) advanceSweep() {
 		p.limit = o.store.Block.Cost + o.work.budget.busyPreemption
 	}
 	priorities.Record = p.record
+	// A victim may free more than its claim takes.
+	defer o.workers.wakeWaiters()
 	for _, claim := range p.record.Claims {
 		for _, id := range claim.GetVictimIds() {
 			p.claimedTasks[id] = true
