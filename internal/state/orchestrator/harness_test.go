@@ -41,6 +41,8 @@ type simulation struct {
 	// secretVersions holds the newest version of each secret.
 	secretVersions map[string]uint64
 	events         []Event
+	// awaitedTaskIDs maps a task to those for whose exits its worker waits.
+	awaitedTaskIDs map[uint64][]uint64
 	// creationOutcomes holds, by worker name, the outcome of creations other than DONE.
 	creationOutcomes map[string]statepb.CopyOutcome
 }
@@ -76,7 +78,8 @@ func getFeatureLevel(t reporter) uint32 {
 }
 
 func newSimulation(t reporter) *simulation {
-	return &simulation{t: t, fleet: New(store.New(getFeatureLevel(t))), budget: &blockBudget, timeMs: 1_800_000_000_000, checked: true, secretVersions: map[string]uint64{}}
+	return &simulation{t: t, fleet: New(store.New(getFeatureLevel(t))), budget: &blockBudget, timeMs: 1_800_000_000_000, checked: true, secretVersions: map[string]uint64{},
+		awaitedTaskIDs: map[uint64][]uint64{}}
 }
 
 // newRegionalSimulation has workerCount workers, worker-0 and so on, that take turns among the four regions.

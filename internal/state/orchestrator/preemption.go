@@ -26,7 +26,8 @@ const (
 	maxClaimedTasks = 512
 	// maxPreemptorExits is the number of consecutive exits, or of workers with failures, from which a slot preempts nothing.
 	maxPreemptorExits = 2
-	// futileDelayMs suspends a service whose replica has not fitted after all, as when the other users of its volumes do not.
+	// futileDelayMs suspends a service whose replica has not fitted after all, so that no rule that the search lacks can
+	// cause a preemption in every sweep.
 	futileDelayMs = 300_000
 )
 
@@ -255,10 +256,11 @@ func (p *preemption) searchForUnplacedSlot(s *store.Service, number uint32) {
 	}
 }
 
-// pendingReplica is a replica that any worker may get. slot is 0 unless it is unplaced, because its volumes need a worker.
+// pendingReplica is a replica that any worker may get. slot and group are set if it is unplaced, because its volumes need a worker.
 type pendingReplica struct {
 	revision *store.ParsedRevision
 	slot     uint32
+	group    *store.VolumeGroup
 }
 
 // listPendingReplicas returns the first replicas of s that may preempt on any worker, without as many as have claims.
@@ -286,14 +288,31 @@ func (p *preemption) listPendingReplicas(s *store.Service, claims []*statepb.Pre
 			if s.Blocked {
 				addReplica(r)
 			}
-		case !slices.ContainsFunc(claims, func(claim *statepb.PreemptionClaim) bool { return claim.GetSlot() == number }) && p.scheduler.FindAffinity(r, number).NeedsPlacement:
-			replicas = append(replicas, pendingReplica{r, number})
+		case len(r.Bindings) > 0 && !slices.ContainsFunc(claims, func(claim *statepb.PreemptionClaim) bool { return claim.GetSlot() == number }):
+			// Each group has its own demand, and so its own search.
+			if g := p.scheduler.FindPlaceableGroup(s, r, number); g != nil && !p.isClaimed(g) {
+				return []pendingReplica{{r, number, g}}
+			}
+			if p.store.Block.Cost >= p.limit+p.work.budget.idlePreemption {
+				return nil
+			}
 		}
 	}
 	for range min(int(s.GetMissingCount()), maxSampledSlots+len(claims)) * store.CountIf(s.Blocked) {
 		addReplica(s.GetNewSlotRevision(p.store))
 	}
 	return replicas
+}
+
+// isClaimed reports whether a replica of g has a claim.
+func (p *preemption) isClaimed(g *store.VolumeGroup) bool {
+	const comparisonsPerCostUnit = 16
+	p.store.Block.Cost += len(p.record.Claims) * len(g.Members) / comparisonsPerCostUnit
+	return slices.ContainsFunc(p.record.Claims, func(claim *statepb.PreemptionClaim) bool {
+		return claim.GetSlot() != 0 && slices.ContainsFunc(g.Members, func(member store.GroupMember) bool {
+			return member.Service.ID == claim.GetServiceId() && (member.Slot == 0 || member.Slot == claim.GetSlot())
+		})
+	})
 }
 
 // searchWorkers makes room for the replicas of s on the best of the next workers, and reports whether the pass has finished.
@@ -308,7 +327,7 @@ func (p *preemption) searchWorkers(s *store.Service, highestRank store.Rank) (is
 	replicas = slices.DeleteFunc(replicas, func(replica pendingReplica) bool { return replica.revision != r })
 	search := workerSearch{
 		preemption: p, claimCounts: map[uint32]uint32{},
-		request: &scheduler.PreemptionRequest{Service: s, Revision: r, HighestRank: highestRank, ClaimedTasks: p.claimedTasks},
+		request: &scheduler.PreemptionRequest{Service: s, Revision: r, HighestRank: highestRank, ClaimedTasks: p.claimedTasks, Group: replicas[0].group},
 	}
 	for _, claim := range claims {
 		search.claimCounts[claim.GetWorkerIndex()]++
@@ -325,7 +344,7 @@ func (p *preemption) searchWorkers(s *store.Service, highestRank store.Rank) (is
 		search.applyBestPlan(replica.slot)
 	}
 	// The same workers may have victims for further replicas.
-	return len(search.plans) == 0 && isLast
+	return false
 }
 
 // workerSearch compares the victims on several workers for the replicas of one revision.
@@ -388,7 +407,7 @@ func (search *workerSearch) applyBestPlan(slotNumber uint32) {
 func (p *preemption) applyPlan(request *scheduler.PreemptionRequest, plan scheduler.PreemptionPlan, slotNumber uint32) {
 	s, workerName := request.Service, p.store.Workers.Get(plan.WorkerIndex).Spec.GetName()
 	claim := &statepb.PreemptionClaim{ServiceId: s.ID, Slot: slotNumber, WorkerIndex: plan.WorkerIndex, ExpiryClockMs: p.store.ClockMs + store.PreemptionDelayMs}
-	demand := request.Revision.Template.GetAmount()
+	demand := request.GetDemand()
 	if sl := s.GetSlot(slotNumber); slotNumber != 0 && sl.Reservation != nil {
 		demand = demand.Add(store.SlotReservation{ReservationRecord: sl.Reservation}.GetAmount(), -1)
 	}

@@ -149,6 +149,15 @@ func TestReplicasOfEveryKindPreempt(t *testing.T) {
 	}
 }
 
+func TestReplicasThatShareAVolumePreemptTogetherOrNotAtAll(t *testing.T) {
+	for replicas, expected := range map[uint32][]string{3: {"batch", "batch", "batch"}, 5: nil} {
+		s := newPrioritySimulation(t, 2, makePrioritySpec("batch", priorityLow, 8, 1))
+		s.deployService(makePrioritySpec("web", priorityNormal, replicas, 1, &api.Mount{Source: "data", Target: "/data", Instance: 1, SharingAll: true}))
+		s.requireVictims(20_000, expected...)
+		s.requireRunningCounts(map[string]uint32{"web": uint32(len(expected))})
+	}
+}
+
 func TestReplicaPreemptsOnTheWorkerOfItsVolume(t *testing.T) {
 	database := makePrioritySpec("db", priorityHigh, 1, 2, &api.Mount{Source: "data", Target: "/data"})
 	s := newPrioritySimulation(t, 2, makePrioritySpec("first", priorityLow, 1, 1), database)

@@ -43,6 +43,48 @@ type PreemptionRequest struct {
 	HighestRank store.Rank
 	// ClaimedTasks holds the IDs of the stopping tasks whose resources other replicas wait for.
 	ClaimedTasks map[uint64]bool
+	// Group is the result of FindPlaceableGroup if the replica's volumes need a worker, which must take all its members.
+	Group *store.VolumeGroup
+}
+
+// GetDemand returns what the replica, or its group, reserves.
+func (request *PreemptionRequest) GetDemand() (demand store.Amount) {
+	g := request.Group
+	if g == nil {
+		return request.Revision.Template.GetAmount()
+	}
+	for _, member := range g.Members {
+		switch {
+		case !restrictsGroup(g, member):
+		case member.Slot == 0:
+			demand = demand.Add(member.Revision.Template.GetAmount(), int64(member.Service.Replicas))
+		case !g.HasMember(store.GroupMember{Service: member.Service, Revision: member.Revision}):
+			demand = demand.Add(member.Revision.Template.GetAmount(), 1)
+		}
+	}
+	return demand
+}
+
+// FindPlaceableGroup returns the group of a slot whose volumes need a worker, or nil if room on a worker is not all that it lacks.
+func (sc *Scheduler) FindPlaceableGroup(s *store.Service, r *store.ParsedRevision, number uint32) *store.VolumeGroup {
+	if !sc.FindAffinity(r, number).NeedsPlacement {
+		return nil
+	}
+	g := sc.store.FindGroup(s, r, number)
+	sc.store.Block.Cost += g.ReadCount
+	if anchor, _ := g.FindAnchors(); anchor != nil || sc.ExplainGroupConflict(g) != "" || len(sc.listAvoidedStores(g)) > 0 {
+		return nil
+	}
+	return g
+}
+
+// acceptsRequest reports whether the scheduler would place the replica on w.
+func (sc *Scheduler) acceptsRequest(request *PreemptionRequest, w *store.Worker) bool {
+	if g := request.Group; g != nil {
+		sc.store.Block.Cost += len(g.Instances) + len(g.Members)
+		return sc.ExplainGroupRefusal(g, w, func(*store.GroupInstance) bool { return true }) == ""
+	}
+	return sc.HasRoom(w, request.Revision, request.Slot)
 }
 
 // PreemptionPlan is the victims on one worker.
@@ -61,7 +103,7 @@ func GetStopTimeoutMs(t *store.Task) int64 { return spec.GetMaxStopMs(t.Template
 func (sc *Scheduler) PlanPreemption(request *PreemptionRequest, w *store.Worker) (plan PreemptionPlan, found bool) {
 	sc.store.Block.Cost += victimReadCost * (1 + len(w.Tasks) + len(w.Reservations))
 	deficit := measureDeficit(request, w)
-	if !deficit.HasPositivePart() || !sc.HasRoom(w.CopyWithFreed(store.ParseAmount(deficit.MakeRecord())), request.Revision, request.Slot) {
+	if !deficit.HasPositivePart() || !w.HasCapacity(request.GetDemand()) || !sc.acceptsRequest(request, w.CopyWithFreed(store.ParseAmount(deficit.MakeRecord()))) {
 		return plan, false
 	}
 	candidates := sc.listCandidates(request, w)
@@ -103,7 +145,7 @@ func (v *Victim) getTaskID() uint64 {
 // measureDeficit returns what w lacks for the replica, of the resources that it reserves.
 func measureDeficit(request *PreemptionRequest, w *store.Worker) (deficit store.Amount) {
 	w = w.CopyWithoutReservation(request.Service.ID, request.Slot)
-	demand, capacity := request.Revision.Template.GetAmount(), w.GetCapacity()
+	demand, capacity := request.GetDemand(), w.GetCapacity()
 	if demand.CPUMillis > 0 {
 		deficit.CPUMillis = int64(w.Reserved.CPUMillis) + demand.CPUMillis - int64(capacity.CPUMillis)
 	}

@@ -136,6 +136,11 @@ func (r SlotReservation) GetAmount() Amount {
 	return Amount{int64(r.GetCpuMillis()), int64(r.GetMemoryMib()), int64(r.GetGpus())}
 }
 
+// HasCapacity reports whether demand would fit on w if w were empty.
+func (w *Worker) HasCapacity(demand Amount) bool {
+	return !demand.Add(Amount{int64(w.Spec.GetCpuMillis()), int64(w.Spec.GetMemoryMib()), int64(w.Spec.GetGpus())}, -1).HasPositivePart()
+}
+
 // CopyWithFreed returns w, for checks of its capacity, with freed taken from its reservations.
 func (w *Worker) CopyWithFreed(freed Amount) *Worker {
 	remaining := *w
