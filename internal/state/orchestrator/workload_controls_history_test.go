@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"pgregory.net/rapid"
@@ -127,9 +128,14 @@ func (s *simulation) checkRolloutGate(previous, current *store.Service) {
 		before, isCurrent := previous.GetSlot(index+1), current.Config.IsCurrent(sl.Revision)
 		wasCurrent := before != nil && previous.Config.IsCurrent(before.Revision)
 		count, previousCount = count+store.CountIf(isCurrent), previousCount+store.CountIf(wasCurrent)
-		// A slot whose earlier revision can no longer run, for its worker or its volumes, has no alternative.
-		hasAlternative := before != nil && before.TaskID != 0 && len(previous.GetSlotRevision(before).Bindings) == 0
-		addedCount += store.CountIf(isCurrent && !wasCurrent && hasAlternative)
+		// A slot without a task may have no alternative: its earlier revision can have lost its worker or its volumes.
+		addedCount += store.CountIf(isCurrent && !wasCurrent && before != nil && before.TaskID != 0)
+	}
+	if slices.ContainsFunc(current.Config.Retained, func(r *store.ParsedRevision) bool {
+		return !spec.HaveEqualVolumeMounts(r.Spec.GetTask(), current.Config.Spec.GetTask())
+	}) {
+		// An update without canaries has changed the mounts, and such slots cannot be told from canaries.
+		return
 	}
 	r := &current.Rollout
 	s.require(r.Canaries == 0 || addedCount == 0 || count <= max(previousCount, int(r.Canaries)), "service %s has %d canaries, expected %d", current.GetName(), count, r.Canaries)
