@@ -146,6 +146,10 @@ const (
 	RolloutState_ROLLOUT_STATE_ROLLING_BACK    RolloutState = 4
 	RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED RolloutState = 5
 	RolloutState_ROLLOUT_STATE_ROLLED_BACK     RolloutState = 6
+	// The canaries are ready, and the update waits for PromoteService. From feature level 5.
+	RolloutState_ROLLOUT_STATE_AWAITING_PROMOTION RolloutState = 7
+	// The update or rollback waits for ResumeService. From feature level 5.
+	RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR RolloutState = 8
 )
 
 // Enum value maps for RolloutState.
@@ -158,15 +162,19 @@ var (
 		4: "ROLLOUT_STATE_ROLLING_BACK",
 		5: "ROLLOUT_STATE_ROLLBACK_PAUSED",
 		6: "ROLLOUT_STATE_ROLLED_BACK",
+		7: "ROLLOUT_STATE_AWAITING_PROMOTION",
+		8: "ROLLOUT_STATE_PAUSED_BY_OPERATOR",
 	}
 	RolloutState_value = map[string]int32{
-		"ROLLOUT_STATE_NONE":            0,
-		"ROLLOUT_STATE_UPDATING":        1,
-		"ROLLOUT_STATE_PAUSED":          2,
-		"ROLLOUT_STATE_COMPLETED":       3,
-		"ROLLOUT_STATE_ROLLING_BACK":    4,
-		"ROLLOUT_STATE_ROLLBACK_PAUSED": 5,
-		"ROLLOUT_STATE_ROLLED_BACK":     6,
+		"ROLLOUT_STATE_NONE":               0,
+		"ROLLOUT_STATE_UPDATING":           1,
+		"ROLLOUT_STATE_PAUSED":             2,
+		"ROLLOUT_STATE_COMPLETED":          3,
+		"ROLLOUT_STATE_ROLLING_BACK":       4,
+		"ROLLOUT_STATE_ROLLBACK_PAUSED":    5,
+		"ROLLOUT_STATE_ROLLED_BACK":        6,
+		"ROLLOUT_STATE_AWAITING_PROMOTION": 7,
+		"ROLLOUT_STATE_PAUSED_BY_OPERATOR": 8,
 	}
 )
 
@@ -336,6 +344,8 @@ const (
 	CauseKind_CAUSE_KIND_TIMEOUT CauseKind = 6
 	// A replica that an eviction had taken from the region of the worker moves back to that worker. From feature level 5.
 	CauseKind_CAUSE_KIND_REGION_RETURN CauseKind = 20
+	// A pending replica of a higher priority. From feature level 5.
+	CauseKind_CAUSE_KIND_PREEMPTION CauseKind = 40
 )
 
 // Enum value maps for CauseKind.
@@ -349,6 +359,7 @@ var (
 		5:  "CAUSE_KIND_WORKER_UP",
 		6:  "CAUSE_KIND_TIMEOUT",
 		20: "CAUSE_KIND_REGION_RETURN",
+		40: "CAUSE_KIND_PREEMPTION",
 	}
 	CauseKind_value = map[string]int32{
 		"CAUSE_KIND_UNSPECIFIED":   0,
@@ -359,6 +370,7 @@ var (
 		"CAUSE_KIND_WORKER_UP":     5,
 		"CAUSE_KIND_TIMEOUT":       6,
 		"CAUSE_KIND_REGION_RETURN": 20,
+		"CAUSE_KIND_PREEMPTION":    40,
 	}
 )
 
@@ -412,6 +424,8 @@ const (
 	EndReason_END_REASON_MOVED EndReason = 10
 	// The task was a replacement that its slot no longer needs.
 	EndReason_END_REASON_CANCELED EndReason = 11
+	// A replica of a higher priority needed the task's resources. From feature level 5.
+	EndReason_END_REASON_PREEMPTED EndReason = 20
 )
 
 // Enum value maps for EndReason.
@@ -429,6 +443,7 @@ var (
 		9:  "END_REASON_WORKER_UNAVAILABLE",
 		10: "END_REASON_MOVED",
 		11: "END_REASON_CANCELED",
+		20: "END_REASON_PREEMPTED",
 	}
 	EndReason_value = map[string]int32{
 		"END_REASON_UNSPECIFIED":         0,
@@ -443,6 +458,7 @@ var (
 		"END_REASON_WORKER_UNAVAILABLE":  9,
 		"END_REASON_MOVED":               10,
 		"END_REASON_CANCELED":            11,
+		"END_REASON_PREEMPTED":           20,
 	}
 )
 
@@ -1523,8 +1539,10 @@ type ServiceInfo struct {
 	InterruptedReplicas *uint32 `protobuf:"varint,70,opt,name=interrupted_replicas,json=interruptedReplicas,proto3,oneof" json:"interrupted_replicas,omitempty"`
 	// A pending task lacks only CPU, memory or volumes that stopping tasks will free. From feature level 5.
 	AwaitsStoppingTasks bool `protobuf:"varint,80,opt,name=awaits_stopping_tasks,json=awaitsStoppingTasks,proto3" json:"awaits_stopping_tasks,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A pending replica may still preempt tasks of a lower priority, or waits for their exits. From feature level 5.
+	AwaitsPreemption bool `protobuf:"varint,140,opt,name=awaits_preemption,json=awaitsPreemption,proto3" json:"awaits_preemption,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ServiceInfo) Reset() {
@@ -1725,6 +1743,13 @@ func (x *ServiceInfo) GetAwaitsStoppingTasks() bool {
 	return false
 }
 
+func (x *ServiceInfo) GetAwaitsPreemption() bool {
+	if x != nil {
+		return x.AwaitsPreemption
+	}
+	return false
+}
+
 // Revision is an earlier spec of a service.
 type Revision struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1907,8 +1932,10 @@ type TaskInfo struct {
 	End *TaskEnd `protobuf:"bytes,40,opt,name=end,proto3" json:"end,omitempty"`
 	// The instances that the task mounts, as FormatInstanceName gives them. From feature level 5.
 	VolumeInstances []string `protobuf:"bytes,100,rep,name=volume_instances,json=volumeInstances,proto3" json:"volume_instances,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The indexes of the task's GPUs on its worker. From feature level 5.
+	GpuIndexes    []uint32 `protobuf:"varint,140,rep,packed,name=gpu_indexes,json=gpuIndexes,proto3" json:"gpu_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskInfo) Reset() {
@@ -2042,6 +2069,13 @@ func (x *TaskInfo) GetEnd() *TaskEnd {
 func (x *TaskInfo) GetVolumeInstances() []string {
 	if x != nil {
 		return x.VolumeInstances
+	}
+	return nil
+}
+
+func (x *TaskInfo) GetGpuIndexes() []uint32 {
+	if x != nil {
+		return x.GpuIndexes
 	}
 	return nil
 }
@@ -2343,7 +2377,9 @@ type WorkerInfo struct {
 	Tunnel  *WorkerTunnel  `protobuf:"bytes,60,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	Problem *WorkerProblem `protobuf:"bytes,61,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Absent until the worker has reported its store. From feature level 5.
-	VolumeStore   *VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
+	VolumeStore *VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
+	// From feature level 5.
+	ReservedGpus  uint32 `protobuf:"varint,140,opt,name=reserved_gpus,json=reservedGpus,proto3" json:"reserved_gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2495,6 +2531,13 @@ func (x *WorkerInfo) GetVolumeStore() *VolumeStoreStatus {
 		return x.VolumeStore
 	}
 	return nil
+}
+
+func (x *WorkerInfo) GetReservedGpus() uint32 {
+	if x != nil {
+		return x.ReservedGpus
+	}
+	return 0
 }
 
 // SecretInfo describes a secret without its value.
@@ -3296,7 +3339,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xcd\a\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xfb\a\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3323,7 +3366,8 @@ const file_api_query_proto_rawDesc = "" +
 	"lost_tasks\x18\" \x01(\rR\tlostTasks\x12\x0e\n" +
 	"\x02id\x18< \x01(\x04R\x02id\x126\n" +
 	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01\x122\n" +
-	"\x15awaits_stopping_tasks\x18P \x01(\bR\x13awaitsStoppingTasksB\x17\n" +
+	"\x15awaits_stopping_tasks\x18P \x01(\bR\x13awaitsStoppingTasks\x12,\n" +
+	"\x11awaits_preemption\x18\x8c\x01 \x01(\bR\x10awaitsPreemptionB\x17\n" +
 	"\x15_interrupted_replicas\"\xfc\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
@@ -3337,7 +3381,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"command_id\x18\x02 \x01(\fR\tcommandId\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x16\n" +
-	"\x06signer\x18( \x01(\tR\x06signer\"\xe0\x03\n" +
+	"\x06signer\x18( \x01(\tR\x06signer\"\x82\x04\n" +
 	"\bTaskInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -3354,7 +3398,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\rupdated_at_ms\x18\f \x01(\x03R\vupdatedAtMs\x12-\n" +
 	"\aruntime\x18\x14 \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12%\n" +
 	"\x03end\x18( \x01(\v2\x13.quorate.v1.TaskEndR\x03end\x12)\n" +
-	"\x10volume_instances\x18d \x03(\tR\x0fvolumeInstances\"\xaf\x03\n" +
+	"\x10volume_instances\x18d \x03(\tR\x0fvolumeInstances\x12 \n" +
+	"\vgpu_indexes\x18\x8c\x01 \x03(\rR\n" +
+	"gpuIndexes\"\xaf\x03\n" +
 	"\tTaskEvent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12-\n" +
@@ -3378,7 +3424,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.quorate.v1.EndReasonR\x06reason\x12\"\n" +
 	"\rstarted_at_ms\x18\x02 \x01(\x03R\vstartedAtMs\x12%\n" +
 	"\x0ereplacement_id\x18\x03 \x01(\x04R\rreplacementId\x12-\n" +
-	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\xf6\x05\n" +
+	"\x12replacement_worker\x18\x04 \x01(\tR\x11replacementWorker\"\x9c\x06\n" +
 	"\n" +
 	"WorkerInfo\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12\x14\n" +
@@ -3399,7 +3445,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x11pinned_task_count\x182 \x01(\rR\x0fpinnedTaskCount\x120\n" +
 	"\x06tunnel\x18< \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x123\n" +
 	"\aproblem\x18= \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12@\n" +
-	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStoreB\x16\n" +
+	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\x12$\n" +
+	"\rreserved_gpus\x18\x8c\x01 \x01(\rR\freservedGpusB\x16\n" +
 	"\x14_stopping_task_count\"\xce\x01\n" +
 	"\n" +
 	"SecretInfo\x12\x12\n" +
@@ -3482,7 +3529,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x14QUERY_KIND_PROPOSALS\x10(\x12\x1b\n" +
 	"\x17QUERY_KIND_TASK_HISTORY\x10\x14\x12\x16\n" +
 	"\x12QUERY_KIND_VOLUMES\x10d\x12\x1f\n" +
-	"\x1bQUERY_KIND_VOLUME_INSTANCES\x10e*\xdb\x01\n" +
+	"\x1bQUERY_KIND_VOLUME_INSTANCES\x10e*\xa7\x02\n" +
 	"\fRolloutState\x12\x16\n" +
 	"\x12ROLLOUT_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16ROLLOUT_STATE_UPDATING\x10\x01\x12\x18\n" +
@@ -3490,7 +3537,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x17ROLLOUT_STATE_COMPLETED\x10\x03\x12\x1e\n" +
 	"\x1aROLLOUT_STATE_ROLLING_BACK\x10\x04\x12!\n" +
 	"\x1dROLLOUT_STATE_ROLLBACK_PAUSED\x10\x05\x12\x1d\n" +
-	"\x19ROLLOUT_STATE_ROLLED_BACK\x10\x06*m\n" +
+	"\x19ROLLOUT_STATE_ROLLED_BACK\x10\x06\x12$\n" +
+	" ROLLOUT_STATE_AWAITING_PROMOTION\x10\a\x12$\n" +
+	" ROLLOUT_STATE_PAUSED_BY_OPERATOR\x10\b*m\n" +
 	"\x0fRevisionOutcome\x12\x1d\n" +
 	"\x19REVISION_OUTCOME_UNPROVEN\x10\x00\x12\x1e\n" +
 	"\x1aREVISION_OUTCOME_SUCCEEDED\x10\x01\x12\x1b\n" +
@@ -3505,7 +3554,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x13TASK_STATE_COMPLETE\x10\x06\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\a\x12\x17\n" +
 	"\x13TASK_STATE_SHUTDOWN\x10\b\x12\x13\n" +
-	"\x0fTASK_STATE_LOST\x10\t*\xe2\x01\n" +
+	"\x0fTASK_STATE_LOST\x10\t*\xfd\x01\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CAUSE_KIND_COMMAND\x10\x01\x12\x1b\n" +
@@ -3514,7 +3563,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x16CAUSE_KIND_WORKER_DOWN\x10\x04\x12\x18\n" +
 	"\x14CAUSE_KIND_WORKER_UP\x10\x05\x12\x16\n" +
 	"\x12CAUSE_KIND_TIMEOUT\x10\x06\x12\x1c\n" +
-	"\x18CAUSE_KIND_REGION_RETURN\x10\x14*\xd7\x02\n" +
+	"\x18CAUSE_KIND_REGION_RETURN\x10\x14\x12\x19\n" +
+	"\x15CAUSE_KIND_PREEMPTION\x10(*\xf1\x02\n" +
 	"\tEndReason\x12\x1a\n" +
 	"\x16END_REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11END_REASON_EXITED\x10\x01\x12\x1a\n" +
@@ -3528,7 +3578,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x1dEND_REASON_WORKER_UNAVAILABLE\x10\t\x12\x14\n" +
 	"\x10END_REASON_MOVED\x10\n" +
 	"\x12\x17\n" +
-	"\x13END_REASON_CANCELED\x10\v*\xb7\x02\n" +
+	"\x13END_REASON_CANCELED\x10\v\x12\x18\n" +
+	"\x14END_REASON_PREEMPTED\x10\x14*\xb7\x02\n" +
 	"\vEventStream\x12\x1c\n" +
 	"\x18EVENT_STREAM_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EVENT_STREAM_ACCESS\x10\x01\x12\x19\n" +

@@ -332,6 +332,7 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 	r.LostTasks = m.LostTasks
 	r.Id = m.Id
 	r.AwaitsStoppingTasks = m.AwaitsStoppingTasks
+	r.AwaitsPreemption = m.AwaitsPreemption
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -423,6 +424,11 @@ func (m *TaskInfo) CloneVT() *TaskInfo {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.VolumeInstances = tmpContainer
+	}
+	if rhs := m.GpuIndexes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GpuIndexes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -529,6 +535,7 @@ func (m *WorkerInfo) CloneVT() *WorkerInfo {
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.Problem = m.Problem.CloneVT()
 	r.VolumeStore = m.VolumeStore.CloneVT()
+	r.ReservedGpus = m.ReservedGpus
 	if rhs := m.StoppingTaskCount; rhs != nil {
 		tmpVal := *rhs
 		r.StoppingTaskCount = &tmpVal
@@ -1426,6 +1433,9 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 	if this.AwaitsStoppingTasks != that.AwaitsStoppingTasks {
 		return false
 	}
+	if this.AwaitsPreemption != that.AwaitsPreemption {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1551,6 +1561,15 @@ func (this *TaskInfo) EqualVT(that *TaskInfo) bool {
 	}
 	for i, vx := range this.VolumeInstances {
 		vy := that.VolumeInstances[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.GpuIndexes) != len(that.GpuIndexes) {
+		return false
+	}
+	for i, vx := range this.GpuIndexes {
+		vy := that.GpuIndexes[i]
 		if vx != vy {
 			return false
 		}
@@ -1739,6 +1758,9 @@ func (this *WorkerInfo) EqualVT(that *WorkerInfo) bool {
 		return false
 	}
 	if !this.VolumeStore.EqualVT(that.VolumeStore) {
+		return false
+	}
+	if this.ReservedGpus != that.ReservedGpus {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3051,6 +3073,18 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsPreemption {
+		i--
+		if m.AwaitsPreemption {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AwaitsStoppingTasks {
 		i--
 		if m.AwaitsStoppingTasks {
@@ -3389,6 +3423,28 @@ func (m *TaskInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GpuIndexes) > 0 {
+		var pksize2 int
+		for _, num := range m.GpuIndexes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.GpuIndexes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.VolumeInstances) > 0 {
 		for iNdEx := len(m.VolumeInstances) - 1; iNdEx >= 0; iNdEx-- {
@@ -3739,6 +3795,13 @@ func (m *WorkerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedGpus != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedGpus))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.VolumeStore != nil {
 		size, err := m.VolumeStore.MarshalToSizedBufferVT(dAtA[:i])
@@ -4970,6 +5033,9 @@ func (m *ServiceInfo) SizeVT() (n int) {
 	if m.AwaitsStoppingTasks {
 		n += 3
 	}
+	if m.AwaitsPreemption {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5088,6 +5154,13 @@ func (m *TaskInfo) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.GpuIndexes) > 0 {
+		l = 0
+		for _, e := range m.GpuIndexes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5248,6 +5321,9 @@ func (m *WorkerInfo) SizeVT() (n int) {
 	if m.VolumeStore != nil {
 		l = m.VolumeStore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReservedGpus != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservedGpus))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8686,6 +8762,26 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsStoppingTasks = bool(v != 0)
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPreemption", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPreemption = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9486,6 +9582,82 @@ func (m *TaskInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VolumeInstances = append(m.VolumeInstances, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 140:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.GpuIndexes = append(m.GpuIndexes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.GpuIndexes) == 0 {
+					m.GpuIndexes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.GpuIndexes = append(m.GpuIndexes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field GpuIndexes", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10527,6 +10699,25 @@ func (m *WorkerInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedGpus", wireType)
+			}
+			m.ReservedGpus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedGpus |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
