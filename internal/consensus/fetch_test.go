@@ -90,7 +90,6 @@ func TestReturningManagerFetchesALongUncommittedChainInFewRoundTrips(t *testing.
 // The faulty leader ends its term with a large block that one follower lacks. Its complaint about the next view reaches
 // only that follower, which may still be in the old view and take it for the choice of a successor.
 func TestWithholdingALargeBlockDoesNotDeposeTheNextLeader(t *testing.T) {
-	const successor = faulty + 1
 	for _, starved := range honest {
 		for complaintDelay := tick; complaintDelay < 6*latency; complaintDelay += 7 * tick {
 			c := newCluster(t)

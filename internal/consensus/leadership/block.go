@@ -96,3 +96,10 @@ func (p *Policy) RecordCommit(now time.Time, block *Block, leaderVotedAt time.Ti
 		p.measureResponse(now, block, getLatest(block.chargedUntil, leaderVotedAt))
 	}
 }
+
+// RecordLockedBlock records a block of the current view that will commit only after that view, which is ending as planned.
+func (p *Policy) RecordLockedBlock(now time.Time, block *Block) {
+	if p.view.leader != p.self && p.self != NoPeer {
+		p.measureResponse(now, block, block.chargedUntil)
+	}
+}

@@ -70,6 +70,7 @@ func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.T
 	// The timeout of a block misses this while the leader keeps the window full, or the follower busy.
 	lateness := respondedAt.Sub(deadline) - p.measurePause(deadline, respondedAt)
 	if lateness > p.applyBackoff(stallTimeout) {
+		p.view.stalledAt = now
 		p.complain("a block did not arrive in time")
 	}
 	start := getLatest(deadline, record.overdue.countedUntil)

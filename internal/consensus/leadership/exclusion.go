@@ -18,6 +18,10 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 		p.slowLeader = NoPeer
 	}
 	if !isDeposed {
+		// The leader has ended its view before complaints could.
+		if now.Sub(p.view.stalledAt) <= p.network.longestRoundTrip {
+			p.excludeManager(now, p.view.leader, "its last blocks did not arrive in time")
+		}
 		if p.failedTermCount > 0 && p.isTermEnding(now, p.maxTerm) {
 			p.failedTermCount--
 			// One such term shows that the limits suffice again, however many terms have failed before.
@@ -28,9 +32,10 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 		return
 	}
 	reason := p.explainDeposition(now, complainers)
-	if reason == "" {
+	if reason == "" || p.view.isRefused {
 		return
 	}
+	p.view.isDeposed = true
 	p.excludeManager(now, p.view.leader, reason)
 	// A leader that is down, resigns or is proven faulty is no sign that the deadlines are too short.
 	if p.IsAvailable(now, p.view.leader) && !complainers[p.view.leader] && !p.isBanned(p.view.leader) {
@@ -65,8 +70,8 @@ func (p *Policy) explainDeposition(now time.Time, complainers [certificate.Manag
 		return "it resigned"
 	}
 	// A follower that supports the choice may be a round trip behind, and the closing votes take half of another.
-	isNew := p.view.startedAt.IsZero() || now.Sub(p.view.enteredAt) <= p.network.longestRoundTrip*3/2
-	if isNew && p.view.previousLeader != NoPeer && complainers[p.view.previousLeader] {
+	isChoiceRecent := now.Sub(p.view.previousStartedAt) <= shortTerm/2+p.network.longestRoundTrip*3/2
+	if isChoiceRecent && complainers[p.view.previousLeader] {
 		return ""
 	}
 	return "two other managers complained about it"

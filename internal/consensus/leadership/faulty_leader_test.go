@@ -51,3 +51,35 @@ func TestEvidenceAgainstSeveralManagersBansNone(t *testing.T) {
 	f.startTerm(2)
 	require.False(t, f.HasLeaderFailed())
 }
+
+func TestExcludedLeaderDoesNotRegainTheLeadFromItsSuccessor(t *testing.T) {
+	const leader, successor = 2, 1
+	failSuccessor := func(f *fixture) {
+		f.EnterView(f.now, successor, true)
+		f.advanceTime(time.Second)
+		f.leaveView(leader, 3)
+		f.EnterView(f.now, leader, true)
+	}
+	f := newFixture(0)
+	f.startTerm(leader)
+	failSuccessor(f)
+	require.False(t, f.HasLeaderFailed(), "a leader that is not excluded was refused")
+
+	f = newFixture(0)
+	f.deposeLeader(leader, leader)
+	failSuccessor(f)
+	require.True(t, f.HasLeaderFailed())
+	f.leaveView(0, 3)
+	failSuccessor(f)
+	require.False(t, f.HasLeaderFailed(), "a second view was refused without a commit")
+}
+
+// A distant manager sees a view end before its own timeout, and must not choose that leader again.
+func TestComplaintOfThePreviousLeaderExcusesNothingAfterAFullTerm(t *testing.T) {
+	f := newFixture(3)
+	f.startTerm(1)
+	f.advanceTime(FullTerm)
+	f.EnterView(f.now, 2, false)
+	f.leaveView(0, 1)
+	require.True(t, f.IsExcluded(f.now, 2))
+}

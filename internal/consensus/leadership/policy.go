@@ -65,16 +65,21 @@ type peerRecord struct {
 // viewRecord holds the times that matter within the current view.
 type viewRecord struct {
 	leader int
-	// previousLeader led the last view that this manager saw commit.
-	previousLeader int
+	// previousLeader led the last view that this manager saw commit, from previousStartedAt.
+	previousLeader    int
+	previousStartedAt time.Time
 	// timedFrom is from when the leader is timed, and startedAt the time of the first commit, which starts the term.
-	enteredAt, timedFrom, startedAt time.Time
+	timedFrom, startedAt time.Time
 	// requestCounts holds the number of blocks that each peer has requested.
 	requestCounts [certificate.ManagerCount]int
 	// isTermKnown means that this manager has seen the term start, and that all managers derive the same length.
 	isTermKnown bool
 	// complaint says why this manager has found the leader at fault, or is empty.
 	complaint string
+	// isRefused means that this manager has complained at the start of the view, and isDeposed that the leader has lost it.
+	isRefused, isDeposed bool
+	// stalledAt is when this manager last found a block overdue by the stall timeout.
+	stalledAt time.Time
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
 	// after it.
 	votedAt, uncommittedSince time.Time

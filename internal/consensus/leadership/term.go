@@ -14,11 +14,22 @@ func (p *Policy) EnterView(now time.Time, leader int, isViewChange bool) {
 	if isViewChange {
 		timedFrom = getLatest(timedFrom, now.Add(p.network.longestRoundTrip))
 	}
-	previousLeader := p.view.previousLeader
+	previousLeader, previousStartedAt := p.view.previousLeader, p.view.previousStartedAt
 	if !p.view.startedAt.IsZero() {
-		previousLeader = p.view.leader
+		previousLeader, previousStartedAt = p.view.leader, p.view.startedAt
 	}
-	p.view = viewRecord{leader: leader, previousLeader: previousLeader, enteredAt: now, timedFrom: timedFrom}
+	// A leader can make its successor fail, for example with a long base that one follower lacks. If that gave it the next
+	// view, no exclusion would apply to it. Each refusal needs another term, so refusals cannot stop commits.
+	isRefused := p.view.isDeposed && leader == p.view.previousLeader && leader != p.self && p.IsExcluded(now, leader)
+	if isRefused && p.view.startedAt.IsZero() {
+		previousLeader, previousStartedAt = NoPeer, time.Time{}
+	}
+	p.view = viewRecord{
+		leader: leader, previousLeader: previousLeader, previousStartedAt: previousStartedAt, timedFrom: timedFrom, isRefused: isRefused,
+	}
+	if isRefused {
+		p.complain("it is excluded, and the successor that it chose has failed")
+	}
 }
 
 // StartTerm records that a block of the current view has committed. A term starts only then, so views do not rotate,
@@ -56,7 +67,7 @@ func (p *Policy) GetTermEnd(now time.Time, isRejoinWaiting bool) (end time.Time,
 
 func (p *Policy) mayShortenTerm(now time.Time) bool { return now.Sub(p.rejoinTermEnds[0]) >= memory }
 
-// RecordLastBlock records this manager's vote for the block that ends the current view. hasNonce says that the block
+// RecordLastBlock records the execution of the block that ends the current view. hasNonce says that the block
 // serves a rejoin. Each change of the leader delays some commands, so a leader that ends its term early is excluded.
 func (p *Policy) RecordLastBlock(now time.Time, hasNonce bool) {
 	if p.isTermEnding(now, p.getTermLength()) {

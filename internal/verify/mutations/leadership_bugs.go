@@ -130,8 +130,8 @@ var leadershipBugs = []plantedBug{
 	},
 	{
 		name: "policy: a late choice of a successor excludes a leader", file: "internal/consensus/leadership/exclusion.go",
-		original:    "if isNew && p.view.previousLeader",
-		replacement: "if isNew && false && p.view.previousLeader",
+		original:    "if isChoiceRecent &&",
+		replacement: "if isChoiceRecent && false &&",
 		test:        "internal/consensus/leadership TestLateChoiceOfASuccessorIsNotSupportedAndExcludesNobody",
 	},
 	{
@@ -193,5 +193,23 @@ var leadershipBugs = []plantedBug{
 		original:    "!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)",
 		replacement: "false",
 		test:        "internal/manager/pool TestLargeCommandIsTimedWithThoseBehindIt",
+	},
+	{
+		name: "policy: blocks that commit after their view are not timed", file: "internal/consensus/pacemaker.go",
+		original:    "c.policy.RecordLockedBlock(c.now, &locked.timing)",
+		replacement: "",
+		test:        "internal/consensus TestLeaderIsExcludedOnlyIfItsLastBlockIsOverdue",
+	},
+	{
+		name: "policy: an early end of a term is free", file: "internal/consensus/pacemaker.go",
+		original:    "if target.isLast {",
+		replacement: "if false {",
+		test:        "internal/consensus TestSuccessorNoticesAnEarlyEndWithoutVotingForTheLastBlock",
+	},
+	{
+		name: "policy: a failed successor returns the lead", file: "internal/consensus/leadership/term.go",
+		original:    "isRefused := p.view.isDeposed",
+		replacement: "isRefused := false",
+		test:        "internal/consensus/leadership TestExcludedLeaderDoesNotRegainTheLeadFromItsSuccessor",
 	},
 }
