@@ -47,7 +47,9 @@ func (p *Policy) RecordExecution(startedAt time.Time, block, parent *Block, exec
 	}
 	block.chargedUntil = block.chargedUntil.Add(execution.LeaderCost)
 	if execution.TransferTime > 0 {
-		p.largeBlockDueAt = getLatest(p.largeBlockDueAt, startedAt.Add(p.network.longestRoundTrip+execution.TransferTime))
+		// Any client can cause such a block, and a faulty successor would stall for the whole allowance in every term.
+		allowance := p.network.longestRoundTrip + min(execution.TransferTime, stallTimeout/2)
+		p.largeBlockDueAt = getLatest(p.largeBlockDueAt, startedAt.Add(allowance))
 	}
 	p.executing, p.executingSince = block, startedAt
 }

@@ -212,4 +212,10 @@ var leadershipBugs = []plantedBug{
 		replacement: "isRefused := false",
 		test:        "internal/consensus/leadership TestExcludedLeaderDoesNotRegainTheLeadFromItsSuccessor",
 	},
+	{
+		name: "policy: a large block excuses the next leader", file: "internal/consensus/leadership/block.go",
+		original:    "min(execution.TransferTime, stallTimeout/2)",
+		replacement: "execution.TransferTime",
+		test:        "internal/verify/lab/virtual TestLargeBlockBeforeAHandoverExcusesNoSilentSuccessor",
+	},
 }

@@ -34,6 +34,8 @@ type application struct {
 	pendingSessions uint64
 	// executionTime is the cost of the executions that the manager has not yet waited for.
 	executionTime time.Duration
+	// backlogCost, if not 0, is the time for which each block works on a backlog that never ends.
+	backlogCost time.Duration
 }
 
 const (
@@ -65,7 +67,7 @@ func (a *application) HasWork(parent *commandCounts) bool {
 			return true
 		}
 	}
-	return false
+	return a.backlogCost > 0
 }
 
 func (a *application) BuildPayload(parent *commandCounts) (payload []byte) {
@@ -90,8 +92,8 @@ var errInvalidPayload = errors.New("the payload has a command that no operator h
 
 func (a *application) Execute(parent *commandCounts, _ *certificate.Managers, _ uint64, payload []byte) (blockExecution, error) {
 	executed := *parent
-	a.executionTime += executionCost + time.Duration(len(payload))*executionCostPerByte
-	execution := blockExecution{State: &executed}
+	a.executionTime += executionCost + a.backlogCost + time.Duration(len(payload))*executionCostPerByte
+	execution := blockExecution{State: &executed, IsSaturated: a.backlogCost > 0}
 	if len(payload) > 0 && payload[0] == paddingMarker {
 		statusUpdateCount := int(binary.BigEndian.Uint16(payload[1:]))
 		execution.AuthorCosts[a.Faulty] = witness.EstimateReportCost(statusUpdateCount*adversary.PaddingStatusUpdateBytes, statusUpdateCount)
