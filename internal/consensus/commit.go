@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -16,11 +17,13 @@ type certified struct {
 	commit *api.CommitCertificate
 	// vouchers has commitVoucher and the signers. Two of them are honest, whoever has sent the certificate.
 	vouchers voucherSet
+	// acceptedAt is when this certificate or a higher one first arrived.
+	acceptedAt time.Time
 }
 
 // acceptCommit records a verified commit certificate of this epoch.
 func (c *Core) acceptCommit(commit *api.CommitCertificate, checkpoint *certificate.Checkpoint) {
-	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, commitVoucher}
+	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, commitVoucher, c.now}
 	for _, signature := range commit.Signatures {
 		accepted.vouchers |= selectVoucher(int(signature.Signer))
 	}
@@ -30,6 +33,9 @@ func (c *Core) acceptCommit(commit *api.CommitCertificate, checkpoint *certifica
 	index, isKnown := c.searchCommits(accepted.Position)
 	if isKnown || c.root != nil && c.root.Reaches(accepted.Position) {
 		return
+	}
+	if index < len(c.commits) {
+		accepted.acceptedAt = c.commits[index].acceptedAt
 	}
 	if c.commits = slices.Insert(c.commits, index, accepted); len(c.commits) > maxWaitingCommits {
 		c.commits = slices.Delete(c.commits, maxWaitingCommits-1, maxWaitingCommits)
@@ -69,7 +75,7 @@ func (c *Core) commitBlocks() bool {
 		})
 		c.settleRejoinNonce(final.header.RejoinNonce)
 		c.accuseFalseVoters(final)
-		c.reportCommit(final)
+		c.reportCommit(final, next.acceptedAt)
 	}
 	c.statistics.CommittedBlocks += uint64(len(chain))
 	c.replaceRoot(chain)

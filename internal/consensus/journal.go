@@ -76,11 +76,14 @@ func (c *Core) releaseSignatures() {
 	c.journal.unsynced, c.journal.syncedCount = slices.Delete(c.journal.unsynced, 0, c.journal.syncedCount), 0
 }
 
-// sendVote sends a synced vote of this manager. A vote that complaints have caused is sent with them.
+// sendVote sends a synced vote of this manager. A vote that complaints have caused is sent with them. A leader with
+// several uncommitted blocks adds its newest certificate, so that a slow follower sees the commits by which it paces them.
 func (c *Core) sendVote(to PeerSet, vote *peerpb.Vote) {
 	message := &peerpb.PeerMessage{Vote: vote}
 	if current := c.findRound(vote.View); current != nil && classifyVote(vote) != kindBlock {
 		message.Complaints = current.listComplaints()
+	} else if current != nil && peerpb.GetLeader(vote.View) == c.self && current.own.lastProposal.Height > c.root.Height+1 {
+		message.Commit = c.highestCommit.commit
 	}
 	c.sendMessage(to, message)
 }

@@ -12,6 +12,9 @@ type Block struct {
 
 	// chargedUntil is ArrivedAt, plus the time to execute what the leader has added at will up to this block.
 	chargedUntil time.Time
+	// queueTime is how long the block has waited for the execution of its view's earlier ones, which began at firstStartedAt.
+	queueTime      time.Duration
+	firstStartedAt time.Time
 	// cost is the part of this manager's execution time that the leader has to spend too, and cannot choose.
 	cost, parentCost time.Duration
 	isFirst          bool
@@ -39,11 +42,14 @@ type Execution struct {
 func (p *Policy) RecordExecution(startedAt time.Time, block, parent *Block, execution Execution) {
 	block.isFirst, block.isSaturated, block.parentCost = execution.IsFirst, execution.IsSaturated, parent.cost
 	block.cost = -execution.LeaderCost - execution.ValidationCost
-	block.chargedUntil = block.ArrivedAt
+	block.chargedUntil, block.firstStartedAt = block.ArrivedAt, startedAt
 	if !execution.IsFirst {
 		// An honest leader's blocks can arrive in a burst, whose charge then drains faster than it grew.
 		blockCharge := max(p.getBlockInterval(0)/costFactor, minBlockInterval)
 		block.chargedUntil = getLatest(block.ArrivedAt, parent.chargedUntil.Add(blockCharge))
+		block.firstStartedAt = parent.firstStartedAt
+		queuedAt := getLatest(block.ArrivedAt, block.firstStartedAt)
+		block.queueTime = startedAt.Sub(queuedAt) - p.measurePause(queuedAt, startedAt)
 	}
 	block.chargedUntil = block.chargedUntil.Add(execution.LeaderCost)
 	if execution.TransferTime > 0 {
@@ -67,8 +73,8 @@ func (p *Policy) Resume(now, wakeAt time.Time) {
 	elapsed := now.Sub(p.executingSince)
 	executed.cost = max(executed.cost+elapsed, 0)
 	p.view.longestCost = max(p.view.longestCost, elapsed)
-	if p.view.leader == p.self && !executed.isSaturated {
-		p.pauseAfterExecution(now, executed.cost)
+	if p.view.leader == p.self {
+		p.pauseAfterExecution(now, executed)
 	}
 }
 
@@ -89,14 +95,24 @@ func (p *Policy) RecordVote(now time.Time, isOldest bool) {
 }
 
 // RecordCommit records the commit of block, which is of the current view. leaderVotedAt is when the leader's vote for
-// it arrived, or now if that has not.
-func (p *Policy) RecordCommit(now time.Time, block *Block, leaderVotedAt time.Time) {
+// it arrived, or now if that has not. certifiedAt is when this manager first held a certificate that covers it.
+func (p *Policy) RecordCommit(now time.Time, block *Block, leaderVotedAt, certifiedAt time.Time) {
 	p.view.uncommittedSince = now
 	if pacing := &p.view.pacing; p.view.leader == p.self {
 		pacing.uncommittedTimes = pacing.uncommittedTimes[min(1, len(pacing.uncommittedTimes)):]
 	} else if p.self != NoPeer {
-		p.measureResponse(now, block, getLatest(block.chargedUntil, leaderVotedAt))
+		p.measureResponse(now, block, getLatest(block.chargedUntil, leaderVotedAt, p.chargeQueueTime(block, certifiedAt)))
 	}
+}
+
+// chargeQueueTime returns the time at which block counts as delivered, given its wait for execution. An honest leader
+// pauses while its commits are late, but learns of that a round trip later, and no pause helps against one long execution.
+// The wait is not the leader's fault either once other managers have certified the block.
+func (p *Policy) chargeQueueTime(block *Block, certifiedAt time.Time) time.Time {
+	allowance := max(p.network.longestRoundTrip, stallTimeout) + p.view.longestCost
+	// The deadline includes the leader's execution of block, which only its vote waits for.
+	allowance = max(allowance-costFactor*block.cost, 0)
+	return block.ArrivedAt.Add(min(block.queueTime, certifiedAt.Sub(block.ArrivedAt)) - allowance)
 }
 
 // RecordLockedBlock records a block of the current view that will commit only after that view, which is ending as planned.

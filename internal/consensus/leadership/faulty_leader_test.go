@@ -18,7 +18,7 @@ func TestCommitsOfEarlierBlocksDoNotRestartTheWaitForABlockOrForWork(t *testing.
 		progress.Head, progress.HasUncommittedVote, progress.IsWindowFull = f.head, true, true
 		for hasFailed := false; !hasFailed && f.now.Sub(start) < time.Minute; hasFailed, _ = f.CheckLeader(f.now, &progress) {
 			f.advanceTime(100 * millisecond)
-			f.RecordCommit(f.now, &Block{}, f.now)
+			f.RecordCommit(f.now, &Block{}, f.now, f.now)
 		}
 		require.Equal(t, drainTimeout+200*millisecond, f.now.Sub(start), name)
 	}
@@ -82,4 +82,31 @@ func TestComplaintOfThePreviousLeaderExcusesNothingAfterAFullTerm(t *testing.T) 
 	f.EnterView(f.now, 2, false)
 	f.leaveView(0, 1)
 	require.True(t, f.IsExcluded(f.now, 2))
+}
+
+// Blocks arrive twice as fast as the follower executes them until the queue has its length, and then equally fast.
+func TestLongQueueOfUncertifiedBlocksCountsAsLate(t *testing.T) {
+	const cost = 4 * millisecond
+	for _, test := range []struct {
+		queueLength                      int
+		isCertifiedByOthers, isDeposable bool
+	}{{16, false, false}, {32, false, true}, {64, true, false}} {
+		f := newFixture(0)
+		f.startTerm(2)
+		start := f.now
+		for index := range 500 {
+			arrivedAt := start.Add(max(time.Duration(index-test.queueLength)*cost, time.Duration(index)*cost/2))
+			block := &Block{ArrivedAt: arrivedAt, WorkSentAt: arrivedAt.Add(-40 * millisecond)}
+			f.RecordExecution(f.now, block, f.head, Execution{})
+			f.advanceTime(cost)
+			f.Resume(f.now, time.Time{})
+			f.head = block
+			certifiedAt := f.now
+			if test.isCertifiedByOthers {
+				certifiedAt = arrivedAt.Add(60 * millisecond)
+			}
+			f.RecordCommit(f.now, block, block.ArrivedAt, certifiedAt)
+		}
+		require.Equal(t, test.isDeposable, f.HasLeaderFailed(), "%+v", test)
+	}
 }

@@ -36,9 +36,13 @@ func (p *Policy) RecordProposal(now time.Time) {
 // pauseAfterExecution delays the leader's next block while its blocks commit later than the network and one execution
 // explain. The followers then execute more slowly than it does, and larger blocks cost them less for each command.
 // The pause stays within the deadline of the next block.
-func (p *Policy) pauseAfterExecution(now time.Time, cost time.Duration) {
-	pacing := &p.view.pacing
-	excess := pacing.measureCommitDelay(now) - p.network.commitDelay - cost
+func (p *Policy) pauseAfterExecution(now time.Time, executed *Block) {
+	pacing, cost, networkDelay := &p.view.pacing, executed.cost, p.network.commitDelay
+	// A follower must not lower the throughput by withholding its votes.
+	if executed.isSaturated {
+		networkDelay = p.network.longestRoundTrip + cost
+	}
+	excess := pacing.measureCommitDelay(now) - networkDelay - cost
 	pause := min(excess/2, (costFactor-1)*cost, stallTimeout/2)
 	pacing.nextProposalAt = getLatest(pacing.nextProposalAt, now.Add(pause))
 }

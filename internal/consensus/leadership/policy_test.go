@@ -74,7 +74,7 @@ func (f *fixture) executeBlock(workSentAt time.Time, cost time.Duration, executi
 func (f *fixture) respondLate(lateness time.Duration) {
 	sentAt := f.now
 	f.advanceTime(f.getBlockDelay(0, 0) + lateness)
-	f.RecordCommit(f.now, f.executeBlock(sentAt, 0, Execution{}), f.now)
+	f.RecordCommit(f.now, f.executeBlock(sentAt, 0, Execution{}), f.now, f.now)
 }
 
 // countLateResponses returns how many responses with lateness cause a complaint, up to 1,000.
@@ -163,7 +163,7 @@ func TestOwnPauseIsNotChargedToTheLeader(t *testing.T) {
 	hasFailed, wakeAt := f.CheckLeader(f.now, &progress)
 	require.False(t, hasFailed)
 	require.Equal(t, stallTimeout, wakeAt.Sub(f.now))
-	f.RecordCommit(f.now, f.executeBlock(progress.WorkSentAt, 0, Execution{}), f.now)
+	f.RecordCommit(f.now, f.executeBlock(progress.WorkSentAt, 0, Execution{}), f.now, f.now)
 	require.False(t, f.HasLeaderFailed())
 }
 
@@ -331,7 +331,8 @@ func TestLeaderProposesLessOftenWhileCommitsAreLate(t *testing.T) {
 	}{
 		{0, 0, false, 2.8}, {320 * millisecond, 0, false, 10},
 		{0, 5 * millisecond, false, 2.8}, {60 * millisecond, 15 * millisecond, false, 15 + 7.5},
-		{100 * millisecond, 2 * millisecond, false, 2 + 4}, {60 * millisecond, 15 * millisecond, true, 2.8},
+		{100 * millisecond, 2 * millisecond, false, 2 + 4}, {50 * millisecond, 15 * millisecond, true, 2.8},
+		{100 * millisecond, 15 * millisecond, true, 15 + 12.5},
 	} {
 		f := newFixture(2)
 		f.startTerm(2)

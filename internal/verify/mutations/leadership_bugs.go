@@ -166,8 +166,8 @@ var leadershipBugs = []plantedBug{
 	},
 	{
 		name: "policy: a leader does not pause for slow followers", file: "internal/consensus/leadership/block.go",
-		original:    "p.view.leader == p.self && !executed.isSaturated",
-		replacement: "false",
+		original:    "p.pauseAfterExecution(now, executed)",
+		replacement: "_ = executed",
 		test:        "internal/consensus/leadership TestLeaderProposesLessOftenWhileCommitsAreLate",
 	},
 	{
@@ -217,5 +217,23 @@ var leadershipBugs = []plantedBug{
 		original:    "min(execution.TransferTime, stallTimeout/2)",
 		replacement: "execution.TransferTime",
 		test:        "internal/verify/lab/virtual TestLargeBlockBeforeAHandoverExcusesNoSilentSuccessor",
+	},
+	{
+		name: "policy: a queue of blocks is free", file: "internal/consensus/leadership/block.go",
+		original:    "min(block.queueTime, ",
+		replacement: "min(0*block.queueTime, ",
+		test:        "internal/verify/lab/virtual TestLeaderCannotQueueBlocksAtItsFollowers",
+	},
+	{
+		name: "policy: a slow follower charges the leader for its own queue", file: "internal/consensus/leadership/block.go",
+		original:    "min(block.queueTime, certifiedAt.Sub(block.ArrivedAt))",
+		replacement: "block.queueTime",
+		test:        "internal/verify/lab/virtual TestSlowFollowerDeposesNoHonestLeader",
+	},
+	{
+		name: "policy: a leader does not show its commits", file: "internal/consensus/journal.go",
+		original:    "message.Commit = c.highestCommit.commit",
+		replacement: "message.Commit = nil",
+		test:        "internal/verify/lab/virtual TestSlowFollowerDeposesNoHonestLeader",
 	},
 }
