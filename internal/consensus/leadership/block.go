@@ -76,6 +76,7 @@ func (p *Policy) Resume(now, wakeAt time.Time) {
 	if p.view.leader == p.self {
 		p.pauseAfterExecution(now, executed)
 	}
+	p.pauseForLaggingPeers(now, elapsed)
 }
 
 // measurePause returns how much of this manager's last pause lies between start and end.

@@ -2,11 +2,13 @@ package leadership
 
 import "time"
 
-// pacing is the state of the leader's pauses between its blocks.
+// pacing is the state of a manager's pauses between blocks.
 type pacing struct {
 	// uncommittedTimes holds when the leader proposed each block that has not committed, oldest first.
 	uncommittedTimes []time.Time
 	nextProposalAt   time.Time
+	// nextExecutionAt is the end of a follower's pause.
+	nextExecutionAt time.Time
 }
 
 // measureCommitDelay returns for how long the leader's oldest uncommitted block has waited.
@@ -45,4 +47,36 @@ func (p *Policy) pauseAfterExecution(now time.Time, executed *Block) {
 	excess := pacing.measureCommitDelay(now) - networkDelay - cost
 	pause := min(excess/2, (costFactor-1)*cost, stallTimeout/2)
 	pacing.nextProposalAt = getLatest(pacing.nextProposalAt, now.Add(pause))
+}
+
+// RecordBacklog records that peer has blockCount certified blocks that it has not executed.
+func (p *Policy) RecordBacklog(peer int, blockCount uint64) {
+	p.peers[peer].backlogBlockCount = blockCount
+}
+
+// GetNextExecutionTime returns from when this manager may execute another block for a vote.
+func (p *Policy) GetNextExecutionTime() time.Time { return p.view.pacing.nextExecutionAt }
+
+// pauseForLaggingPeers delays this manager's next vote or proposal while a follower falls behind the commits. Otherwise a
+// faulty leader could propose until that follower needs seconds to catch up, and then leave all commits to it. An honest
+// leader pauses too, so a false claim of a lag builds no queue, and costs at most a third of the throughput.
+func (p *Policy) pauseForLaggingPeers(now time.Time, cost time.Duration) {
+	var blockCount uint64
+	for peer := range p.peers {
+		if peer != p.view.leader && now.Sub(p.network.links[peer].lastSeenAt) < pingTimeout {
+			blockCount = max(blockCount, p.peers[peer].backlogBlockCount)
+		}
+	}
+	// The pause begins at a lag of half a stall timeout, and is complete at a whole one.
+	lag := float64(blockCount) * cost.Seconds() / stallTimeout.Seconds()
+	share := min(2*lag-1, 1)
+	if share <= 0 {
+		return
+	}
+	end, pacing := now.Add(time.Duration(share*float64(min(cost, stallTimeout)/2))), &p.view.pacing
+	if p.view.leader == p.self {
+		pacing.nextProposalAt = getLatest(pacing.nextProposalAt, end)
+	} else {
+		pacing.nextExecutionAt = end
+	}
 }

@@ -49,6 +49,8 @@ type peerRecord struct {
 	overdue overdueAccount
 	// turnaround is the moving average of its response time as the leader.
 	turnaround time.Duration
+	// backlogBlockCount is the number of certified blocks that it had not executed at its last ping.
+	backlogBlockCount uint64
 	// starvedAt is when it last requested many blocks of one view as a follower.
 	starvedAt time.Time
 	// secondedCount is the number of the latest failed terms that would not have ended without its complaint.

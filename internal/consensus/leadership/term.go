@@ -14,15 +14,14 @@ func (p *Policy) EnterView(now time.Time, leader int, isViewChange bool) {
 	if isViewChange {
 		timedFrom = getLatest(timedFrom, now.Add(p.network.longestRoundTrip))
 	}
-	previousLeader, previousStartedAt := p.view.previousLeader, p.view.previousStartedAt
+	previousLeader, previousStartedAt, isRefused := p.view.previousLeader, p.view.previousStartedAt, false
 	if !p.view.startedAt.IsZero() {
 		previousLeader, previousStartedAt = p.view.leader, p.view.startedAt
-	}
-	// A leader can make its successor fail, for example with a long base that one follower lacks. If that gave it the next
-	// view, no exclusion would apply to it. Each refusal needs another term, so refusals cannot stop commits.
-	isRefused := p.view.isDeposed && leader == p.view.previousLeader && leader != p.self && p.IsExcluded(now, leader)
-	if isRefused && p.view.startedAt.IsZero() {
-		previousLeader, previousStartedAt = NoPeer, time.Time{}
+	} else if p.view.isDeposed && leader == previousLeader && leader != p.self && p.IsExcluded(now, leader) {
+		// A leader can make its successor fail before that one's choice, for example with a long base that one follower
+		// lacks. If that gave it the next view, no exclusion would apply to it. Each refusal needs another term, so
+		// refusals cannot stop commits.
+		previousLeader, previousStartedAt, isRefused = NoPeer, time.Time{}, true
 	}
 	p.view = viewRecord{
 		leader: leader, previousLeader: previousLeader, previousStartedAt: previousStartedAt, timedFrom: timedFrom, isRefused: isRefused,

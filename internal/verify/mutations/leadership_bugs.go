@@ -208,8 +208,8 @@ var leadershipBugs = []plantedBug{
 	},
 	{
 		name: "policy: a failed successor returns the lead", file: "internal/consensus/leadership/term.go",
-		original:    "isRefused := p.view.isDeposed",
-		replacement: "isRefused := false",
+		original:    "p.view.isDeposed &&",
+		replacement: "false &&",
 		test:        "internal/consensus/leadership TestExcludedLeaderDoesNotRegainTheLeadFromItsSuccessor",
 	},
 	{
@@ -235,5 +235,17 @@ var leadershipBugs = []plantedBug{
 		original:    "message.Commit = c.highestCommit.commit",
 		replacement: "message.Commit = nil",
 		test:        "internal/verify/lab/virtual TestSlowFollowerDeposesNoHonestLeader",
+	},
+	{
+		name: "policy: followers leave a slower one behind", file: "internal/consensus/leadership/block.go",
+		original:    "p.pauseForLaggingPeers(now, elapsed)",
+		replacement: "p.pauseForLaggingPeers(now, 0)",
+		test:        "internal/verify/lab/virtual TestLeaderCannotLeaveASlowerFollowerBehind",
+	},
+	{
+		name: "policy: a leader ignores a lagging follower", file: "internal/consensus/leadership/pacing.go",
+		original:    "pacing.nextProposalAt = getLatest(pacing.nextProposalAt, end)",
+		replacement: "_ = end",
+		test:        "internal/verify/lab/virtual TestFalseClaimOfALagBuildsNoQueue",
 	},
 }
