@@ -34,7 +34,7 @@ func (p *Pool) HasRunnable(parent *state.State) bool {
 	defer p.mutex.Unlock()
 	for _, signer := range p.backlogs {
 		for key, pending := range signer.sessions {
-			if head := p.findHead(parent, key, pending); head != nil && !p.isHeldBack(head) {
+			if head := p.findProposableHead(parent, key, pending); head != nil && !p.isHeldBack(head) {
 				return true
 			}
 		}
@@ -138,19 +138,6 @@ func (s *session) findUnsent(head *entry) *entry {
 // compareTurns puts the signer first that has waited longest for its turn, and then the older command.
 func (p *Pool) compareTurns(left, right *entry) int {
 	return cmp.Or(cmp.Compare(p.backlogs[left.command.Signer].lastTurn, p.backlogs[right.command.Signer].lastTurn), compareArrival(left, right))
-}
-
-// removeBlockedRival removes the pending command with the sequence number of forwarded, if only forwarded can run now.
-func (p *Pool) removeBlockedRival(forwarded *state.Command, now time.Time) {
-	signer := p.backlogs[forwarded.Signer]
-	if signer == nil || signer.sessions[forwarded.Session] == nil || p.isOverdue(p.committed, forwarded) {
-		return
-	}
-	rival := signer.sessions[forwarded.Session].entries[forwarded.Body.Sequence]
-	if rival != nil && (p.isHeldBack(rival) || p.isOverdue(p.committed, rival.command) ||
-		p.committed.Classify(forwarded) == state.Executable && p.committed.Classify(rival.command) != state.Executable) {
-		p.remove(rival.command, now)
-	}
 }
 
 // hasForwardingReserve admits a forwarded command beyond the pool's limits if it is executable, or follows a pending

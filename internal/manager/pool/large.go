@@ -77,6 +77,9 @@ func (p *Pool) isHeldBack(pending *entry) bool {
 	if pending.large == nil || !pending.large.isHeldBack || slices.Contains(pending.large.releasers[:], true) {
 		return false
 	}
+	if pending.isContested && !p.needsUpload(pending.command) {
+		return false
+	}
 	holderCount, overdue := p.countHolders(pending.command.ID), time.Since(pending.large.expectedAt)
 	if overdue < 0 && !pending.large.isAwaited {
 		return holderCount < certificate.ManagerCount

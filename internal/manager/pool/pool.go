@@ -29,7 +29,9 @@ type entry struct {
 	// arrival restarts when a blocked command becomes executable, since no leader could include it before.
 	arrival time.Time
 	// isBlocked is set while the command is next in its session and the state does not yet accept it.
-	isBlocked   bool
+	isBlocked bool
+	// isContested is set if a peer may be timing this manager for another command with the same sequence number.
+	isContested bool
 	subscribers []Subscriber
 	leaderCopy  leaderCopy
 	// large is nil unless IsLarge holds for the command.
@@ -185,9 +187,7 @@ func estimateMemory(command *state.Command) int {
 }
 
 func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Time, isTimed bool) bool {
-	if isTimed {
-		p.removeBlockedRival(command, now)
-	}
+	isContested := isTimed && p.resolveRival(command, now)
 	size := estimateMemory(command)
 	signer := p.backlogs[command.Signer]
 	if signer == nil {
@@ -203,7 +203,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	if len(p.entries) == 0 {
 		p.progressAt = now
 	}
-	inserted := &entry{command: command, arrival: now}
+	inserted := &entry{command: command, arrival: now, isContested: isContested}
 	inserted.subscribe(subscriber)
 	p.backlogs[command.Signer], signer.sessions[command.Session] = signer, pending
 	p.entries[command.ID], pending.entries[command.Body.Sequence] = inserted, inserted

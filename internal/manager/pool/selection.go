@@ -30,7 +30,7 @@ func (p *Pool) findHead(parent *state.State, key state.SessionKey, pending *sess
 func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
 	var heads []*entry
 	for key, pending := range signer.sessions {
-		if head := p.findHead(parent, key, pending); head != nil {
+		if head := p.findProposableHead(parent, key, pending); head != nil {
 			heads = append(heads, head)
 		}
 	}
@@ -41,7 +41,7 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*
 		pending := signer.sessions[next.command.Session]
 		for ; next != nil && len(runnable) < limit && !p.isHeldBack(next); next = pending.entries[next.command.Body.Sequence+1] {
 			charged := parent.GetChargedBytes(next.command)
-			if p.isOverdue(parent, next.command) || charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer) {
+			if !next.isContested && p.isOverdue(parent, next.command) || charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer) {
 				break
 			}
 			runnable, chargedBytes = append(runnable, next), chargedBytes+charged

@@ -248,4 +248,10 @@ var leadershipBugs = []plantedBug{
 		replacement: "_ = end",
 		test:        "internal/verify/lab/virtual TestFalseClaimOfALagBuildsNoQueue",
 	},
+	{
+		name: "policy: an expiring rival displaces a forwarded command", file: "internal/manager/pool/rival.go",
+		original:    "rival.isContested = true",
+		replacement: "",
+		test:        "internal/manager/pool TestLeaderProposesAForwardedCommandWhoseRivalExpires",
+	},
 }
