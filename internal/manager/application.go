@@ -3,7 +3,6 @@ package manager
 import (
 	"bytes"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -18,13 +17,8 @@ import (
 // blockState is the state that consensus keeps for each block.
 type blockState struct {
 	state *state.State
-	// saturatedSigners had as many commands in the block as an honest leader includes.
-	saturatedSigners []certificate.PublicKey
-	isFull           bool
-	// For a full block, includedSigners holds the signers of its commands. isFirstRoundFull says that the first command of
-	// each fills it, which is the only reason for an honest leader to omit a signer.
-	includedSigners  map[certificate.PublicKey]bool
-	isFirstRoundFull bool
+	// largeBytes is the size of the large commands in the block and its ancestors since the last snapshot that was read.
+	largeBytes int64
 }
 
 // blockEffects is what the execution of a block passes on to its commit.
@@ -59,7 +53,7 @@ func (a application) GetGenesisState() (*blockState, error) {
 }
 
 func (a application) EnterEpoch(final *blockState, managers *certificate.Managers) *blockState {
-	return &blockState{state: final.state.EnterEpoch(managers.Set())}
+	return &blockState{state: final.state.EnterEpoch(managers.Set()), largeBytes: final.largeBytes}
 }
 
 func (a application) WriteSnapshot(committed *blockState, writer io.Writer) error {
@@ -89,7 +83,7 @@ func (a application) ReadSnapshot(reader io.Reader, assignmentsRoot certificate.
 
 func (a application) HasWork(head *blockState) bool {
 	parent := head.state
-	if parent.HasWork() || a.pool.HasRunnable(parent) {
+	if parent.HasWork() || a.pool.HasRunnable(parent, a.getBulkBudget(head)) {
 		return true
 	}
 	return !a.reportPiggyback.IsWaiting() && a.reports.HasWork(parent, time.Now())
@@ -98,17 +92,10 @@ func (a application) HasWork(head *blockState) bool {
 // ForwardWork leaves out the reports of peers: a faulty one could withhold its report from the leader alone, and so
 // make it look idle. This manager's own report has gone to all peers.
 func (a application) ForwardWork(parent *blockState, view uint64, now time.Time) (gossip []byte, oldest time.Time, found bool) {
-	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, func(signer certificate.PublicKey) bool {
-		return parent.isFull || slices.Contains(parent.saturatedSigners, signer) || parent.state.IsByteBudgetLow(signer)
-	})
-	if parent.isFull {
-		unservedAt := a.pool.FindOldestUnserved(parent.state, view, now, func(signer certificate.PublicKey) bool {
-			return parent.isFirstRoundFull || parent.includedSigners[signer] || parent.state.IsByteBudgetLow(signer)
-		})
-		if dueAt := unservedAt.Add(maxFullBlockDelay); !unservedAt.IsZero() && dueAt.Before(oldest) {
-			oldest = dueAt
-		}
+	if a.getBulkBudget(parent) <= 0 {
+		a.pool.RecordFullBulkWindow(now)
 	}
+	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, parent.state.IsByteBudgetLow)
 	if len(commands) > 0 {
 		message := &statepb.Gossip{}
 		message.Commands, message.AwaitedCommands = a.pool.OmitLeaderCopies(view, commands)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/managertest"
+	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -41,7 +42,7 @@ func TestOneKeyGetsOnlyItsByteBudgetFromAnyLeader(t *testing.T) {
 	requireBlock := func(expectedCount int) {
 		t.Helper()
 		block := checkOwnPayload(t, chain, leader)
-		if hasWork := leader.pool.HasRunnable(chain.State); len(block.Commands) != expectedCount || hasWork != (expectedCount > 0) {
+		if hasWork := leader.pool.HasRunnable(chain.State, pool.BulkWindowBytes); len(block.Commands) != expectedCount || hasWork != (expectedCount > 0) {
 			t.Fatalf("the block has %d commands and HasRunnable is %t, expected %d commands", len(block.Commands), hasWork, expectedCount)
 		}
 		chain.Execute(block)

@@ -41,6 +41,7 @@ func (q *commitQueue) drain() []queuedCommit {
 
 func (a application) Install(root *blockState, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
 	installed := root.state
+	a.committedLargeBytes.Store(root.largeBytes)
 	a.states.Retain(checkpoint.Height, installed, time.Now())
 	a.states.Publish(&statestore.Committed{State: installed, Checkpoint: checkpoint, Certificate: commit})
 	a.commits.push(queuedCommit{state: installed})
@@ -60,6 +61,7 @@ func (a application) Commit(blocks []committedBlock) {
 		a.states.Retain(block.Checkpoint.Height, block.Execution.State.state, now)
 	}
 	last := blocks[len(blocks)-1]
+	a.committedLargeBytes.Store(last.Execution.State.largeBytes)
 	a.states.Publish(&statestore.Committed{State: last.Execution.State.state, Checkpoint: last.Checkpoint, Certificate: last.Proof.Certificate})
 	for _, block := range blocks {
 		// A descendant of the block that ends an epoch executes nothing, and has no effects.

@@ -29,5 +29,5 @@ func TestLeaderCountsFieldsAtTheLevelOfTheCluster(t *testing.T) {
 
 	block := checkOwnPayload(t, chain, leader)
 	require.Len(t, block.Commands, validity.MaxPayloadFields/chain.State.CountFields(commands[0]))
-	require.True(t, isBlockFull(chain.State, block.Commands))
+	require.True(t, isBlockFull(chain.State, block.Commands, 0))
 }

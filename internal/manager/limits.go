@@ -23,10 +23,6 @@ const (
 	// commits, a worker can lack a lease through no fault of its own.
 	maxCommitStall = 2 * time.Second
 
-	// maxFullBlockDelay is for how long full blocks excuse a leader that gives a signer no turn. It covers the blocks that
-	// were in transit when the leader received the command.
-	maxFullBlockDelay = time.Second
-
 	// minBatchSignatures is the number of signatures from which batch verification is faster than single verification.
 	minBatchSignatures = 3
 	// parallelThreshold is the number of signatures from which they are spread over all processors.

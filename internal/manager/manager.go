@@ -15,6 +15,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -95,11 +96,13 @@ type Manager struct {
 	statusUpdateDeferral report.Deferral
 
 	// The outputs of blocks.
-	commits    commitQueue
-	states     *statestore.Store
-	freshness  *freshness.Monitor
-	archive    *archive.Archive
-	backfiller *backfill.Backfiller
+	commits commitQueue
+	// committedLargeBytes is the largeBytes of the last committed blockState.
+	committedLargeBytes atomic.Int64
+	states              *statestore.Store
+	freshness           *freshness.Monitor
+	archive             *archive.Archive
+	backfiller          *backfill.Backfiller
 
 	// The servers of those outputs.
 	dispatcher *dispatcher.Dispatcher

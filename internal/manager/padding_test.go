@@ -121,7 +121,7 @@ func TestFieldsOfAPayloadAreBoundedTogether(t *testing.T) {
 	leader := newDetachedManager(chain)
 	// The leader no longer waits for its peers to announce commands of this age.
 	leader.pool.Add(commands, nil, time.Now().Add(-time.Minute))
-	if block := checkOwnPayload(t, chain, leader); len(block.Commands) != 2 || !isBlockFull(chain.State, block.Commands) {
+	if block := checkOwnPayload(t, chain, leader); len(block.Commands) != 2 || !isBlockFull(chain.State, block.Commands, 0) {
 		t.Errorf("the block has %d commands, expected a full block of 2", len(block.Commands))
 	}
 	for _, verifier := range []*Manager{leader, newDetachedManager(chain)} {

@@ -19,7 +19,7 @@ import (
 func (a application) BuildPayload(head *blockState) []byte {
 	parent := head.state
 	payload := &statepb.Payload{Reports: a.reports.SelectForBlock(parent)}
-	payload.Commands = a.pool.Select(parent, validity.MaxPayloadBytes-payload.SizeVT())
+	payload.Commands = a.pool.Select(parent, validity.MaxPayloadBytes-payload.SizeVT(), a.getBulkBudget(head))
 	if len(payload.Commands) > 0 {
 		a.reportPiggyback.RecordCommandBlock()
 	}
@@ -52,13 +52,12 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 		a.statusUpdateDeferral.RecordExecution(height, time.Since(start))
 	}
 
-	isFull := isBlockFull(parent, block.Commands) || isPayloadFull(len(payload))
-	execution := newExecution(&blockState{state: after, saturatedSigners: saturatedSigners, isFull: isFull})
-	if isFull {
-		execution.State.includedSigners, execution.State.isFirstRoundFull = describeFirstRound(parent, block.Commands, len(payload))
-	}
+	usage := describeUsage(parent, block.Commands, len(payload))
+	usage.SaturatedSigners = saturatedSigners
+	a.pool.RecordBlock(block.Commands, usage, time.Now())
+	execution := newExecution(&blockState{state: after, largeBytes: head.largeBytes + measureLargeCommands(block.Commands)})
 	execution.ResultsRoot = effects.ResultsTree.Root()
-	execution.IsSaturated = isFull || len(saturatedSigners) > 0
+	execution.IsSaturated = usage.IsFull || len(saturatedSigners) > 0
 	for _, report := range block.Reports {
 		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.StatusUpdates))
 	}
@@ -67,35 +66,6 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 		execution.ReplayWeight = estimateReplayWeight(block, effects, after)
 	}
 	return execution, nil
-}
-
-// isBlockFull reports whether an honest leader may have left out a command because of the number or the fields of
-// commands.
-func isBlockFull(parent *state.State, commands []*state.Command) bool {
-	fieldCount := 0
-	for _, command := range commands {
-		fieldCount += parent.CountFields(command)
-	}
-	return len(commands) == validity.MaxPayloadCommands || fieldCount > validity.MaxPayloadFields-api.MaxMessageFields
-}
-
-func isPayloadFull(payloadBytes int) bool {
-	return payloadBytes > validity.MaxPayloadBytes-api.MaxCommandBytes
-}
-
-// describeFirstRound returns the signers of commands, and whether their block of payloadBytes is full with only the first
-// command of each.
-func describeFirstRound(parent *state.State, commands []*state.Command, payloadBytes int) (signers map[certificate.PublicKey]bool, isFull bool) {
-	signers = map[certificate.PublicKey]bool{}
-	var firstCommands []*state.Command
-	for _, command := range commands {
-		if signers[command.Signer] {
-			payloadBytes -= command.Signed.SizeVT()
-		} else {
-			signers[command.Signer], firstCommands = true, append(firstCommands, command)
-		}
-	}
-	return signers, isBlockFull(parent, firstCommands) || isPayloadFull(payloadBytes)
 }
 
 // validatePayload accepts only what an honest leader can build on parent, so that a faulty manager cannot fill blocks

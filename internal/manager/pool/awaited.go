@@ -46,7 +46,7 @@ func (p *Pool) cancelOmittedCopy(peer int, id certificate.Hash) {
 		return
 	}
 	pending.leaderCopy, pending.large.needsCopy[peer] = leaderCopy{}, true
-	p.backlogs[pending.command.Signer].sessions[pending.command.Session].throttledAt = time.Now()
+	p.backlogs[pending.command.Signer].sessions[pending.command.Session].timedFrom = time.Now()
 }
 
 // FindAwaited returns the pending large commands with ids, and the IDs that the pool lacks.

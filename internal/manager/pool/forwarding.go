@@ -16,8 +16,6 @@ import (
 type leaderCopy struct {
 	epoch, view uint64
 	sentAt      time.Time
-	// firstSentAt is sentAt before any restart.
-	firstSentAt time.Time
 	// isOmitted is set if the leader was sent only the ID of the command.
 	isOmitted bool
 }
@@ -29,12 +27,12 @@ func (p *Pool) SetForwardingBudget(admitCopy func(*state.Command, time.Time) boo
 }
 
 // HasRunnable reports whether Select would return a command.
-func (p *Pool) HasRunnable(parent *state.State) bool {
+func (p *Pool) HasRunnable(parent *state.State, bulkBudget int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, signer := range p.backlogs {
 		for key, pending := range signer.sessions {
-			if head := p.findProposableHead(parent, key, pending); head != nil && !p.isHeldBack(head) {
+			if head := p.findProposableHead(parent, key, pending); head != nil && p.mayPropose(head, bulkBudget) {
 				return true
 			}
 		}
@@ -44,7 +42,7 @@ func (p *Pool) HasRunnable(parent *state.State) bool {
 
 // ForwardToLeader returns a few commands that are executable on parent and that the leader of view has not been sent
 // yet. oldest is from when it is timed for the first of those that parent still lacks, or zero. That time restarts
-// for a signer if isThrottled says that an honest leader could not have included more of its commands.
+// while isThrottled says that a signer's commands may have to wait, and as far as the limits of blocks excuse the leader.
 //
 // The leader is not timed for a command before that is forwarded. The signers therefore take turns, or one signer's
 // backlog would let it censor the others. The time of a call does not depend on the length of the sessions.
@@ -64,13 +62,11 @@ func (p *Pool) ForwardToLeader(
 		next := p.findHead(parent, key, pending)
 		if next != nil && next.leaderCopy.isOfView(epoch, view) {
 			if isThrottled(key.Signer) {
-				pending.throttledAt = now
+				pending.timedFrom = lo.Latest(pending.timedFrom, now)
 			}
 			// The later commands of a session are timed no sooner than its first.
-			if next.leaderCopy.sentAt.Before(pending.throttledAt) {
-				next.leaderCopy.sentAt = pending.throttledAt
-			}
-			recordTime(next.leaderCopy.sentAt)
+			pending.timedFrom = lo.Latest(pending.timedFrom, p.getExcuseEnd(next))
+			recordTime(lo.Latest(next.leaderCopy.sentAt, pending.timedFrom))
 			next = pending.findUnsent(next)
 		}
 		isDue := next != nil && (next.large == nil || (!isThrottled(next.command.Signer) && p.isDueAtLeader(next, view, now)))
@@ -95,28 +91,11 @@ func (p *Pool) ForwardToLeader(
 		if previous := pending.entries[command.Body.Sequence-1]; previous != nil && previous.leaderCopy.sentAt.After(sentAt) {
 			sentAt = previous.leaderCopy.sentAt
 		}
-		selected.leaderCopy, commands = leaderCopy{epoch: epoch, view: view, sentAt: sentAt, firstSentAt: sentAt}, append(commands, command.Signed)
+		selected.leaderCopy, commands = leaderCopy{epoch: epoch, view: view, sentAt: sentAt}, append(commands, command.Signed)
 		pending.unsentSequence = command.Body.Sequence + 1
 		recordTime(sentAt)
 	}
 	return commands, oldest
-}
-
-// FindOldestUnserved returns since when a signer has waited for a turn in the blocks of view up to parent, although their
-// leader holds its command, or zero. isServed says which signers have had that turn in parent, or could have had none.
-func (p *Pool) FindOldestUnserved(parent *state.State, view uint64, now time.Time, isServed func(certificate.PublicKey) bool) (oldest time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for key, pending := range p.sampleSessions {
-		signer, head := p.backlogs[key.Signer], p.findHead(parent, key, pending)
-		if isServed(key.Signer) {
-			signer.servedAt = now
-		} else if head != nil && head.leaderCopy.isOfView(parent.Managers().Epoch, view) {
-			since := lo.Latest(head.leaderCopy.firstSentAt, head.arrival, signer.servedAt)
-			oldest = lo.Earliest(cmp.Or(oldest, since), since)
-		}
-	}
-	return oldest
 }
 
 func (c leaderCopy) isOfView(epoch, view uint64) bool { return c.epoch == epoch && c.view == view }

@@ -63,7 +63,7 @@ func TestClientCannotMakeTheLeaderOmitAForwardedCommand(t *testing.T) {
 		pool.SetClock(func() time.Time { return time.UnixMilli(chain.State.TimeMs() + 200) })
 		pool.Add(buildObstacles(chain), nil, time.Now())
 		pool.AddForwarded(signCommands(chain, 0, 1, 2), time.Now())
-		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes)); count != 2 {
+		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes)); count != 2 {
 			t.Errorf("after %s, the leader selects %d commands, expected the 2 forwarded ones", name, count)
 		}
 	}
@@ -117,11 +117,11 @@ func TestPeerReleasesOnlyAFewBytesOfASigner(t *testing.T) {
 		commands = append(commands, signLargeCommand(chain, sequence+1, size))
 	}
 	pool.Add(commands, nil, time.Now().Add(time.Hour))
-	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), 1, "without a peer")
+	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), 1, "without a peer")
 	pool.MarkAwaited(peer, commands[1:])
-	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), 3, "after the peer has forwarded all")
+	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), 3, "after the peer has forwarded all")
 	for _, holder := range []int{peer, 3} {
 		pool.RecordAnnouncements(holder, []certificate.Hash{commands[3].ID}, nil)
 	}
-	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), 4, "after two peers have announced the next")
+	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), 4, "after two peers have announced the next")
 }

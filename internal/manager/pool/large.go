@@ -71,15 +71,20 @@ func (p *Pool) unmarkIfLarge(removed *entry, signer *backlog) {
 	}
 }
 
-// isHeldBack reports whether a leader waits for announcements of pending: for all three until the upload should have
-// ended or a peer awaits it, then for the two that a commit needs, and after forwardingTimeout for none.
+// isBulk reports whether a leader may let e wait, since no follower expects it as soon as a small command.
+func (e *entry) isBulk() bool {
+	return e.large != nil && e.large.isHeldBack && !slices.Contains(e.large.releasers[:], true) &&
+		(!e.isContested || len(e.command.Signed.Command) > maxInlineSignerBytes)
+}
+
+// mayPropose reports whether a leader includes the executable command pending in a block with bulkBudget.
+func (p *Pool) mayPropose(pending *entry, bulkBudget int) bool {
+	return !pending.isBulk() || bulkBudget > 0 && !p.isHeldBack(pending)
+}
+
+// isHeldBack reports whether a leader waits for announcements of the bulk command pending: for all three until the upload
+// should have ended or a peer awaits it, then for the two that a commit needs, and after forwardingTimeout for none.
 func (p *Pool) isHeldBack(pending *entry) bool {
-	if pending.large == nil || !pending.large.isHeldBack || slices.Contains(pending.large.releasers[:], true) {
-		return false
-	}
-	if pending.isContested && !p.needsUpload(pending.command) {
-		return false
-	}
 	holderCount, overdue := p.countHolders(pending.command.ID), time.Since(pending.large.expectedAt)
 	if overdue < 0 && !pending.large.isAwaited {
 		return holderCount < certificate.ManagerCount

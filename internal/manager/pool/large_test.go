@@ -46,7 +46,7 @@ func TestLeaderHoldsBackALargeCommandUntilItsPeersHoldIt(t *testing.T) {
 		if test.isSelected {
 			expectedCount = 3
 		}
-		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes)); count != expectedCount {
+		if count := len(pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes)); count != expectedCount {
 			t.Errorf("%s: selected %d commands, expected %d", name, count, expectedCount)
 		}
 	}

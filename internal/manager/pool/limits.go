@@ -42,12 +42,17 @@ const (
 	maxLeaderCopies    = 3
 	// maxSkippedCopies bounds the commands that it passes in one session, after a rival has replaced an earlier one.
 	maxSkippedCopies = 16
+	// maxDisplacementTime is for how long the commands of other signers excuse a leader that gives a signer no turn.
+	maxDisplacementTime = time.Second
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.
 	gapTimeout = time.Minute
 
 	// MinLargeCommandBytes is the size from which a command is announced to the peers, and omitted from blocks in
 	// transit.
 	MinLargeCommandBytes = 8 << 10
+	// BulkWindowBytes is the size of the uncommitted large commands from which a leader adds no bulk command. That and one
+	// more command are within the part of the window in which followers expect proposals.
+	BulkWindowBytes = 1 << 20
 	// maxInlineSignerBytes is how much of one signer's large commands a leader proposes without waiting for
 	// announcements.
 	maxInlineSignerBytes = 96 << 10

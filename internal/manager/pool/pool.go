@@ -51,9 +51,9 @@ type session struct {
 	// progressAt is when the session entered the pool or last committed a command.
 	progressAt  time.Time
 	forwardedAt time.Time
-	// unsentSequence is where ForwardToLeader continues. throttledAt is when it last restarted the leader's time.
+	// unsentSequence is where ForwardToLeader continues. timedFrom is the last restart of the leader's time.
 	unsentSequence uint64
-	throttledAt    time.Time
+	timedFrom      time.Time
 }
 
 // backlog holds the pending commands of one signer.
@@ -64,8 +64,9 @@ type backlog struct {
 	largeBytes   int
 	// lastTurn is the Pool's turnCount when a command of the signer was last sent to a leader.
 	lastTurn uint64
-	// servedAt is when FindOldestUnserved last found the signer served.
-	servedAt time.Time
+	// limitedAt is the time of the last block that may have had no room for more of its commands, and servedAt that of the
+	// last one with a large command of it, or when the backlog began.
+	limitedAt, servedAt time.Time
 	// releasedBytes is the part of largeBytes that each peer has released with MarkAwaited.
 	releasedBytes [certificate.ManagerCount]int
 }
@@ -89,6 +90,7 @@ type Pool struct {
 	admitCopy func(*state.Command, time.Time) bool
 	// turnCount is the number of commands that have been sent to leaders.
 	turnCount uint64
+	displaced displacementTimes
 
 	largeEntries map[certificate.Hash]*entry
 	announced    [certificate.ManagerCount]announcements
@@ -191,7 +193,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	size := estimateMemory(command)
 	signer := p.backlogs[command.Signer]
 	if signer == nil {
-		signer = &backlog{sessions: map[state.SessionKey]*session{}}
+		signer = &backlog{sessions: map[state.SessionKey]*session{}, servedAt: now}
 	}
 	pending := signer.sessions[command.Session]
 	if pending == nil {

@@ -58,16 +58,16 @@ func TestSelectStopsAtAGapAndContinuesFromTheParent(t *testing.T) {
 	pool, chain := newPool(t)
 	commands := signCommands(chain, 0, 1, 2, 3, 4)
 	pool.Add([]*state.Command{commands[3], commands[1], commands[0]}, nil, time.Now())
-	if selected := pool.Select(chain.State, validity.MaxPayloadBytes); !slices.Equal(selected, []*api.SignedCommand{commands[0].Signed, commands[1].Signed}) {
+	if selected := pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes); !slices.Equal(selected, []*api.SignedCommand{commands[0].Signed, commands[1].Signed}) {
 		t.Fatalf("selected %d commands, expected sequences 1 and 2", len(selected))
 	}
 	// The block is not committed, so the pool still holds its commands.
 	chain.Execute(state.Block{Commands: commands[:2]})
-	if pool.HasRunnable(chain.State) {
+	if pool.HasRunnable(chain.State, BulkWindowBytes) {
 		t.Error("a command behind a gap counts as pending work")
 	}
 	pool.Add(commands[2:3], nil, time.Now())
-	if selected := pool.Select(chain.State, validity.MaxPayloadBytes); !slices.Equal(selected, []*api.SignedCommand{commands[2].Signed, commands[3].Signed}) {
+	if selected := pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes); !slices.Equal(selected, []*api.SignedCommand{commands[2].Signed, commands[3].Signed}) {
 		t.Fatalf("selected %d commands, expected sequences 3 and 4", len(selected))
 	}
 }
@@ -78,10 +78,10 @@ func TestLargeBacklogDisplacesOnlyItself(t *testing.T) {
 	pool.Add(signCommands(chain, 0, listSequences(2*validity.MaxSignerCommandsPerBlock)...), nil, start)
 	late := signCommands(chain, 1, 1)
 	pool.Add(late, nil, start.Add(time.Second))
-	if count := len(pool.Select(chain.State, validity.MaxPayloadBytes)); count != validity.MaxSignerCommandsPerBlock+1 {
+	if count := len(pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes)); count != validity.MaxSignerCommandsPerBlock+1 {
 		t.Errorf("selected %d commands, expected %d", count, validity.MaxSignerCommandsPerBlock+1)
 	}
-	if selected := pool.Select(chain.State, 1000); !slices.Contains(selected, late[0].Signed) {
+	if selected := pool.Select(chain.State, 1000, BulkWindowBytes); !slices.Contains(selected, late[0].Signed) {
 		t.Errorf("a block of %d commands lacks the other signer's only command", len(selected))
 	}
 }
@@ -196,7 +196,7 @@ func TestSweepDropsOnlySessionsThatCannotProgress(t *testing.T) {
 	start := time.Now()
 	pool.Add(slices.Concat(signCommands(chain, 0, 1), signCommands(chain, 1, 2)), nil, start)
 	pool.Sweep(start.Add(2 * gapTimeout))
-	if !pool.HasRunnable(chain.State) || pool.Size() != 1 {
+	if !pool.HasRunnable(chain.State, BulkWindowBytes) || pool.Size() != 1 {
 		t.Errorf("the pool holds %d commands, expected only the executable one", pool.Size())
 	}
 }
@@ -243,7 +243,7 @@ func TestCommandAgesOnlyFromWhenTheStateAcceptsIt(t *testing.T) {
 	pool.Install(genesis)
 	start := time.Now()
 	pool.Add(signCommands(chain, 0, 1), nil, start.Add(-time.Hour))
-	if pool.HasRunnable(genesis) {
+	if pool.HasRunnable(genesis, BulkWindowBytes) {
 		t.Fatal("a command that is too early counts as pending work")
 	}
 	if commands, oldest := pool.ForwardToLeader(genesis, 1, start, isNeverThrottled); len(commands) != 0 || !oldest.IsZero() {
@@ -319,17 +319,17 @@ func TestCommandPastItsDeadlineWaitsForClusterTimeAndExpires(t *testing.T) {
 	pool.SetClock(func() time.Time { return time.UnixMilli(nowMs) })
 	command := chain.SignCommand(0, &api.Command{Sequence: 1, DeadlineAtMs: chain.State.TimeMs() + 60_000})
 	pool.Add([]*state.Command{command}, nil, time.Now())
-	if isPending := pool.HasRunnable(chain.State); isPending || len(pool.Select(chain.State, validity.MaxPayloadBytes)) > 0 {
+	if isPending := pool.HasRunnable(chain.State, BulkWindowBytes); isPending || len(pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes)) > 0 {
 		t.Fatal("the command is proposed at the cluster time from before the outage")
 	}
 	pool.SetClockLead(120_000)
-	if len(pool.Select(chain.State, validity.MaxPayloadBytes)) != 1 {
+	if len(pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes)) != 1 {
 		t.Fatal("a manager whose clock is known to be ahead withholds the command")
 	}
 	pool.SetClockLead(0)
 	report := &statepb.Report{Sequence: 2, ClockMs: nowMs}
 	chain.Execute(state.Block{Reports: []state.Report{{Signer: 0, Body: report}, {Signer: 1, Body: report}}})
-	if len(pool.Select(chain.State, validity.MaxPayloadBytes)) != 1 {
+	if len(pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes)) != 1 {
 		t.Fatal("the command is withheld after cluster time has advanced")
 	}
 	if code := chain.Execute(state.Block{Commands: []*state.Command{command}}).Results[0].Code; code != api.ResultCode_RESULT_CODE_EXPIRED {

@@ -18,12 +18,12 @@ func TestLeaderProposesAForwardedCommandWhoseRivalExpires(t *testing.T) {
 	pool.SetClock(func() time.Time { return time.UnixMilli(nowMs) })
 	pool.Add([]*state.Command{chain.SignCommand(0, &api.Command{Sequence: 1, DeadlineAtMs: nowMs + 1})}, nil, time.Now())
 	nowMs += 2
-	require.False(t, pool.HasRunnable(chain.State), "an overdue command without a rival is proposed")
+	require.False(t, pool.HasRunnable(chain.State, BulkWindowBytes), "an overdue command without a rival is proposed")
 	nowMs -= 2
 	pool.AddForwarded(signCommands(chain, 0, 1), time.Now())
 	nowMs += 2
-	require.True(t, pool.HasRunnable(chain.State), "the leader has dropped the forwarded command")
-	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), 1)
+	require.True(t, pool.HasRunnable(chain.State, BulkWindowBytes), "the leader has dropped the forwarded command")
+	require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), 1)
 	forwarded, _ := pool.ForwardToLeader(chain.State, 1, time.Now(), isNeverThrottled)
 	require.Empty(t, forwarded, "a follower times the leader for an overdue command")
 }
@@ -37,7 +37,7 @@ func TestLeaderKeepsTheRivalThatAcknowledgesMoreResults(t *testing.T) {
 		}
 		pool.Add(append(signCommands(chain, 0, 1), rivals[1-forwardedIndex]), nil, time.Now())
 		pool.AddForwarded(rivals[forwardedIndex:forwardedIndex+1], time.Now())
-		require.Contains(t, pool.Select(chain.State, validity.MaxPayloadBytes), rivals[1].Signed)
+		require.Contains(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), rivals[1].Signed)
 	}
 }
 
@@ -46,8 +46,8 @@ func TestContestedCommandWaitsForAnnouncementsOnlyIfItNeedsAnUpload(t *testing.T
 		pool, chain := newPool(t)
 		backlog := signLargeCommand(chain, 3, 2*maxInlineSignerBytes)
 		pool.Add([]*state.Command{backlog, signLargeCommand(chain, 1, size)}, nil, time.Now())
-		require.Empty(t, pool.Select(chain.State, validity.MaxPayloadBytes))
+		require.Empty(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes))
 		pool.AddForwarded([]*state.Command{signLargeCommand(chain, 1, size+1)}, time.Now())
-		require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes), expectedCount, "size %d", size)
+		require.Len(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), expectedCount, "size %d", size)
 	}
 }

@@ -1,8 +1,11 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state"
@@ -26,25 +29,40 @@ func (p *Pool) findHead(parent *state.State, key state.SessionKey, pending *sess
 	return head
 }
 
-// listRunnable returns up to limit commands of signer that apply in this order on parent, oldest session first.
-func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*entry {
+// candidate is what Select needs of an entry once it has released the mutex.
+type candidate struct {
+	command *state.Command
+	// servedAt is that of the signer's backlog.
+	arrival, servedAt time.Time
+	isBulk            bool
+}
+
+func (b *backlog) newCandidate(pending *entry) candidate {
+	return candidate{pending.command, pending.arrival, b.servedAt, pending.isBulk()}
+}
+
+// listRunnable returns the commands of signer for one block that apply in this order on parent.
+func (p *Pool) listRunnable(parent *state.State, signer *backlog, bulkBudget int) []candidate {
 	var heads []*entry
 	for key, pending := range signer.sessions {
 		if head := p.findProposableHead(parent, key, pending); head != nil {
 			heads = append(heads, head)
 		}
 	}
-	slices.SortFunc(heads, compareArrival)
-	var runnable []*entry
+	slices.SortFunc(heads, func(left, right *entry) int {
+		return compareCandidates(signer.newCandidate(left), signer.newCandidate(right))
+	})
+	var runnable []candidate
 	chargedBytes := 0
 	for _, next := range heads {
 		pending := signer.sessions[next.command.Session]
-		for ; next != nil && len(runnable) < limit && !p.isHeldBack(next); next = pending.entries[next.command.Body.Sequence+1] {
+		for ; next != nil && len(runnable) < validity.MaxSignerCommandsPerBlock; next = pending.entries[next.command.Body.Sequence+1] {
 			charged := parent.GetChargedBytes(next.command)
-			if !next.isContested && p.isOverdue(parent, next.command) || charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer) {
+			isOverBudget := charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer)
+			if isOverBudget || !p.mayPropose(next, bulkBudget) || !next.isContested && p.isOverdue(parent, next.command) {
 				break
 			}
-			runnable, chargedBytes = append(runnable, next), chargedBytes+charged
+			runnable, chargedBytes = append(runnable, signer.newCandidate(next)), chargedBytes+charged
 		}
 	}
 	return runnable
@@ -52,18 +70,30 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, limit int) []*
 
 func compareArrival(left, right *entry) int { return left.arrival.Compare(right.arrival) }
 
+// compareCandidates puts small commands first, oldest first, so that no large one displaces them. A block has room for few
+// large ones, so their signers take turns across blocks.
+func compareCandidates(left, right candidate) int {
+	switch isLarge := IsLarge(left.command.Signed); {
+	case isLarge != IsLarge(right.command.Signed):
+		return lo.Ternary(isLarge, 1, -1)
+	case isLarge:
+		return cmp.Or(left.servedAt.Compare(right.servedAt), left.arrival.Compare(right.arrival))
+	}
+	return left.arrival.Compare(right.arrival)
+}
+
 // Select returns the commands of a block on parent, within byteBudget. Signers take turns, so a large backlog
-// displaces only itself.
-func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand {
-	var queues [][]*entry
+// displaces only itself. It adds bulk commands only while those are below bulkBudget.
+func (p *Pool) Select(parent *state.State, byteBudget, bulkBudget int) []*api.SignedCommand {
+	var queues [][]candidate
 	p.mutex.Lock()
 	for _, signer := range p.backlogs {
-		if runnable := p.listRunnable(parent, signer, validity.MaxSignerCommandsPerBlock); len(runnable) > 0 {
+		if runnable := p.listRunnable(parent, signer, bulkBudget); len(runnable) > 0 {
 			queues = append(queues, runnable)
 		}
 	}
 	p.mutex.Unlock()
-	slices.SortFunc(queues, func(left, right []*entry) int { return compareArrival(left[0], right[0]) })
+	slices.SortFunc(queues, func(left, right []candidate) int { return compareCandidates(left[0], right[0]) })
 
 	var selected []*api.SignedCommand
 	fieldBudget := validity.MaxPayloadFields
@@ -72,8 +102,11 @@ func (p *Pool) Select(parent *state.State, byteBudget int) []*api.SignedCommand 
 		for _, queue := range queues {
 			signed, fieldCount := queue[0].command.Signed, parent.CountFields(queue[0].command)
 			size := len(signed.Command) + commandOverheadBytes
-			if len(selected) == validity.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget {
+			if len(selected) == validity.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget || queue[0].isBulk && bulkBudget <= 0 {
 				continue
+			}
+			if queue[0].isBulk {
+				bulkBudget -= size
 			}
 			selected, byteBudget, fieldBudget = append(selected, signed), byteBudget-size, fieldBudget-fieldCount
 			if len(queue) > 1 {

@@ -254,4 +254,16 @@ var leadershipBugs = []plantedBug{
 		replacement: "",
 		test:        "internal/manager/pool TestLeaderProposesAForwardedCommandWhoseRivalExpires",
 	},
+	{
+		name: "policy: colluding keys excuse any delay", file: "internal/manager/pool/displacement.go",
+		original:    "lo.Earliest(displacedUntil, turnDueAt)",
+		replacement: "lo.Earliest(displacedUntil, turnDueAt.Add(time.Hour))",
+		test:        "internal/manager/pool TestLimitsOfBlocksExcuseALeaderOnlyAsFarAsTheyBindAnHonestOne",
+	},
+	{
+		name: "policy: bulk commands fill the window", file: "internal/manager/pool/large.go",
+		original:    "bulkBudget > 0 && ",
+		replacement: "",
+		test:        "internal/manager TestBulkCommandWaitsForTheCommitOfEarlierOnesAndOthersDoNot",
+	},
 }

@@ -61,9 +61,21 @@ func (a *application) iteratePendingSessions(yield func(operator int) bool) {
 
 func (a *application) GetRoundTrips(*commandCounts) roundtrip.Matrix { return a.certifiedRoundTrips }
 
+// getBulkBudget returns the room for bulk commands in a child of parent. The faulty manager ignores that limit.
+func (a *application) getBulkBudget(parent *commandCounts) int {
+	if a.managers[a.index].filter != nil {
+		return validity.MaxPayloadBytes
+	}
+	budget := pool.BulkWindowBytes
+	for sequence := a.committed[operatorCount]; sequence < parent[operatorCount]; sequence++ {
+		budget -= a.sessions[operatorCount][sequence].size
+	}
+	return budget
+}
+
 func (a *application) HasWork(parent *commandCounts) bool {
 	for operator := range a.iteratePendingSessions {
-		if a.received[operator] > parent[operator] {
+		if a.received[operator] > parent[operator] && (!a.sessions[operator][parent[operator]].isBulk() || a.getBulkBudget(parent) > 0) {
 			return true
 		}
 	}
@@ -76,13 +88,14 @@ func (a *application) BuildPayload(parent *commandCounts) (payload []byte) {
 			payload = append(binary.BigEndian.AppendUint16([]byte{paddingMarker}, uint16(statusUpdateCount)), make([]byte, statusUpdateCount*adversary.PaddingStatusUpdateBytes)...)
 		}
 	}
+	bulkBudget := a.getBulkBudget(parent)
 	for operator := range a.iteratePendingSessions {
 		for sequence := parent[operator]; sequence < a.received[operator]; sequence++ {
-			size := a.sessions[operator][sequence].size
-			if len(payload)+1+size > validity.MaxPayloadBytes {
+			next := a.sessions[operator][sequence]
+			if len(payload)+1+next.size > validity.MaxPayloadBytes || next.isBulk() && bulkBudget <= 0 {
 				break
 			}
-			payload = append(append(payload, byte(operator)), make([]byte, size)...)
+			payload, bulkBudget = append(append(payload, byte(operator)), make([]byte, next.size)...), bulkBudget-next.size
 		}
 	}
 	return payload
@@ -124,7 +137,7 @@ func (a *application) ForwardWork(parent *commandCounts, view uint64, _ time.Tim
 		for int(unsent) < len(session) && session[unsent].leaderCopies[a.index].view == view {
 			unsent++
 		}
-		if int(unsent) < len(session) && session[unsent].size < pool.MinLargeCommandBytes {
+		if int(unsent) < len(session) && !session[unsent].isBulk() {
 			session[unsent].leaderCopies[a.index] = leaderCopy{view, a.Elapsed}
 			gossip, unsent = binary.BigEndian.AppendUint32(append(gossip, byte(operator)), uint32(unsent)), unsent+1
 		}

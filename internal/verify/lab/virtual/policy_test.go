@@ -116,3 +116,16 @@ func TestFalseRejoinsShortenOnlyAFewTerms(t *testing.T) {
 		t.Errorf("there were %d terms, expected the 8 planned ones and 2 to 4 more", count)
 	}
 }
+
+// Every commit needs the distant region, and the colluding client's backlog would fill the window of the next leader.
+func TestBulkDataDoesNotDeposeAnHonestLeader(t *testing.T) {
+	t.Parallel()
+	strategy := newComplainingStrategy()
+	strategy.HonestFor = 20_000
+	strategy.Client = adversary.Client{CommandsPerSecond: 1000, CommandBytes: 2_000_000, Recipients: [4]bool{0: true}}
+	result := runScenario(t, func(s *Scenario) {
+		s.Network, _ = NewNetwork(20, 40, 200, 30, 200, 200)
+		s.Strategy, s.Faulty, s.Duration = strategy, 1, 20*time.Second
+	})
+	requireDepositions(t, result, listHonest(1), 0)
+}
