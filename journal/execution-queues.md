@@ -1,7 +1,7 @@
 # Queues of blocks, and managers of unequal speed
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+**Ported.** This entry describes the unreleased commit `caa1d95`, to which its tests and figures belong. The product has both rules, with the changes and figures in
+[HALT-23](bugs/halt-23-leader-policy-gaps.md).
 
 ## Problem
 

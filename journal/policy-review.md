@@ -1,7 +1,7 @@
 # A review of the leader policy, concentrators and the restore
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+**Partly ported.** This entry describes the unreleased commit `caa1d95`, to which its tests and figures belong. The product has the fixes of the third and fourth
+reviews: see [HALT-23](bugs/halt-23-leader-policy-gaps.md). It has no early blocks, and its exclusions do not double.
 
 ## Problem
 

@@ -15,12 +15,13 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestStateMachineUnderRandomSchedules")
-	seedCount = flag.Uint64("seeds", 100, "the number of seeds of TestStateMachineUnderRandomSchedules")
+	seedCount = flag.Uint64("seeds", minCoverageSeeds, "the number of seeds of TestStateMachineUnderRandomSchedules")
 	isTracing = flag.Bool("trace-events", false, "print every simulated event")
 )
 
-// minCoverageSeeds is the number of seeds from which every expected kind of event must occur.
-const minCoverageSeeds = 100
+// minCoverageSeeds is the number of seeds from which every expected kind of event must occur. The rarest, a
+// reconfiguration, occurs in one of 50.
+const minCoverageSeeds = 300
 
 // runStateMachine runs the schedule of seed, and adds the workload's counts to the report.
 func runStateMachine(t *testing.T, seed uint64, isComposed bool) (report simulation.Report, err error) {
