@@ -87,6 +87,12 @@ func listServiceFields(spec *api.ServiceSpec, revision uint64, replicas uint32) 
 	for _, device := range task.GetContainer().GetDevices() {
 		fields = append(fields, field{"device." + device.GetPath(), device.GetHostPath()})
 	}
+	if spec.OfflineRestart != api.OfflineRestart_OFFLINE_RESTART_NONE {
+		fields = append(fields, field{"offline_restart", "process"})
+	}
+	if spec.AutoRebalance != nil && !spec.GetAutoRebalance() {
+		fields = append(fields, field{"auto_rebalance", "false"})
+	}
 	for _, secret := range task.GetSecrets() {
 		fields = append(fields, field{"secret." + secret.Name, formatNumber(secret.Version)})
 	}

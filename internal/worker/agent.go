@@ -9,6 +9,7 @@
 //   - Package guard decides which assignment is authorized, and for how long. Its state is private to it.
 //   - stream.go passes the messages of one manager to the guard, and peer.go bounds what they can cost.
 //   - reconcile.go and launch.go are the only code that stops or starts a task. They ask the guard before each action.
+//   - offline_restart.go runs an exited task again without a lease, if its assignment asks for that and the guard agrees.
 //   - volume_orders.go is the only code that changes the store of volumes, and asks the guard in the same way.
 //   - final_stops.go and displaced.go stop the omitted tasks of an agent that has lost its key to another.
 //   - unknown_key.go also stops the writers of shared volumes if three managers do not know the worker.
@@ -131,8 +132,10 @@ type Agent struct {
 	needsReconcile, isReconciling bool
 	// lacksSpec is set while an assigned task waits for its spec.
 	lacksSpec bool
-	launcher  launcher
-	status    statusBatch
+	// hasEndedRuns is set while advanceRestarts may have work.
+	hasEndedRuns bool
+	launcher     launcher
+	status       statusBatch
 
 	store        storeAccess
 	orders       copyOrders

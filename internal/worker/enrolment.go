@@ -82,6 +82,7 @@ func (a *Agent) recordDuplicateRefusal(index int, refusal guard.Refusal) {
 		refusing.firstRefusalAt = now
 	}
 	refusing.lastRefusalAt = now
+	a.guard.RecordRefusal(index, now)
 	refusalCount := 0
 	for index := range a.peers {
 		if p := &a.peers[index]; now.Sub(p.lastRefusalAt) <= streampb.LeaseDuration && p.lastRefusalAt.Sub(p.firstRefusalAt) >= duplicateAgentTimeout {

@@ -78,7 +78,7 @@ func (a *Agent) stopReplacedTask(ctx context.Context, t *task) {
 	err := wait.Until(ctx, minRetryInterval, func() bool {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		return t.Status.Exited
+		return !t.isRunning()
 	})
 	if err != nil {
 		a.config.Logger.Error("a replaced task has not exited, and may keep running", "task", t.ID, "service", t.Service, "error", err)

@@ -90,6 +90,8 @@ type testTask struct {
 	id   uint64
 	slot uint32
 	spec []byte
+	// offlineRestart is that of the task's entry in the assignment.
+	offlineRestart *api.RestartPolicy
 }
 
 func createTasks(ids ...uint64) []testTask {
@@ -107,7 +109,9 @@ func (a authority) createAssignmentUpdates(checkpoint certificate.Checkpoint, co
 	var specs, leaves [][]byte
 	for _, task := range tasks {
 		hash := certificate.HashTaskSpec(task.spec)
-		assignment.Tasks = append(assignment.Tasks, &workerpb.AssignedTask{Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:]})
+		assignment.Tasks = append(assignment.Tasks, &workerpb.AssignedTask{
+			Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:], OfflineRestart: task.offlineRestart,
+		})
 		if !slices.ContainsFunc(specs, func(spec []byte) bool { return slices.Equal(spec, task.spec) }) {
 			specs = append(specs, task.spec)
 		}

@@ -50,6 +50,9 @@ func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.Heartbea
 	a.peers[s.index].featureLevel = reply.FeatureLevel
 	a.revocations.recordClaim(s.index, reply.RevokedAdministrators)
 	a.guard.RecordHeartbeatReply(s.index, reply, sent.sentAt, now)
+	if a.hasEndedRuns {
+		a.requestReconcile()
+	}
 	if sent.followsFinalStatus {
 		a.peers[s.index].hasFinalStatus = true
 		a.exitAfterFinalStatus(now)
@@ -87,6 +90,9 @@ func (a *Agent) sendHeartbeats() {
 		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: heartbeat})
 	}
 	a.retryFetches(now)
+	if a.hasEndedRuns {
+		a.requestReconcile()
+	}
 	a.requestStoreCheck()
 	a.exitAfterFinalStatus(now)
 
@@ -106,7 +112,7 @@ func (a *Agent) sendHeartbeats() {
 	if hasChanged && readyError == nil {
 		a.config.Logger.Info("holding a lease")
 	} else if hasChanged {
-		a.config.Logger.Warn("lost the lease; running tasks are kept, and none starts or stops", "error", readyError)
+		a.config.Logger.Warn("lost the lease; running tasks are kept, and none starts or stops except for offline restarts", "error", readyError)
 	}
 }
 

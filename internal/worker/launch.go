@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -39,21 +38,23 @@ func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlot
 	a.lacksSpec = false
 	usedFetches, occupiedSources := map[*secretFetch]bool{}, a.listOccupiedSources()
 	isOccupiedSource := func(source string) bool { return slices.Contains(occupiedSources, source) }
+	hasReleasedTask := a.hasReleasedTask()
 	for _, assigned := range assignment.Tasks {
 		known, isAuthorized := a.tasks[assigned.Id], true
 		switch {
 		case known == nil:
-			isAuthorized = a.admitTask(assignment, assigned, occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
+			isAuthorized = a.admitTask(assignment, assigned, hasReleasedTask || occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
 		case known.phase != phasePrepared || known.isOmitted || known.request == nil:
 		case assigned.Held:
 			a.recordStatus(driver.Status{TaskID: known.ID, Prepared: true})
 		case !a.mayMountVolumes(assignment, assigned, known.request.Spec):
-		case !occupiedSlots[known.getSlot()] && !slices.ContainsFunc(known.WritableSources, isOccupiedSource):
+		case !hasReleasedTask && !occupiedSlots[known.getSlot()] && !slices.ContainsFunc(known.WritableSources, isOccupiedSource):
 			isAuthorized = a.startTask(assignment, known)
 		}
 		if !isAuthorized {
 			return false
 		}
+		a.updateRestartPlan(assigned, usedFetches)
 	}
 	a.discardFetches(usedFetches)
 	return true
@@ -68,11 +69,8 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 		a.lacksSpec = true
 		return true
 	}
-	request, err := a.createRequest(identity, encodedSpec)
-	request.Address, request.FeatureLevel = assigned.Address, a.getFeatureLevel()
-	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
-	request.RunsToCompletion = assigned.RunsToCompletion
-	request.ChecksImageVolumes = assigned.ChecksImageVolumes
+	request, err := a.createRequest(assigned, encodedSpec)
+	err = cmp.Or(a.checkFirstRun(identity.ID), err)
 	if err == nil && !a.mayMountVolumes(assignment, assigned, request.Spec) {
 		return true
 	}
@@ -111,9 +109,14 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 }
 
 // createRequest returns the task without its secrets, or why this worker must not run it.
-func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (driver.Task, error) {
+func (a *Agent) createRequest(assigned *workerpb.AssignedTask, encodedSpec []byte) (driver.Task, error) {
+	identity := getIdentity(assigned)
 	request := driver.Task{Identity: identity, Spec: &api.TaskSpec{}}
-	if err := cmp.Or(a.checkFirstRun(identity.ID), request.Spec.UnmarshalVT(encodedSpec)); err != nil {
+	request.Address, request.FeatureLevel = assigned.Address, a.getFeatureLevel()
+	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
+	request.RunsToCompletion = assigned.RunsToCompletion
+	request.ChecksImageVolumes = assigned.ChecksImageVolumes
+	if err := request.Spec.UnmarshalVT(encodedSpec); err != nil {
 		return request, err
 	}
 	if actual, expected := a.launcher.traits.Runtime, request.Spec.GetRuntime(); actual != expected {
@@ -139,9 +142,7 @@ func (a *Agent) createRequest(identity driver.Identity, encodedSpec []byte) (dri
 
 // prepareTask locates the copies with copyIDs and runs Prepare in the background, and reports whether assignment stayed authorized.
 func (a *Agent) prepareTask(assignment *workerpb.Assignment, t *task, request driver.Task, copyIDs []uint64) bool {
-	for index, value := range request.Secrets {
-		request.Secrets[index] = bytes.Clone(value)
-	}
+	request.Secrets = cloneSecrets(request.Secrets)
 	ctx, cancel := context.WithCancel(context.Background())
 	request.Cancelled = ctx.Done()
 	t.phase, t.request, t.cancelPrepare = phasePreparing, &request, cancel
@@ -237,9 +238,7 @@ func (t *task) releaseRequest() {
 	if t.request == nil {
 		return
 	}
-	for _, value := range t.request.Secrets {
-		clear(value)
-	}
+	eraseSecrets(t.request.Secrets)
 	t.cancelPrepare()
 	t.request, t.cancelPrepare = nil, nil
 }
@@ -247,6 +246,7 @@ func (t *task) releaseRequest() {
 // cancelLaunches abandons the tasks whose Start has not returned. It is called when the agent stops.
 func (a *Agent) cancelLaunches() {
 	for _, known := range a.tasks {
+		a.endRestarts(known)
 		switch known.phase {
 		case phasePreparing, phaseStarting:
 			known.cancelPrepare()

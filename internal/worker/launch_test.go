@@ -164,7 +164,7 @@ func TestTaskThatCannotBePreparedFailsWithTheCause(t *testing.T) {
 	laterSpec := protowire.AppendVarint(protowire.AppendTag(slices.Clone(containerSpec), 999, protowire.VarintType), 1)
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		pulling := c.startPullingAgent()
-		c.commitTasks([]testTask{{1, 1, containerSpec}, {2, 2, testSpec}, {3, 3, laterSpec}}, 0, 1, 2, 3)
+		c.commitTasks([]testTask{{1, 1, containerSpec, nil}, {2, 2, testSpec, nil}, {3, 3, laterSpec, nil}}, 0, 1, 2, 3)
 		pulling.finishPull(1, errors.New("manifest unknown"))
 		for taskID, expected := range map[uint64]string{1: "manifest unknown", 2: "the task is a stand-in", 3: "a field of a later release"} {
 			if statusUpdate := c.getStatusUpdate(0, taskID); statusUpdate.GetExitCode() == 0 || !strings.Contains(statusUpdate.GetMessage(), expected) {

@@ -12,6 +12,7 @@ import (
 // counters are plain integers under Agent.mutex, so that an agent without a registry pays nothing for them.
 type counters struct {
 	starts, stops, failures, staleUpdates uint64
+	offlineRestarts                       uint64
 	invalidUpdates                        [certificate.ManagerCount]uint64
 }
 
@@ -62,6 +63,7 @@ func (a *Agent) listMetrics() []prometheus.Metric {
 	add(gauge, "running_tasks", "Tasks that have started and not exited.", runningCount, nil)
 	add(gauge, "pending_secrets", "Secrets needed by tasks that have not started.", uint64(len(a.fetches)), nil)
 	add(counter, "task_starts_total", "Attempts to start a task.", a.counters.starts, nil)
+	add(counter, "offline_restarts_total", "Tasks that were restarted without a lease.", a.counters.offlineRestarts, nil)
 	add(counter, "task_stops_total", "Tasks that were told to stop.", a.counters.stops, nil)
 	add(counter, "task_failures_total", "Tasks that failed without being told to stop.", a.counters.failures, nil)
 	add(counter, "certificate_checks_total", "Certificates whose signatures were checked.", a.guard.CountCertificateChecks(), nil)

@@ -37,6 +37,9 @@ type task struct {
 	isUnconfirmed bool
 	// stopAt is the end of the stop delay of an omitted task.
 	stopAt time.Time
+	// encodedSpec is nil until a pass has found the spec, and restart unless the task has been eligible for offline restarts.
+	encodedSpec []byte
+	restart     *restartPlan
 }
 
 // slotKey identifies one replica of a service.
@@ -47,7 +50,9 @@ type slotKey struct {
 
 func (t *task) getSlot() slotKey { return slotKey{t.Service, t.Slot} }
 
-func (t *task) isRunning() bool { return t.phase == phaseLaunched && !t.Status.Exited }
+func (t *task) isRunning() bool {
+	return t.phase == phaseLaunched && (!t.Status.Exited || t.restart.hasRun())
+}
 
 func (t *task) isRunningWriter() bool { return t.isRunning() && len(t.WritableSources) > 0 }
 
@@ -91,6 +96,7 @@ func (a *Agent) reconcile() {
 	defer a.mutex.Unlock()
 	for a.needsReconcile {
 		a.needsReconcile = false
+		a.advanceRestarts()
 		assignment, err := a.guard.AuthorizeAction(time.Now())
 		height := a.guard.GetMark().Height
 		hasActed := err == nil && a.applyAssignment(assignment)
@@ -129,7 +135,7 @@ func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 	return a.startAssignedTasks(assignment, occupiedSlots)
 }
 
-// callDriver is a running agent's only path to a call that prepares, starts, stops or removes a task, or changes a copy. It runs call, without the mutex,
+// Except for launchRun, callDriver is a running agent's only path to a call that prepares, starts, stops or removes a task, or changes a copy. It runs call, without the mutex,
 // only if the guard authorizes assignment at this moment. Otherwise the event that restores authority requests a new
 // pass.
 func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Driver)) bool {
@@ -161,10 +167,11 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 				"task", id, "service", known.Service)
 		}
 		a.markOmitted(known)
+		a.endRestarts(known)
 		if known.phase == phasePreparing || known.phase == phaseStarting {
 			known.cancelPrepare()
 		}
-		if known.isRunning() && !known.isStopping && !unpreparedSlots[known.getSlot()] &&
+		if known.isRunning() && !known.restart.isLaunching() && !known.isStopping && !unpreparedSlots[known.getSlot()] &&
 			!time.Now().Before(known.stopAt) {
 			if !a.callDriver(assignment, func(d driver.Driver) { d.Stop(id) }) {
 				return false
@@ -173,7 +180,7 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 			a.counters.stops++
 		}
 		// An exited task keeps its record while its ID is assigned, so that it never runs again.
-		if known.phase == phasePrepared || known.phase == phaseLaunched && known.Status.Exited && !hasID {
+		if known.phase == phasePrepared || known.phase == phaseLaunched && !known.isRunning() && !hasID {
 			if !a.callDriver(assignment, func(d driver.Driver) { d.Remove(id) }) {
 				return false
 			}

@@ -56,7 +56,7 @@ func TestSecretIsCombinedDespiteFaultyManagerAndDelaysNoOtherTask(t *testing.T) 
 				}
 				c.managers[1].respondToSecretRequest, c.managers[2].respondToSecretRequest = responders[1], refuseSecret
 				c.startAgent()
-				c.commitTasks([]testTask{{1, 1, spec}, {2, 2, testSpec}, {3, 3, spec}}, 0, 1, 2, 3)
+				c.commitTasks([]testTask{{1, 1, spec, nil}, {2, 2, testSpec, nil}, {3, 3, spec, nil}}, 0, 1, 2, 3)
 				c.expectStarts(2)
 
 				c.configure(func() { c.managers[2].respondToSecretRequest = responders[2] })
@@ -83,7 +83,7 @@ func TestPushedSharesStartATaskWithoutARequest(t *testing.T) {
 			c.managers[index].pushedShares = []*workerpb.PushedShare{{Name: "password", Version: 1, Payload: reply.Payload, Share: reply.Share}}
 		}
 		c.startAgent()
-		update := c.commitTasks([]testTask{{1, 1, spec}}, 0, 1)
+		update := c.commitTasks([]testTask{{1, 1, spec, nil}}, 0, 1)
 		c.expectStarts()
 		for _, manager := range c.managers[2:] {
 			c.configure(func() { manager.send(&workerpb.WorkerResponse{AssignmentUpdate: update, Shares: manager.pushedShares}) })
@@ -110,7 +110,7 @@ func TestUnavailableSecretFailsItsTaskButAnOutageDoesNot(t *testing.T) {
 		spec, _ := c.createSecret("value")
 		c.managers[0].respondToSecretRequest = refuseSecret
 		c.startAgent()
-		c.commitTasks([]testTask{{1, 1, spec}}, 0, 1, 2, 3)
+		c.commitTasks([]testTask{{1, 1, spec, nil}}, 0, 1, 2, 3)
 		c.setReachable(false, 2, 3)
 		advanceClock(time.Hour)
 		c.setReachable(true, 2, 3)

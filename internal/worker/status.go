@@ -54,10 +54,15 @@ func (a *Agent) receiveStatus(status driver.Status) {
 }
 
 func (a *Agent) recordStatus(status driver.Status) {
-	known, found := a.tasks[status.TaskID]
-	if !found {
-		return
+	if known, found := a.tasks[status.TaskID]; found && known.restart != nil {
+		a.recordRunStatus(known, status)
+	} else if found {
+		a.reportStatus(known, status)
 	}
+}
+
+// reportStatus adds status to what the managers are told of known.
+func (a *Agent) reportStatus(known *task, status driver.Status) {
 	merged := known.Status.Merge(status)
 	if merged == known.Status {
 		return

@@ -23,6 +23,7 @@ func (a *Agent) checkKeyRefusals(ctx context.Context, index int, err error) {
 		a.peers[index].keyUnknownSince = time.Time{}
 		return
 	}
+	a.guard.RecordRefusal(index, time.Now())
 	if a.peers[index].keyUnknownSince.IsZero() {
 		a.peers[index].keyUnknownSince = time.Now()
 	}

@@ -53,7 +53,7 @@ func TestDriverGetsTheFeatureLevelThatTwoManagersReport(t *testing.T) {
 
 func TestDriverLearnsWhichVolumeNamesAreUniqueToTheTask(t *testing.T) {
 	agent := &Agent{launcher: launcher{traits: driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER}}}
-	request, err := agent.createRequest(driver.Identity{ID: 1}, api.Encode(&api.TaskSpec{
+	request, err := agent.createRequest(&workerpb.AssignedTask{Id: 1, SpecHash: make([]byte, 32)}, api.Encode(&api.TaskSpec{
 		Runtime: api.Runtime_RUNTIME_CONTAINER.Enum(),
 		Container: &api.ContainerSpec{Mounts: []*api.Mount{
 			{Source: "cache-{{.Task.Slot}}", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE}, {Source: "scratch-{{.Task.ID}}"},

@@ -36,13 +36,16 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 			service.JobDrainTimeoutMs = c.parseDuration(key, text)
 		case "max_disruptions":
 			service.MaxDisruptions = c.parseCount(key, text)
+		case "offline_restart", "auto_rebalance":
+			c.checkError(key, applyOutageSetting(service, name, text))
 		case "progress_deadline":
 			service.Update = cmp.Or(service.Update, &api.UpdatePolicy{})
 			service.Update.ProgressDeadlineMs = c.parseDuration(key, text)
 		case "stop_delay":
 			service.Task.StopDelayMs = new(c.parseDuration(key, text))
 		default:
-			c.failKey(key, "unknown key, expected health_http_port, health_http_path, health_tcp_port, job_drain_timeout, max_disruptions, progress_deadline or stop_delay")
+			c.failKey(key, "unknown key, expected auto_rebalance, health_http_port, health_http_path, health_tcp_port, job_drain_timeout, max_disruptions, "+
+				"offline_restart, progress_deadline or stop_delay")
 		}
 	}
 	if probe.SizeVT() > 0 && isHealthCheckDisabled(config.HealthCheck) {

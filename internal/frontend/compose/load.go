@@ -141,8 +141,12 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 		stack.Secrets = append(stack.Secrets, secret)
 	}
 	slices.SortFunc(stack.Secrets, func(left, right Secret) int { return cmp.Compare(left.Name, right.Name) })
+	defaults, err := project.readStackDefaults()
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range slices.Sorted(maps.Keys(project.Services)) {
-		converter := &serviceConverter{name: name, stackName: stackName, project: project, notices: notices}
+		converter := &serviceConverter{defaults: defaults, name: name, stackName: stackName, project: project, notices: notices}
 		service, err := converter.convertService(project.Services[name])
 		if err != nil {
 			return nil, err

@@ -39,7 +39,11 @@ func (c *serviceConverter) convertService(config types.ServiceConfig) (*api.Serv
 	}
 	NameAnonymousVolumes(service)
 	c.applyDeploy(service, config)
+	service.OfflineRestart, service.AutoRebalance = c.defaults.GetOfflineRestart(), c.defaults.AutoRebalance
 	c.applyExtension(service, config)
+	if notice := ExplainOfflineRestart(service); notice != "" {
+		c.notices.add(notice, c.name)
+	}
 	notices, err := ApplySwarmRules(service, nil)
 	c.checkError("stop_signal", err)
 	for _, notice := range notices {

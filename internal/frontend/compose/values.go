@@ -11,11 +11,14 @@ import (
 
 	"github.com/compose-spec/compose-go/v2/types"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // serviceConverter converts one service. After an error it goes on with zero values, and keeps the first error.
 type serviceConverter struct {
+	// defaults is the result of readStackDefaults.
+	defaults        *api.ServiceSpec
 	name, stackName string
 	project         *project
 	notices         *noticeSet

@@ -36,6 +36,7 @@ type process struct {
 	assigned, ready        bool
 	// isDisplaced is set once its worker has been down or drained.
 	isDisplaced bool
+	wasDrained  bool
 	isReplaced  bool
 	// isFailing is set from a failed health check until the exit.
 	isFailing   bool
@@ -135,6 +136,7 @@ func (c *invariantChecker) recordDrain(worker string, draining bool) {
 
 func (c *invariantChecker) markDisplaced() {
 	for _, p := range c.processes {
+		p.wasDrained = p.wasDrained || c.draining[p.worker]
 		p.isDisplaced = p.isDisplaced || c.down[p.worker] || c.draining[p.worker]
 	}
 }
@@ -228,6 +230,8 @@ func (c *invariantChecker) checkStop(stopped *process, cause *api.Cause) {
 			c.simulation.timeMs-stopped.changedAtMs > int64(c.spec.GetUpdate().GetProgressDeadlineMs())+stopMs
 		c.check(stopped.isDisplaced || isCommanded || stopped.isReplaced || isOverdue, causedStops, "task %v was stopped because of %v", stopped, cause)
 	case "agent":
+		isEvicted := c.down[stopped.worker] && !c.draining[stopped.worker] && !stopped.wasDrained
+		c.check(!isEvicted || c.simulation.fleet.store.IsBelowLevel5(), causedStops, "global task %v was stopped by an eviction", stopped)
 		c.check(stopped.isDisplaced, causedStops, "global task %v was stopped because of %v", stopped, cause)
 		hasOthers := slices.ContainsFunc(c.processes, func(p *process) bool { return p.worker == stopped.worker && p.service != "agent" })
 		c.check(c.down[stopped.worker] || !hasOthers, globalTasksLast, "global task %v stopped before the other tasks of its worker", stopped)

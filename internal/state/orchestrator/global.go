@@ -49,13 +49,13 @@ func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) b
 	return !admitted || c.scheduler.ReleasesGlobalSlots(w) || sl.IsEvicted()
 }
 
-// keepsEvictedSlot reports whether the task of sl stays assigned although w is evicted. It may have completed, and the
-// exit of a task that was told to stop would not show that.
+// keepsEvictedSlot reports whether the task of sl stays assigned although w is evicted. No other worker could replace it,
+// and the exit of a task that was told to stop would not show that it has completed.
 func (c *replicaController) keepsEvictedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
 	if !w.Evicted || w.IsDraining() || c.store.IsBelowLevel4() || sl.TaskID == 0 || sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {
 		return false
 	}
-	return s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY && !c.tasks.isOutdated(s, sl.TaskID)
+	return keepsEvictedGlobalTasks(c.store, s) && !c.tasks.isOutdated(s, sl.TaskID)
 }
 
 // finishDrains stops the global tasks of each draining worker whose last other task has just exited.

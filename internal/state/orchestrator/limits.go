@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"github.com/quorate/quorate/internal/spec/taskspec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -58,11 +59,8 @@ const (
 	// MinManagerOutageMs is the smallest jump of cluster time that counts as an outage of the managers.
 	MinManagerOutageMs = 5000
 
-	// The delay before a restart doubles with each consecutive exit, from at least minBackoffMs up to maxBackoffMs.
-	minBackoffMs = 100
-	maxBackoffMs = 60_000
 	// backoffResetMs is how long a task must have run for its exit to count as the first.
-	backoffResetMs = 10_000
+	backoffResetMs = taskspec.BackoffResetMs
 	// crashLoopExits is the number of consecutive exits of a slot that is reported as a crash loop.
 	crashLoopExits = 3
 	// failureEventIntervalMs is the least time between two equally severe events about the exits of one service.

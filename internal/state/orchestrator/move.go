@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"slices"
 
+	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -70,13 +71,7 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 		return
 	}
 	source := c.store.GetWorkerOf(current.TaskID)
-	s.TaskCounts.Add(source.Index, -1)
-	targets := c.scheduler.NewTargetSelector(s, r)
-	target, found := targets.Peek()
-	improves := found && slices.Compare(
-		append(targets.ListCountsAround(target), c.store.Workers.Get(target).AssignedCount),
-		append(targets.ListCountsAround(source.Index), source.AssignedCount-1)) < 0
-	s.TaskCounts.Add(source.Index, 1)
+	target, improves := c.findBetterWorker(s, source, func() *scheduler.Selector { return c.scheduler.NewTargetSelector(s, r) })
 	c.store.Block.Cost, c.store.Block.SearchCost = c.store.Block.Cost+c.store.Block.SearchCost, 0
 	if improves && !source.Down && (source.IsOperable() || !c.store.UsesData(t)) {
 		next := current.Demote(s.Scan.Cause)
@@ -84,4 +79,16 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 		c.rollouts.startSuccessor(s, number, *next, target)
 		s.Scan.Moved, s.Scan.ResumeClockMs = true, c.store.ClockMs+rebalanceIntervalMs
 	}
+}
+
+// findBetterWorker returns the best target of a selector that is created as if a task of s had left source, and whether it is
+// strictly better than source.
+func (c *replicaController) findBetterWorker(s *store.Service, source *store.Worker, createSelector func() *scheduler.Selector) (target uint32, improves bool) {
+	s.TaskCounts.Add(source.Index, -1)
+	defer s.TaskCounts.Add(source.Index, 1)
+	targets := createSelector()
+	target, found := targets.Peek()
+	return target, found && slices.Compare(
+		append(targets.ListCountsAround(target), c.store.Workers.Get(target).AssignedCount),
+		append(targets.ListCountsAround(source.Index), source.AssignedCount-1)) < 0
 }

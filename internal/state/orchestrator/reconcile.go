@@ -104,7 +104,9 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 		o.replicas.releaseDueRestarts(s)
 		o.replicas.fillSlots(s)
 		o.replicas.advanceRebalance(s)
+		o.replicas.advanceRegionReturns(s)
 	}
+	o.tasks.updateOfflineRestarts(s)
 	o.volumes.finishTurn(s)
 	if finished = o.work.hasBudget(); finished {
 		o.store.Queues.SetTimer(s, o.computeWakeTime(s))
@@ -117,7 +119,7 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.
 func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
-	dueTimes := [4]int64{o.rollouts.getRolloutWakeTime(s)}
+	dueTimes := [5]int64{o.rollouts.getRolloutWakeTime(s), 4: getReturnWakeTime(s)}
 	if s.Scan.Cause != nil {
 		dueTimes[1] = s.Scan.ResumeClockMs
 	}

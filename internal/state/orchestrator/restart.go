@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/spec/taskspec"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -31,7 +32,7 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 		policy.GetMaxAttempts() != 0 && next.WindowAttempts >= policy.GetMaxAttempts() {
 		return &next, store.PhaseFinished
 	}
-	next.DueClockMs = o.store.ClockMs + computeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)
+	next.DueClockMs = o.store.ClockMs + taskspec.ComputeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)
 	if o.store.IsBelowLevel4() && o.store.IsInRestoreGrace() && o.store.UsesData(t) && t.Template.Data.WritesShared {
 		// The old cluster may have replaced t after the backup. That task runs until its worker has joined this cluster.
 		next.DueClockMs = max(next.DueClockMs, o.store.Recovery.EndClockMs)
@@ -57,15 +58,6 @@ func addFailedWorker(r *store.RestartState, workerIndex uint32) {
 	} else {
 		r.FailedWorkers = append(slices.Clip(r.FailedWorkers[max(0, len(r.FailedWorkers)+1-maxFailedWorkers):]), workerIndex)
 	}
-}
-
-// computeBackoffMs returns the restart delay of a slot whose tasks have exited earlierExits times in a row before.
-func computeBackoffMs(delayMs int64, earlierExits uint32) int64 {
-	const maxDoublings = 16
-	if earlierExits == 0 {
-		return delayMs
-	}
-	return max(delayMs, min(max(delayMs, minBackoffMs)<<min(earlierExits, maxDoublings), maxBackoffMs))
 }
 
 // emitFailureEvent reports the first of a slot's consecutive failures, the start of its crash loop, and its last failure.

@@ -38,6 +38,7 @@ func listRetainedRevisions(st *store.Store, s *store.Service) []*store.ParsedRev
 func (c *revisionController) addRevision(s *store.Service, nextSpec *api.ServiceSpec, isRollback bool, cause *api.Cause) {
 	previous := s.Config
 	s.CountChange = nil
+	scheduleOfflineRestartUpdate(s, nextSpec)
 	changesRuntime := nextSpec.GetTask().IsContainer() != previous.Template.IsContainer && !c.store.IsBelowLevel4()
 	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || changesRuntime || s.PhaseCounts[store.PhaseUnplaced] > 0) {
 		s.Scan = store.Scan{Cause: cause}

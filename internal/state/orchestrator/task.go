@@ -123,6 +123,7 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 		Address: c.store.AllocateAddress(workerIndex, r.Template.Spec),
 		Held:    c.holdsSuccessor(s, next.PredecessorID, r),
 
+		OfflineRestart:   getOfflineRestartPolicy(c.store, s, r.Template),
 		RunsToCompletion: !c.store.IsBelowLevel5() && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY,
 	}
 	if r.Template.GPUCount > 0 {
@@ -154,7 +155,9 @@ func (c *taskController) stopTask(id uint64, cause *api.Cause, reason api.EndRea
 	next.RemovedAt, next.Cause, next.UpdatedAtMs = w.ChangeCounter, cause, c.store.TimeMs
 	next.Lost = t.Lost || c.store.IsBypassed(w)
 	c.store.WriteTask(t, &next)
-	c.effects.recordEnd(t, cause, reason)
+	if c.effects.recordEnd(t, cause, reason).reason == api.EndReason_END_REASON_EVICTED {
+		c.recordRegionLoss(t)
+	}
 }
 
 // deleteStoppedTask deletes a stopping task, and releases the slot that waited for its exit. outcome applies to a job.

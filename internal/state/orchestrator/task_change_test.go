@@ -87,7 +87,9 @@ func TestEndOfTaskNamesReasonAndReplacement(t *testing.T) {
 			}
 			s.require(link.Id == target.Id && link.ReplacementId == expected.Id && link.ReplacementWorker == expected.Worker,
 				"the events are %v, expected the replacement %v", events, expected)
-			isEvictionEvent := func(event Event) bool { return event == Event{Action: "worker.evicted", Target: target.Worker, Message: "assigned tasks: 1"} }
+			isEvictionEvent := func(event Event) bool {
+				return event == Event{Action: "worker.evicted", Target: target.Worker, Message: "assigned tasks: 1"}
+			}
 			s.require(slices.ContainsFunc(s.events, isEvictionEvent) == (test.action == "task.evicted"), "the events are %v", s.events)
 		})
 	}

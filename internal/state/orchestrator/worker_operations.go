@@ -172,6 +172,7 @@ func (o *Orchestrator) SetWorkerUp(index uint32) {
 	o.workers.recordReturn(w)
 	next := w.WorkerStatus
 	next.Down, next.Evicted, next.EvictionClockMs, next.DownAtMs = false, false, 0, 0
+	next.ReturnClockMs = getReturnClockMs(o.store)
 	if next.ReconcileCause == nil {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}
 	}

@@ -40,6 +40,7 @@ func normalizeService(service *api.ServiceSpec, stopSignalErr error, parseAttrib
 	if err := cmp.Or(
 		validateOptionalName("stack", service.GetStack()), labelsErr, checkMode(service), checkTask(service.GetTask(), stopSignalErr),
 		placementErr, checkUpdatePolicy("update", service.GetUpdate()), checkUpdatePolicy("rollback", service.GetRollback()),
+		checkEnum("offline restart", service.GetOfflineRestart(), api.OfflineRestart_name),
 		checkEnum("restart condition", service.GetRestart().GetCondition(), api.RestartCondition_name), checkWorkloadControls(service),
 	); err != nil {
 		return nil, stable.Errorf("service %q: %w", service.GetName(), err)

@@ -42,7 +42,7 @@ func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 		Index: w.Index, Spec: w.Spec, Availability: w.Availability, Down: w.Down, Evicted: w.Evicted, DrainCause: w.DrainCause,
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
-		Tunnel: w.Tunnel, Problem: w.Problem, Exclusions: w.Exclusions,
+		Tunnel: w.Tunnel, Problem: w.Problem, Exclusions: w.Exclusions, ReturnClockMs: w.ReturnClockMs,
 		DownAtMs: w.DownAtMs, VolumeStore: w.StoreStatus,
 	}
 }
@@ -53,7 +53,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 		Spec: record.GetSpec(), Availability: record.GetAvailability(), Down: record.GetDown(), Evicted: record.GetEvicted(), DrainCause: record.GetDrainCause(),
 		ReconcileCause: record.GetReviewCause(), Relabeled: record.GetRelabeled(), EvictionClockMs: record.GetEvictionClockMs(),
 		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
-		Tunnel: record.GetTunnel(), Problem: record.GetProblem(), Exclusions: record.GetExclusions(),
+		Tunnel: record.GetTunnel(), Problem: record.GetProblem(), Exclusions: record.GetExclusions(), ReturnClockMs: record.GetReturnClockMs(),
 		DownAtMs: record.GetDownAtMs(), StoreStatus: record.GetVolumeStore(),
 	}
 }
@@ -63,7 +63,8 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 	*record = statepb.TaskRecord{
 		Id: t.ID, ServiceId: t.Template.ServiceID, SpecHash: t.Template.Hash[:], Slot: t.Slot, Revision: t.Revision,
 		Failing: t.Failing, RunsToCompletion: t.RunsToCompletion, GpuMask: t.GPUMask,
-		Rollout: t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
+		OfflineRestart: t.OfflineRestart,
+		Rollout:        t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
 		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs, DrainDeadlineClockMs: t.DrainDeadlineClockMs,
 		RequiredVolumeMask: t.RequiredVolumeMask, AdoptedVolumeMask: t.AdoptedVolumeMask,
@@ -76,7 +77,8 @@ func ParseTaskRecord(record *statepb.TaskRecord) *Task {
 	return &Task{
 		ID: record.GetId(), Slot: record.GetSlot(), Revision: record.GetRevision(), Rollout: record.GetRollout(),
 		Failing: record.GetFailing(), RunsToCompletion: record.GetRunsToCompletion(), GPUMask: record.GetGpuMask(),
-		Started: record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
+		OfflineRestart: record.GetOfflineRestart(),
+		Started:        record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
 		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),
 		Held:          record.GetHeld(),
 		DataDiscarded: record.GetDataDiscarded(), UpdatedClockMs: record.GetUpdatedClockMs(), DrainDeadlineClockMs: record.GetDrainDeadlineClockMs(),
@@ -171,6 +173,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		Id: s.ID, Version: s.Version, Replicas: s.Replicas, Removed: s.Removed, Blocked: s.Blocked,
 		QueuePosition: s.QueuePosition, WakeClockMs: s.wakeClockMs, CreatedAtMs: s.CreatedAtMs, UpdatedAtMs: s.UpdatedAtMs,
 		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.LastFailure, Proven: s.Proven, FallbackReplicas: s.FallbackReplicas,
+		OfflineRestartCursor: s.OfflineRestartCursor, RegionLosses: s.RegionLosses,
 		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
 		CreationCommandId: s.CreationCommandID, PredecessorServiceId: s.PredecessorServiceID, InterruptedReplicas: s.InterruptedReplicas,
 		CountChange: s.CountChange, PreemptionClockMs: s.PreemptionClockMs, LacksVictims: s.LacksVictims,
@@ -189,6 +192,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 	s.PredecessorServiceID, s.InterruptedReplicas = record.GetPredecessorServiceId(), record.GetInterruptedReplicas()
 	s.CountChange = record.GetCountChange()
 	s.PreemptionClockMs, s.LacksVictims = record.GetPreemptionClockMs(), record.GetLacksVictims()
+	s.OfflineRestartCursor, s.RegionLosses = record.GetOfflineRestartCursor(), record.GetRegionLosses()
 	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}
 	for _, step := range record.GetResizes() {
 		s.Resizes = append(s.Resizes, Resize{Target: step.GetTarget(), Cause: step.GetCause()})

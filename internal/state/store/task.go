@@ -11,6 +11,8 @@ type Task struct {
 	Template *Template
 	// Volumes is nil unless the task mounts a volume at feature level 5.
 	Volumes *TaskVolumes
+	// OfflineRestart is that of workerpb.AssignedTask. It is immutable, and may be nil.
+	OfflineRestart *api.RestartPolicy
 	// Cause is why the task was started or, once it is stopping, why it was stopped.
 	Cause    *api.Cause
 	Revision uint64

@@ -59,6 +59,8 @@ type WorkerStatus struct {
 	Down         bool
 	// DownAtMs is the cluster time at which the worker was marked down. It is 0 below feature level 3.
 	DownAtMs int64
+	// ReturnClockMs is WorkerRecord.return_clock_ms.
+	ReturnClockMs int64
 	// EvictionClockMs is the time from which a down worker may be evicted.
 	EvictionClockMs int64
 	// Evicted is set once the rate limit has allowed the replacement of a down worker's tasks.

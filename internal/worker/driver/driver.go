@@ -54,6 +54,8 @@ type Traits struct {
 	Tunnel *api.WorkerTunnel
 	// Volumes is nil unless the driver's tasks can have mounts.
 	Volumes VolumeEngine
+	// GetImageID, unless nil, returns the engine's ID of the image of a task that has not been removed, or "".
+	GetImageID func(taskID uint64) string
 }
 
 // GetProblem returns the current value of Problem.
@@ -95,6 +97,10 @@ type Task struct {
 	FeatureLevel uint32
 	// RunsToCompletion is that of workerpb.AssignedTask. The task's exit code then decides whether it is restarted.
 	RunsToCompletion bool
+	// IsRestart is set if the task has run before its last Remove. Its log then continues.
+	IsRestart bool
+	// ImageID, unless empty, is the result of Traits.GetImageID for that run. The task gets that image, and nothing is pulled.
+	ImageID string
 	// Cancelled, unless nil, is closed when the task is omitted or the agent stops. A Start that waits for an engine then
 	// returns soon, and does not run the task if it can still prevent that.
 	Cancelled <-chan struct{}

@@ -8,7 +8,8 @@
 //   - Since that lease began, three managers have responded to a read of the assignment.
 //   - Three managers have recently named no newer assignment.
 //
-// refusal.go has the one other rule, by which an agent that another has displaced stops tasks.
+// There are two other rules. By that of refusal.go, an agent that another has displaced stops tasks. By that of offline_restart.go,
+// an agent without a lease restarts the tasks whose assignment asks for it.
 package guard
 
 import (
@@ -97,6 +98,10 @@ type Guard struct {
 	// hasRead is set when a read completes, and cleared when the lease lapses.
 	hasRead    bool
 	epochEnded bool
+	// hasHeldLease is set with hasRead, and stays set until the next epoch.
+	hasHeldLease bool
+	// refusedAt holds the newest argument of RecordRefusal for each manager.
+	refusedAt [certificate.ManagerCount]time.Time
 }
 
 // New returns a Guard without an assignment or a lease, for the worker with workerKey in the epoch of managers.
@@ -205,6 +210,7 @@ func (g *Guard) AcceptRead(index int, update *UnverifiedUpdate, sentAt, now time
 		g.readAt[index] = sentAt
 	}
 	g.hasRead = g.hasRead || g.assignment != nil && hasRecentQuorum(g.readAt, now)
+	g.hasHeldLease = g.hasHeldLease || g.CheckLease(now) == nil
 	return nil
 }
 

@@ -72,6 +72,7 @@ func (e *Editor) Apply(spec *api.ServiceSpec) error {
 	if !e.forUpdate {
 		e.mode.Apply(spec)
 	}
+	e.AddNotice(compose.ExplainOfflineRestart(spec))
 	notices, err := compose.ApplySwarmRules(spec, current)
 	e.AddNotice(notices...)
 	return err

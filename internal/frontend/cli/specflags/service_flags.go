@@ -16,6 +16,9 @@ func (e *Editor) defineServiceFlags() {
 		func(s *api.ServiceSpec, v uint32) { s.MaxDisruptions = v })
 	defineEdit(e, flagvalue.Duration, "job-drain-timeout", "time for a job's task to finish on a worker that it has to leave (default 1h)",
 		func(s *api.ServiceSpec, v uint32) { s.JobDrainTimeoutMs = v })
+	defineEdit(e, flagvalue.NewChoice(compose.OfflineRestarts), "offline-restart", "process lets a worker without a lease restart a crashed task in place (default none)",
+		func(s *api.ServiceSpec, v api.OfflineRestart) { s.OfflineRestart = v })
+	defineEdit(e, flagvalue.Switch, "auto-rebalance", "move evicted replicas back 5 minutes after their region has returned (default true)", compose.SetAutoRebalance)
 	if e.forUpdate {
 		defineSwitch(e, "force", "replace the tasks even if nothing changes", func(s *api.ServiceSpec) { s.Task.ForceUpdate++ })
 	} else {

@@ -107,6 +107,7 @@ func (d *Driver) listAdoptions(ctx context.Context) (adoptions []*adoption, _ er
 	addAdoption := func(r record, containerID string, summary container.Summary) {
 		t := d.newTask(r)
 		t.containerID, isAdopted[r.ID] = containerID, true
+		t.imageID = summary.ImageID
 		t.failure, t.enginePorts = d.loadFailure(t), listEnginePorts(summary)
 		for _, point := range summary.Mounts {
 			if point.RW {

@@ -228,6 +228,7 @@ func (d *Driver) runInBackground(work func()) {
 func (d *Driver) GetTraits() driver.Traits {
 	traits := driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.startHold.LacksEngine, Problem: &d.problem}
 	traits.Volumes = volumeEngine{d}
+	traits.GetImageID = d.getImageID
 	if d.router != nil {
 		traits.Tunnel = d.router.GetTunnel()
 	}

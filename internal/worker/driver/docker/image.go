@@ -85,6 +85,9 @@ func (d *Driver) ensureImage(ctx context.Context, request driver.Task) (*localIm
 	if err != nil {
 		return nil, err
 	}
+	if request.ImageID != "" {
+		return d.inspectRestartImage(ctx, name, request.ImageID)
+	}
 	var cached *localImage
 	for {
 		// The first inspection also waits for an engine that is restarting.
@@ -167,9 +170,14 @@ func abbreviatePullError(message string, name reference.Named) string {
 }
 
 func (d *Driver) inspectImage(ctx context.Context, name reference.Named) (*localImage, error) {
+	return d.inspectReference(ctx, reference.FamiliarString(name))
+}
+
+// inspectReference takes a name or the ID of an image.
+func (d *Driver) inspectReference(ctx context.Context, familiarName string) (*localImage, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	deadline, familiarName := time.Now().Add(d.config.EngineTimeout), reference.FamiliarString(name)
+	deadline := time.Now().Add(d.config.EngineTimeout)
 	for {
 		inspected, err := d.getEngine().ImageInspect(ctx, familiarName)
 		if err == nil {

@@ -18,6 +18,8 @@ import (
 type task struct {
 	record
 	containerID string
+	// imageID is empty if the container had been removed before its adoption.
+	imageID string
 	// writableSources is that of driver.Record.
 	writableSources []string
 	// deviceVolumes is the result of listDeviceVolumes for a task that this driver has prepared.
