@@ -258,6 +258,9 @@ func (o objectRules) recordStoreStatus(w *store.Worker) {
 		o.detachStore(w)
 		next.Id = o.store.Catalog.AllocateStoreID()
 	}
+	if o.deleteNewerStore(next.WorkerName) && next.ReportedRestoreId == 0 {
+		next.IsAbsent = true
+	}
 	o.store.WriteStore(next)
 	o.releaseFencesOfStore(key)
 }
@@ -335,7 +338,7 @@ func (o objectRules) releaseRemovedWorker(name string) bool {
 	if len(matches) == 1 {
 		o.confirmWorkerStop(matches[0].WorkerKey)
 	}
-	return len(matches) == 1
+	return o.deleteNewerStore(name) || len(matches) == 1
 }
 
 func (o objectRules) confirmWorkerStop(workerKey []byte) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -91,7 +92,7 @@ func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
 	}
 	isOff := map[string]bool{}
 	for _, name := range operation.GetWithoutWorkers() {
-		if _, err := o.store.FindWorkerByName(name); err != nil {
+		if err := spec.ValidateName("worker", name); err != nil {
 			return err
 		}
 		isOff[name] = true
@@ -106,13 +107,14 @@ func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
 		return rejectConflict("%d workers have not reported their volumes, among them %s; move them to this cluster and wait or, if a machine is off, name it with --without",
 			len(awaited), strings.Join(awaited[:min(len(awaited), maxListedWorkers)], ", "))
 	}
-	objectRules{o}.markAbsentStores()
+	objectRules{o}.markAbsentStores(operation.GetWithoutWorkers())
 	catalog.IsFinishingRestore, catalog.RestoreCursor = true, string([]byte{stepMarkers})
 	return nil
 }
 
-// markAbsentStores marks each store that has not reported its markers. A worker that has none in the backup gets one without a key.
-func (o objectRules) markAbsentStores() {
+// markAbsentStores marks each store that has not reported its markers. A worker that has none in the backup gets one without a key,
+// and so does each of withoutWorkers that is newer than the backup.
+func (o objectRules) markAbsentStores(withoutWorkers []string) {
 	defer o.measureWork(o.store.Block.Cost + o.store.Block.SearchCost)
 	catalog := &o.store.Catalog
 	var absent []*statepb.VolumeStoreRecord
@@ -132,6 +134,21 @@ func (o objectRules) markAbsentStores() {
 		}
 		o.store.WriteStore(next)
 	}
+	for _, name := range withoutWorkers {
+		if o.store.Block.Cost++; !o.store.WorkersByName.Has(name) && catalog.FindNewerStore(name) == nil {
+			o.store.WriteStore(&statepb.VolumeStoreRecord{Id: catalog.AllocateStoreID(), WorkerName: name, IsAbsent: true, IsDetached: true})
+		}
+	}
+}
+
+// deleteNewerStore ends the wait for the worker with workerName, which is newer than the backup. It reports whether there was one.
+func (o objectRules) deleteNewerStore(workerName string) bool {
+	newer := o.store.Catalog.FindNewerStore(workerName)
+	if newer != nil {
+		o.store.WriteStore(&statepb.VolumeStoreRecord{Id: newer.Id})
+		o.store.Block.HasAffinityChange = true
+	}
+	return newer != nil
 }
 
 // advanceRestore continues the comparison, within the budget that a block has for the raise.

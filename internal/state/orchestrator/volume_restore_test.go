@@ -117,7 +117,8 @@ func TestRestoreKeepsRunningTasksAndStartsNoOtherUntilItIsFinished(t *testing.T)
 	s.requirePendingReason("db", "quorate restore finish")
 	require.ErrorContains(t, s.tryMoveVolume("data", 1, "worker-2", false), "quorate restore finish")
 	require.ErrorContains(t, s.tryFinishRestore("worker-1"), "2 workers have not reported their volumes, among them worker-0, worker-2")
-	require.ErrorContains(t, s.tryFinishRestore("unknown"), "does not exist")
+	require.ErrorContains(t, s.tryFinishRestore("no name"), "worker name")
+	require.ErrorContains(t, s.tryFinishRestore("misspelled"), "3 workers have not reported their volumes")
 
 	// The end of an inventory counts only after all its markers.
 	s.applyVolumeUpdates(s.makeInventory("worker-0")[1])
@@ -304,6 +305,36 @@ func TestStoreThatHasMissedTheRestoreReportsItsCopiesBeforeItCreatesOne(t *testi
 		require.NoError(t, s.trySelectVolume("data", 1, copyID))
 		s.deployAndSettle(makeMountingSpec("db", 1, namedText))
 		require.Equal(t, copyID, s.getCopyOfSlot("db", 1))
+	}
+}
+
+func TestRestoreWaitsForAWorkerThatIsNewerThanTheBackupAndOff(t *testing.T) {
+	for _, doesReturn := range []bool{true, false} {
+		s := newRestoreSimulation(t)
+		s.backup = s.fleet
+		addNewerWorker := func() { s.addWorkers(3, 1, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER }) }
+		addNewerWorker()
+		s.deployAndSettle(constrainToWorker("worker-3", makeMountingSpec("db", 1, namedText)))
+		copyID := s.getCopyOfSlot("db", 1)
+		s.restoreBackup()
+		s.finishRestore("worker-3", "worker-3")
+		s.fleet = lo.Must(reloadFleet(s.fleet))
+		require.NoError(t, s.tryDeploy(makeMountingSpec("db", 1, namedText)))
+		s.runFor(5)
+		s.requirePendingReason("db", "worker worker-3 has missed the restore")
+		if !doesReturn {
+			s.removeNamedWorker("worker-3", false)
+			s.settleStores()
+			require.NotEqual(t, copyID, s.getCopyOfSlot("db", 1))
+			continue
+		}
+		addNewerWorker()
+		s.runFor(5)
+		s.requirePendingReason("db", "worker worker-3 has missed the restore")
+		s.applyVolumeUpdates(s.makeInventory("worker-3")...)
+		s.settleStores()
+		require.Equal(t, "data/1@3(lost)", s.formatInstances())
+		require.Nil(t, s.fleet.store.Catalog.FindAbsentStore())
 	}
 }
 

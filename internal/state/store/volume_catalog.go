@@ -40,8 +40,10 @@ type volumeCatalog struct {
 	creations     table.Set
 	lostInstances table.Set
 	storesByKey   table.Map[string, uint32]
-	// absentStores holds the IDs of the absent stores that have a worker, and keylessStores those of the stores without a key.
+	// absentStores holds the IDs of the absent stores that have or await a worker, and keylessStores those of the stores without a key.
 	absentStores, keylessStores table.Set
+	// newerStores holds the IDs of the stores for which IsNewerStore holds, by the names of their workers.
+	newerStores table.Map[string, uint32]
 	// sharedMounts holds the IDs of the tasks that mount a shared volume, by makeSharedMountKey.
 	sharedMounts table.Map[uint64, []uint64]
 	// userCount is the number of tasks of replicated services that have volumes and are not held. lostUserCount is the
@@ -54,7 +56,7 @@ func (c *volumeCatalog) fork() volumeCatalog {
 	fork.volumes, fork.stores, fork.instances, fork.copies = c.volumes.Fork(), c.stores.Fork(), c.instances.Fork(), c.copies.Fork()
 	fork.fences, fork.markers, fork.volumesByName, fork.relatives = c.fences.Fork(), c.markers.Fork(), c.volumesByName.Fork(), c.relatives.Fork()
 	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()
-	fork.storesByKey, fork.sharedMounts = c.storesByKey.Fork(), c.sharedMounts.Fork()
+	fork.storesByKey, fork.sharedMounts, fork.newerStores = c.storesByKey.Fork(), c.sharedMounts.Fork(), c.newerStores.Fork()
 	fork.absentStores, fork.keylessStores, fork.usages = c.absentStores.Fork(), c.keylessStores.Fork(), c.usages.Fork()
 	return fork
 }

@@ -84,6 +84,9 @@ func (st *Store) ReadCatalog(reader *table.Reader, fleet *statepb.VolumeFleetRec
 func (st *Store) isValidStore(record *statepb.VolumeStoreRecord) bool {
 	index, hasWorker := st.WorkersByKey.Get(string(record.WorkerKey))
 	isNew := record.Id != 0 && record.Id < 1<<storeIDBits && st.Catalog.GetStore(record.Id) == nil && st.Catalog.FindStore(record.Key) == nil
+	if IsNewerStore(record) {
+		return isNew && len(record.Key) == 0 && st.Catalog.FindNewerStore(record.WorkerName) == nil
+	}
 	return isNew && len(record.WorkerKey) > 0 && (record.IsDetached || hasWorker && st.Workers.Get(index).StoreID == 0)
 }
 

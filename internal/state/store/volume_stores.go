@@ -79,7 +79,7 @@ func (st *Store) WriteStore(record *statepb.VolumeStoreRecord) {
 	c.indexUnknownStore(vs.VolumeStoreRecord, record)
 	vs.VolumeStoreRecord, vs.workerIndex = record, 0
 	switch {
-	case len(record.WorkerKey) == 0:
+	case len(record.WorkerKey) == 0 && !IsNewerStore(record):
 		c.stores.Set(record.Id-1, nil)
 	case !record.IsDetached:
 		vs.workerIndex, _ = st.WorkersByKey.Get(string(record.WorkerKey))

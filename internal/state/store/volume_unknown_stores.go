@@ -10,15 +10,35 @@ import (
 
 // indexUnknownStore updates the indexes for the write of next. previous may be nil.
 func (c *volumeCatalog) indexUnknownStore(previous, next *statepb.VolumeStoreRecord) {
-	countAbsent := func(vs *statepb.VolumeStoreRecord) int { return CountIf(vs.GetIsAbsent() && !vs.GetIsDetached()) }
+	countAbsent := func(vs *statepb.VolumeStoreRecord) int {
+		return CountIf(vs.GetIsAbsent() && !vs.GetIsDetached() || IsNewerStore(vs))
+	}
 	countKeyless := func(vs *statepb.VolumeStoreRecord) int {
 		return CountIf(len(vs.GetWorkerKey()) > 0 && len(vs.GetKey()) == 0)
 	}
 	indexKey(&c.absentStores, uint64(next.Id), countAbsent(next)-countAbsent(previous))
 	indexKey(&c.keylessStores, uint64(next.Id), countKeyless(next)-countKeyless(previous))
+	if IsNewerStore(previous) {
+		c.newerStores.Delete(previous.WorkerName)
+	}
+	if IsNewerStore(next) {
+		c.newerStores.Set(next.WorkerName, next.Id)
+	}
 }
 
-// FindAbsentStore returns a store that has missed a restore and whose worker still exists, or nil. It may have any instance that
+// IsNewerStore reports whether record stands for the store of a worker that is newer than the backup and has missed the restore.
+// The cluster knows only the name of that worker.
+func IsNewerStore(record *statepb.VolumeStoreRecord) bool {
+	return record.GetIsAbsent() && record.GetIsDetached() && len(record.GetWorkerKey()) == 0
+}
+
+// FindNewerStore returns the store of the worker with workerName for which IsNewerStore holds, or nil.
+func (c *volumeCatalog) FindNewerStore(workerName string) *VolumeStore {
+	id, _ := c.newerStores.Get(workerName)
+	return c.GetStore(id)
+}
+
+// FindAbsentStore returns a store that has missed a restore and whose worker is not removed, or nil. It may have any instance that
 // the cluster lacks.
 func (c *volumeCatalog) FindAbsentStore() *VolumeStore {
 	id, _ := c.absentStores.Min()

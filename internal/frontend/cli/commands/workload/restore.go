@@ -28,7 +28,7 @@ func newRestoreFinishCommand(a *app.App) *cobra.Command {
 			"The command waits up to --timeout for the workers' reports. An instance that has moved since the backup is lost until `quorate volume select`.",
 	}
 	finish, options := &api.FinishRestore{}, progress.AddFlags(command)
-	command.Flags().StringSliceVar(&finish.WithoutWorkers, "without", nil, "state that this `worker` is off, so that its report is not awaited; may be repeated")
+	command.Flags().StringSliceVar(&finish.WithoutWorkers, "without", nil, "state that this `worker` is off, even if the backup does not have it; may be repeated")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 		if err := requireVolumeObjects(ctx, conn); err != nil {
 			return err
