@@ -312,7 +312,9 @@ func TestRestoreWaitsForAWorkerThatIsNewerThanTheBackupAndOff(t *testing.T) {
 	for _, doesReturn := range []bool{true, false} {
 		s := newRestoreSimulation(t)
 		s.backup = s.fleet
-		addNewerWorker := func() { s.addWorkers(3, 1, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER }) }
+		addNewerWorker := func() {
+			s.addWorkers(3, 1, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
+		}
 		addNewerWorker()
 		s.deployAndSettle(constrainToWorker("worker-3", makeMountingSpec("db", 1, namedText)))
 		copyID := s.getCopyOfSlot("db", 1)
