@@ -114,7 +114,7 @@ func (a *Agent) createRequest(assigned *workerpb.AssignedTask, encodedSpec []byt
 	request := driver.Task{Identity: identity, Spec: &api.TaskSpec{}}
 	request.Address, request.FeatureLevel = assigned.Address, a.getFeatureLevel()
 	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
-	request.RunsToCompletion = assigned.RunsToCompletion
+	request.RunsToCompletion, request.GPUMask = assigned.RunsToCompletion, assigned.GpuMask
 	request.ChecksImageVolumes = assigned.ChecksImageVolumes
 	if err := request.Spec.UnmarshalVT(encodedSpec); err != nil {
 		return request, err

@@ -31,6 +31,8 @@ type DriverOptions struct {
 	// AllowCommands concerns only the process driver.
 	AllowCommands    bool
 	SecretsDirectory string
+	// GPUDevices concerns only the docker driver.
+	GPUDevices []string
 	// StopsTasksOnClose makes closeDriver stop every task, and remove the containers.
 	StopsTasksOnClose bool
 	Logger            *slog.Logger
@@ -111,6 +113,7 @@ func openNamedDriver(ctx context.Context, workerDirectory string, options Driver
 	case DockerDriver:
 		containers, err := docker.Open(ctx, docker.Config{
 			Directory: getContainerDirectory(workerDirectory), SecretsDirectory: options.SecretsDirectory, Logger: options.Logger,
+			GPUDevices: options.GPUDevices,
 		})
 		return openedDriver{containers, containers.RemoveAll, containers.Close}, err
 	case ProcessDriver:

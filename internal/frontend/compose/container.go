@@ -29,7 +29,7 @@ func (c *serviceConverter) convertContainer(config types.ServiceConfig) *api.Con
 		Mounts: c.convertMounts(config), Configs: c.convertConfigs(config.Configs),
 		ExtraHosts: c.project.extraHosts[c.name],
 		DnsServers: config.DNS, DnsSearch: config.DNSSearch, DnsOptions: config.DNSOpts,
-		ShmSizeBytes: uint64(config.ShmSize), Privileged: config.Privileged,
+		ShmSizeBytes: uint64(config.ShmSize), Privileged: config.Privileged, Devices: convertDevices(config.Devices),
 		HostNetwork: config.NetworkMode == HostNetwork, HostPid: config.Pid == HostNetwork, HostIpc: config.Ipc == HostNetwork,
 	}
 	if CheckCapabilities(config.CapAdd, config.CapDrop) != nil {

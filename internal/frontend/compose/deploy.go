@@ -49,6 +49,7 @@ func (c *serviceConverter) applyDeploy(service *api.ServiceSpec, config types.Se
 	memoryBytes := selectSynonym(c, "mem_reservation", config.MemReservation, "deploy.resources.reservations.memory", reserved.MemoryBytes)
 	service.Task.CpuMillis = c.convertCPUs("deploy.resources.reservations.cpus", float32(reserved.NanoCPUs))
 	service.Task.MemoryMib = c.convertNumber("deploy.resources.reservations.memory", float64(memoryBytes)/units.MiB, int64(memoryBytes))
+	service.Task.Gpus = c.convertGPUs(config, reserved.Devices)
 }
 
 // isCompletionAwaited reports whether the file declares the service a job in Compose's way, by a dependency on its success.

@@ -23,6 +23,7 @@ import (
 var keyedLists = map[tree.Path]func(entry any) string{
 	"services.*.volumes":       describeTarget("/"),
 	"services.*.configs":       describeTarget("/"),
+	"services.*.devices":       describeDevice,
 	"services.*.secrets":       describeTarget(secretsDirectory),
 	"services.*.tmpfs":         func(entry any) string { return describePrefix("the target", entry, ":") },
 	"services.*.ports":         describePort,
@@ -49,6 +50,15 @@ func describeTarget(defaultDirectory string) func(any) string {
 		}
 		return "the target " + spec.Quote(path.Clean(target))
 	}
+}
+
+func describeDevice(entry any) string {
+	if text, isShort := entry.(string); isShort {
+		source, rest, _ := strings.Cut(text, ":")
+		target, _, _ := strings.Cut(rest, ":")
+		entry = mapping{"target": cmp.Or(target, source)}
+	}
+	return describeTarget("/")(entry)
 }
 
 func describePort(entry any) string {

@@ -26,6 +26,9 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 		// Interpolated values are strings.
 		key, text := extensionKey+"."+name, fmt.Sprint(settings[name])
 		switch name {
+		case "canaries":
+			service.Update = cmp.Or(service.Update, &api.UpdatePolicy{})
+			service.Update.Canaries = c.parseCount(key, text)
 		case "health_http_port":
 			probe.HttpPort = c.parseCount(key, text)
 		case "health_http_path":
@@ -38,14 +41,16 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 			service.MaxDisruptions = c.parseCount(key, text)
 		case "offline_restart", "auto_rebalance":
 			c.checkError(key, applyOutageSetting(service, name, text))
+		case "priority":
+			service.Priority = convertChoice(c, key, text, Priorities)
 		case "progress_deadline":
 			service.Update = cmp.Or(service.Update, &api.UpdatePolicy{})
 			service.Update.ProgressDeadlineMs = c.parseDuration(key, text)
 		case "stop_delay":
 			service.Task.StopDelayMs = new(c.parseDuration(key, text))
 		default:
-			c.failKey(key, "unknown key, expected auto_rebalance, health_http_port, health_http_path, health_tcp_port, job_drain_timeout, max_disruptions, "+
-				"offline_restart, progress_deadline or stop_delay")
+			c.failKey(key, "unknown key, expected auto_rebalance, canaries, health_http_port, health_http_path, health_tcp_port, job_drain_timeout, max_disruptions, "+
+				"offline_restart, priority, progress_deadline or stop_delay")
 		}
 	}
 	if probe.SizeVT() > 0 && isHealthCheckDisabled(config.HealthCheck) {

@@ -12,6 +12,9 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
+// gpuKeys are those of a request for GPUs, which convertGPUs enforces or rejects.
+const gpuKeys = "capabilities.[] count driver device_ids.[] options.* options.[]"
+
 // enforcedKeys lists every key that has an effect. All others are reported, also those that the Compose
 // specification gains later.
 var enforcedKeys = slices.Concat(
@@ -24,7 +27,8 @@ var enforcedKeys = slices.Concat(
 		"ports.[].target ports.[].published ports.[].protocol ports.[].mode secrets.[].* configs.[].* networks.*.aliases.[] "+
 		"user group_add.[] hostname labels.[] sysctls.* sysctls.[] read_only init tty stdin_open cap_add.[] cap_drop.[] security_opt.[] "+
 		"extra_hosts.* extra_hosts.[] dns.[] dns_search dns_search.[] dns_opt.[] shm_size privileged network_mode pid ipc tmpfs tmpfs.[] "+
-		"ulimits.*.* cpus mem_limit mem_reservation pids_limit"),
+		"ulimits.*.* cpus mem_limit mem_reservation pids_limit devices.[].*"),
+	expandKeys("services.*.gpus.[].", gpuKeys), expandKeys("services.*.deploy.resources.reservations.devices.[].", gpuKeys),
 	expandKeys("services.*.volumes.[].", "type source target read_only consistency volume.nocopy bind.propagation tmpfs.*"),
 	expandKeys("services.*.healthcheck.", "test test.[] interval timeout retries start_period start_interval disable"),
 	expandKeys("services.*.deploy.", "mode replicas labels.[] update_config.* rollback_config.* restart_policy.* "+
@@ -42,12 +46,12 @@ var restrictingKeys = expandKeys("services.*.", "blkio_config cgroup cgroup_pare
 var unrestrictedValues = []string{"", "<nil>", "-1", "default", "host", "runc", "0.0.0.0", "::", "enabled", "writable"}
 
 // deviceKeys lists the keys that are not enforced, and without which a task would lack a device that it needs.
-var deviceKeys = expandKeys("services.*.", "devices device_cgroup_rules gpus deploy.resources.reservations.devices "+
+var deviceKeys = expandKeys("services.*.", "device_cgroup_rules "+
 	"deploy.resources.reservations.generic_resources deploy.resources.limits.devices deploy.resources.limits.generic_resources")
 
 // ErrDevicesUnsupported is the error for a key or a flag that requests a device.
-var ErrDevicesUnsupported = errors.New("devices, GPUs and generic resources are not supported, so the task would run without them: " +
-	"remove the setting, and select the workers that have the resource with a label and a constraint")
+var ErrDevicesUnsupported = errors.New("generic resources, and rules and limits for devices, are not supported, so the task would run without them: " +
+	"request GPUs with --gpus or deploy.resources.reservations.devices, and other devices with --device or devices")
 
 // contentKeys lists the keys that are not enforced, and without which a file would have another content.
 var contentKeys = expandKeys("", "secrets.*.driver secrets.*.template_driver configs.*.template_driver")

@@ -19,6 +19,8 @@ type serviceRow struct {
 	Image   image  `json:"image"`
 	Running uint32 `json:"running"`
 	Desired uint32 `json:"desired"`
+	// Priority is empty for the priority normal.
+	Priority string `json:"priority,omitempty"`
 }
 
 // image is a reference in parts, so that the page can shorten the repository and keep the tag.
@@ -57,6 +59,10 @@ func classifyService(service *api.ServiceInfo, nowMs int64) state {
 		return state{"paused", "warning"}
 	case isShort && (hasFault || isOverdue && !isRolling):
 		return state{"degraded", "warning"}
+	case rollout == api.RolloutState_ROLLOUT_STATE_AWAITING_PROMOTION:
+		return state{"awaiting promotion", "accent"}
+	case rollout == api.RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR:
+		return state{"paused by operator", "accent"}
 	case rollout == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK:
 		return state{"rolling back", "accent"}
 	case isRolling:
@@ -116,10 +122,14 @@ func classifyServices(services []*api.ServiceInfo, nowMs int64) []serviceEntry {
 
 func describeService(listed serviceEntry) serviceRow {
 	service, task := listed.item, listed.item.GetSpec().GetTask()
-	return serviceRow{
+	row := serviceRow{
 		Name: listed.name, Stack: service.GetSpec().GetStack(), State: listed.state, Cause: explainService(service, listed.state),
 		Image: splitImage(task.GetImage(), task.GetRuntime()), Running: service.RunningTasks, Desired: service.DesiredTasks,
 	}
+	if priority := service.GetSpec().GetPriority(); priority != api.Priority_PRIORITY_NORMAL {
+		row.Priority = priority.FormatName()
+	}
+	return row
 }
 
 func listServiceKeywords(service *api.ServiceInfo) []string {

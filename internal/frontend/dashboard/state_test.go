@@ -36,6 +36,11 @@ func TestClassifyService(t *testing.T) {
 			&api.ServiceInfo{DesiredTasks: 5, RunningTasks: 5, RolloutState: api.RolloutState_ROLLOUT_STATE_PAUSED, RolloutMessage: "1 failed: new", LastFailure: "new"},
 			"paused", "0 of 5 updated; 1 failed: new",
 		},
+		{
+			&api.ServiceInfo{DesiredTasks: 5, RunningTasks: 5, UpdatedTasks: 1, RolloutState: api.RolloutState_ROLLOUT_STATE_AWAITING_PROMOTION},
+			"awaiting promotion", "1 of 5 updated",
+		},
+		{&api.ServiceInfo{DesiredTasks: 5, RunningTasks: 5, RolloutState: api.RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR}, "paused by operator", "0 of 5 updated"},
 		{&api.ServiceInfo{DesiredTasks: 5, CompletedTasks: 5}, "complete", ""},
 		{&api.ServiceInfo{}, "no replicas", ""},
 	} {

@@ -16,6 +16,8 @@ type usage struct {
 	ReservedCPUMillis uint64 `json:"reserved_cpu_millis"`
 	MemoryMiB         uint64 `json:"memory_mib"`
 	ReservedMemoryMiB uint64 `json:"reserved_memory_mib"`
+	GPUs              uint64 `json:"gpus,omitempty"`
+	ReservedGPUs      uint64 `json:"reserved_gpus,omitempty"`
 }
 
 func (u *usage) addWorker(worker *api.WorkerInfo) {
@@ -24,6 +26,8 @@ func (u *usage) addWorker(worker *api.WorkerInfo) {
 	u.ReservedCPUMillis += uint64(worker.ReservedCpuMillis)
 	u.MemoryMiB += uint64(worker.GetSpec().GetMemoryMib())
 	u.ReservedMemoryMiB += uint64(worker.ReservedMemoryMib)
+	u.GPUs += uint64(worker.GetSpec().GetGpus())
+	u.ReservedGPUs += uint64(worker.ReservedGpus)
 }
 
 type workerRow struct {

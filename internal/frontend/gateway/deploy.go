@@ -34,7 +34,7 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	if err != nil {
 		return nil, &commandError{client.Outcome{Status: client.StatusRefused, Err: err}}
 	}
-	if err := compose.CheckMountKeys(service, cluster); err != nil {
+	if err := compose.CheckFeatureLevel(service, cluster); err != nil {
 		return nil, newBadRequest("%w", err)
 	}
 	compose.NameAnonymousVolumes(service)

@@ -58,7 +58,7 @@ func New(config Config) http.Handler {
 	g := &gateway{Config: config, readSlots: make(chan struct{}, maxConcurrentReads), watchSlots: make(chan struct{}, maxConcurrentWatches)}
 	routes := g.listReadRoutes()
 	if !config.ReadOnly {
-		routes = slices.Concat(routes, g.listCommandRoutes(), g.listVolumeCommandRoutes())
+		routes = slices.Concat(routes, g.listCommandRoutes(), g.listRolloutRoutes(), g.listVolumeCommandRoutes())
 	}
 	routes = appendDescriptionRoute(routes, config.Version)
 

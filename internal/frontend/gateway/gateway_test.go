@@ -185,6 +185,7 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	expectMember(t, "true", c.send("GET", "/v1/operators", "", 200), "operators", 1, "suspended")
 	scaler.send("GET", "/v1/services", "", 403)
 
+	callRolloutRoutes(t, cluster, c)
 	callVolumeRoutes(t, cluster, c)
 
 	for path, operations := range c.description["paths"].(apijson.Object) {

@@ -74,6 +74,8 @@ func (g *gateway) followJob(ctx context.Context, name string, result *api.Result
 		case api.RolloutState_ROLLOUT_STATE_PAUSED, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK,
 			api.RolloutState_ROLLOUT_STATE_ROLLBACK_PAUSED, api.RolloutState_ROLLOUT_STATE_ROLLED_BACK:
 			return jobs.StateFailed, fmt.Errorf("the rollout of job %s failed: %s", name, job.RolloutMessage)
+		case api.RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR:
+			return state, fmt.Errorf("an operator has paused the rollout of job %s: %s", name, job.RolloutMessage)
 		}
 		if !jobs.HasSameTasks(job, first) {
 			return state, fmt.Errorf("another command has replaced revision %d of job %s", first.Revision, name)

@@ -101,6 +101,8 @@ type Task struct {
 	IsRestart bool
 	// ImageID, unless empty, is the result of Traits.GetImageID for that run. The task gets that image, and nothing is pulled.
 	ImageID string
+	// GPUMask is that of workerpb.AssignedTask.
+	GPUMask uint64
 	// Cancelled, unless nil, is closed when the task is omitted or the agent stops. A Start that waits for an engine then
 	// returns soon, and does not run the task if it can still prevent that.
 	Cancelled <-chan struct{}

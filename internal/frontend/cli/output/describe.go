@@ -34,6 +34,9 @@ func DescribePending(service *api.ServiceInfo) string {
 	if service.AwaitsStoppingTasks {
 		return fmt.Sprintf("%d pending until stopping tasks have exited: %s", service.PendingTasks, service.PendingReason)
 	}
+	if service.AwaitsPreemption {
+		return fmt.Sprintf("%d pending, and may preempt other tasks: %s", service.PendingTasks, service.PendingReason)
+	}
 	return fmt.Sprintf("%d pending: %s", service.PendingTasks, service.PendingReason)
 }
 

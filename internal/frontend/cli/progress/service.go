@@ -97,6 +97,9 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 		// A deploy that changes no task leaves an earlier rollback to finish.
 		isEarlierRollback := isOwnRevision && service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK &&
 			service.Revision == first.Revision
+		if goal.followsRollout() && service.RolloutState == api.RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR {
+			return observation{}, fmt.Errorf("an operator has paused the rollout of service %s: %s", name, service.RolloutMessage)
+		}
 		if goal.isFailedBy(service.RolloutState) && !isEarlierRollback {
 			return observation{}, fmt.Errorf("the rollout of service %s failed: %s", name, output.DescribeRollout(service))
 		}
@@ -128,7 +131,11 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 		total:       desired,
 		hasDeadline: isRolling,
 	}
-	if goal.followsRollout() {
+	if goal.followsRollout() && service.RolloutState == api.RolloutState_ROLLOUT_STATE_AWAITING_PROMOTION {
+		current.description += fmt.Sprintf(", %d updated (awaiting promotion)", service.UpdatedTasks)
+		current.warning = fmt.Sprintf("only %d of %d replicas of service %s have revision %d and its secret versions: %s",
+			service.UpdatedTasks, desired, service.Spec.GetName(), service.Revision, service.RolloutMessage)
+	} else if goal.followsRollout() {
 		current.completed = service.UpdatedTasks + completedCount
 	}
 	current.remaining = uint64(max(desired, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
@@ -161,7 +168,7 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	case service.StoppingTasks > 0:
 		// A task that stops frees capacity, so nothing is blocked yet.
 	case service.PendingTasks > 0:
-		current.cause, current.isBlocked = output.DescribePending(service), !service.AwaitsStoppingTasks
+		current.cause, current.isBlocked = output.DescribePending(service), !service.AwaitsStoppingTasks && !service.AwaitsPreemption
 	case service.Spec.GetGlobal() && desired == 0:
 		current.warning = fmt.Sprintf("service %s has no task, because %s", service.Spec.Name, output.NoEligibleWorkerMessage)
 	case running < desired && service.LostTasks > 0 && service.RestartingTasks+service.FailedTasks == 0:

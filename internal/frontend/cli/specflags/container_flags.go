@@ -48,6 +48,7 @@ func (e *Editor) defineContainerFlags() {
 	defineContainerList(e, flagvalue.Label, "sysctl", "kernel parameter, KEY=VALUE", (*api.Label).GetKey, func(c container) *[]*api.Label { return &c.Sysctls })
 	defineContainerList(e, ulimitValue, "ulimit", "resource limit, NAME=SOFT[:HARD]", (*api.Ulimit).GetName, func(c container) *[]*api.Ulimit { return &c.Ulimits })
 	e.defineFileFlags()
+	e.defineDeviceFlags()
 	e.defineNetworkFlags()
 	e.defineCapabilityFlags()
 	e.defineUnenforcedFlags()

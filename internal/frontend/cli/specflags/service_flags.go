@@ -19,6 +19,10 @@ func (e *Editor) defineServiceFlags() {
 	defineEdit(e, flagvalue.NewChoice(compose.OfflineRestarts), "offline-restart", "process lets a worker without a lease restart a crashed task in place (default none)",
 		func(s *api.ServiceSpec, v api.OfflineRestart) { s.OfflineRestart = v })
 	defineEdit(e, flagvalue.Switch, "auto-rebalance", "move evicted replicas back 5 minutes after their region has returned (default true)", compose.SetAutoRebalance)
+	defineEdit(e, flagvalue.NewChoice(compose.Priorities), "priority", "pending replicas preempt the tasks of a lower one; high needs a grant (default normal)",
+		func(s *api.ServiceSpec, v api.Priority) { s.Priority = v })
+	defineEdit(e, flagvalue.Count, "update-canaries", "tasks that an update replaces before it waits for 'service promote'",
+		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Update).Canaries = v })
 	if e.forUpdate {
 		defineSwitch(e, "force", "replace the tasks even if nothing changes", func(s *api.ServiceSpec) { s.Task.ForceUpdate++ })
 	} else {

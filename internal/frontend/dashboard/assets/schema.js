@@ -21,7 +21,8 @@
  * @typedef {{cluster_id: string, epoch: number, managers: Manager[],
  *   suspicions: {suspect: string, by: string, reason: string}[],
  *   evidence: {manager: string, epoch: number, description: string}[]}} StatusDocument
- * @typedef {{name: string, stack: string, state: State, cause: string, image: Image, running: number, desired: number}} ServiceRow
+ * @typedef {{name: string, stack: string, state: State, cause: string, image: Image, running: number, desired: number,
+ *   priority?: string}} ServiceRow
  * @typedef {{revision: number, created_at_ms: number, state: State, image: Image, changes: Change[]}} RevisionRow
  * @typedef {{id: string, service: string, slot: number, worker: string, image: Image, state: State, cause: string,
  *   updated_at_ms: number, started_at_ms: number, replacement_id: string, replacement_worker: string,
@@ -31,7 +32,7 @@
  * @typedef {{volume: string, number: number, state: State, worker: string, copy: string, other_copies: string[], tasks: string[],
  *   cause: string}} InstanceRow
  * @typedef {{task_count: number, cpu_millis: number, reserved_cpu_millis: number, memory_mib: number,
- *   reserved_memory_mib: number}} Usage
+ *   reserved_memory_mib: number, gpus?: number, reserved_gpus?: number}} Usage
  * @typedef {Usage & {name: string, region: string, state: State, cause: string}} WorkerRow
  * @typedef {Usage & {name: string, worker_count: number, down_count: number}} RegionRow
  * @typedef {{number: number, time_ms: number, signer: string, action: string, is_rejected: boolean, target: string,

@@ -101,7 +101,9 @@ function createSummary(state, cause, properties) {
 
 /** @param {import("./schema.js").ServiceRow} service */
 function createServiceSummary(service) {
-  return createSummary(service.state, service.cause, { Running: createReplicaBar(service), Image: createImage(service.image), Stack: service.stack });
+  return createSummary(service.state, service.cause, {
+    Running: createReplicaBar(service), Image: createImage(service.image), Stack: service.stack, Priority: service.priority ?? "",
+  });
 }
 
 /** @param {import("./schema.js").WorkerRow} worker */
@@ -109,6 +111,7 @@ function createWorkerSummary(worker) {
   return createSummary(worker.state, worker.cause, {
     Region: worker.region, Tasks: worker.task_count, "Reserved CPU": createReservationBar(worker.reserved_cpu_millis, worker.cpu_millis),
     "Reserved memory": createReservationBar(worker.reserved_memory_mib, worker.memory_mib),
+    "Reserved GPUs": worker.gpus ? `${worker.reserved_gpus ?? 0} of ${worker.gpus}` : "",
   });
 }
 

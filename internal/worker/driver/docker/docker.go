@@ -45,6 +45,8 @@ type Config struct {
 	PullTimeout time.Duration
 	// MaxDiskPercent is the use of the engine's disk above which a pull first removes unused images. Default: 85.
 	MaxDiskPercent float64
+	// GPUDevices holds the device file of each GPU index. If it is empty, an index is that of an NVIDIA device.
+	GPUDevices []string
 	// Logger is optional.
 	Logger *slog.Logger
 
@@ -116,6 +118,9 @@ type Driver struct {
 
 // Open locks config.Directory and adopts the containers that an earlier Driver has started.
 func Open(ctx context.Context, config Config) (_ *Driver, err error) {
+	if err := checkGPUDevices(config.GPUDevices); err != nil {
+		return nil, err
+	}
 	if config.Directory == "" {
 		return nil, errors.New("docker.Config needs Directory")
 	}

@@ -122,6 +122,9 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	if err != nil {
 		return err
 	}
+	if err := addDevices(request, d.config.GPUDevices, &options); err != nil {
+		return err
+	}
 	if t.Volumes, err = d.prepareVolumes(ctx, request, image, options.HostConfig); err != nil {
 		return err
 	}

@@ -83,6 +83,7 @@ func formatBounds(bounds *api.OperatorBounds) string {
 	addPart("secret-quota", bounds.GetSecretQuota() != 0, bounds.GetSecretQuota())
 	addPart("cpu-quota", bounds.GetCpuMillisQuota() != 0, strconv.FormatFloat(float64(bounds.GetCpuMillisQuota())/1000, 'f', -1, 64))
 	addPart("memory-quota", bounds.GetMemoryMibQuota() != 0, fmt.Sprintf("%dMiB", bounds.GetMemoryMibQuota()))
+	addPart("gpu-quota", bounds.GetGpuQuota() != 0, bounds.GetGpuQuota())
 	for _, constraint := range bounds.GetConstraints() {
 		addPart("constraint", true, strconv.Quote(constraint))
 	}
@@ -151,6 +152,7 @@ func addBoundFlags(flags *pflag.FlagSet, constraintFlag string) func(*api.Operat
 	bind(flagvalue.CPUs, "cpu-quota", "CPUs that the replicas with the prefix reserve; 0 for the default, half of the cluster with a prefix",
 		func(millis uint32) { bounds.CpuMillisQuota = uint64(millis) })
 	bind(flagvalue.Memory, "memory-quota", "the same for memory", func(mebibytes uint32) { bounds.MemoryMibQuota = uint64(mebibytes) })
+	bind(flagvalue.Count, "gpu-quota", "GPUs of all replicas with the prefix; 0 for the default, none with a prefix", func(count uint32) { bounds.GpuQuota = uint64(count) })
 	flagvalue.List.Bind(flags, constraintFlag, "start tasks only on the workers that satisfy this, such as node.labels.team==shop", func(text string) {
 		edits = append(edits, func() { bounds.Constraints = lists.RemoveDuplicates(append(bounds.Constraints, text)) })
 	})

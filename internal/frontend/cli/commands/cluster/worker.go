@@ -36,6 +36,7 @@ const (
 // workerOptions are the flags of `quorate worker`.
 type workerOptions struct {
 	dataDirectory, volumesDirectory, token, tokenPath, trustPath, secretsDirectory, driverName string
+	gpuDevices                                                                                 []string
 	// spec is what the worker states when it joins.
 	spec                                          *api.WorkerSpec
 	allowCommands, stopTasksOnExit, replacesStore bool
@@ -67,6 +68,7 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 	addDriverFlag(flags, &options.driverName, "docker, or process with --allow-commands")
 	flags.BoolVar(&options.allowCommands, "allow-commands", false, "run the commands of specs, as this user and without isolation, instead of sleeping processes")
 	flags.StringVar(&options.secretsDirectory, "secrets-dir", "", "`directory` in memory for the tasks' secrets (default /dev/shm)")
+	flags.StringArrayVar(&options.gpuDevices, "gpu-device", nil, "device `file` of the next GPU index; repeat it for each (default: NVIDIA's devices by index)")
 	flags.BoolVar(&options.stopTasksOnExit, "stop-tasks-on-exit", false, "stop all tasks when the worker exits")
 	daemonOptions := addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -99,7 +101,7 @@ func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOption
 	// The driver locks the directory, so it opens before anything there changes.
 	tasks, closeDriver, err := bootstrap.OpenDriver(ctx, options.dataDirectory, bootstrap.DriverOptions{
 		Name: options.driverName, AllowCommands: options.allowCommands, SecretsDirectory: options.secretsDirectory,
-		StopsTasksOnClose: options.stopTasksOnExit, Logger: d.logger,
+		StopsTasksOnClose: options.stopTasksOnExit, GPUDevices: options.gpuDevices, Logger: d.logger,
 	})
 	if errors.Is(err, docker.ErrEngineUnavailable) {
 		return fmt.Errorf("%w; start the engine or set $DOCKER_HOST, or pass --driver process to run stand-ins instead of containers", err)

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,13 +20,13 @@ import (
 )
 
 var nodeListing = listing.Definition[*api.WorkerInfo]{
-	Headers: []any{"NAME", "STATUS", "AVAILABILITY", "REGION", "TASKS", "CPUS", "MEMORY", "RUNTIME", "LABELS", "MESSAGE"},
+	Headers: []any{"NAME", "STATUS", "AVAILABILITY", "REGION", "TASKS", "CPUS", "MEMORY", "GPUS", "RUNTIME", "LABELS", "MESSAGE"},
 	GetRow: func(node *api.WorkerInfo) []any {
 		spec := node.GetSpec()
 		return []any{
 			spec.GetName(), getNodeStatus(node), apijson.FormatEnum(node.Availability), spec.GetRegion(), node.TaskCount,
 			output.FormatCPUs(node.ReservedCpuMillis) + "/" + output.FormatCPUs(spec.GetCpuMillis()),
-			output.FormatMemory(node.ReservedMemoryMib) + "/" + output.FormatMemory(spec.GetMemoryMib()),
+			output.FormatMemory(node.ReservedMemoryMib) + "/" + output.FormatMemory(spec.GetMemoryMib()), formatGPUs(node),
 			spec.GetRuntime().FormatName(), output.FormatLabels(spec.GetLabels()), node.Message,
 		}
 	},
@@ -41,6 +42,14 @@ var nodeListing = listing.Definition[*api.WorkerInfo]{
 		"membership":   listing.NewChoiceFilter("accepted pending", func(*api.WorkerInfo) string { return "accepted" }),
 	},
 	FieldAliases: map[string]string{"Hostname": "Name"},
+}
+
+// formatGPUs returns the reserved and the total number of GPUs, or "" if node has none.
+func formatGPUs(node *api.WorkerInfo) string {
+	if node.GetSpec().GetGpus() == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d/%d", node.ReservedGpus, node.Spec.Gpus)
 }
 
 func getNodeLabels(node *api.WorkerInfo) []*api.Label { return node.GetSpec().GetLabels() }
@@ -144,10 +153,11 @@ func selectWorkers(
 
 func newNodeUpdateCommand(a *app.App) *cobra.Command {
 	change := &api.UpdateWorker{}
-	command := newNodeChangeCommand(a, "update", "Change the availability or labels of workers", change)
+	command := newNodeChangeCommand(a, "update", "Change the availability, labels or GPU count of workers", change)
 	flags := command.Flags()
 	availabilityValue.Bind(flags, "availability", "pause keeps the tasks and accepts no new ones; drain moves them",
 		func(availability api.Availability) { change.Availability = &availability })
+	flagvalue.Count.Bind(flags, "gpus", "number of GPUs that tasks may reserve", func(count uint32) { change.Gpus = &count })
 	flagvalue.Label.Bind(flags, "label-add", "add or replace a label, KEY=VALUE",
 		func(label *api.Label) { change.AddLabels = flagvalue.SetLabel(change.AddLabels, label) })
 	flagvalue.List.Bind(flags, "label-rm", "remove a label by its key",
@@ -158,7 +168,7 @@ func newNodeUpdateCommand(a *app.App) *cobra.Command {
 		}
 		return role, nil
 	}}.Bind(flags, "role", "accepted as in Docker; every node is a worker", func(string) {})
-	command.MarkFlagsOneRequired("availability", "label-add", "label-rm", "role")
+	command.MarkFlagsOneRequired("availability", "label-add", "label-rm", "gpus", "role")
 	return command
 }
 

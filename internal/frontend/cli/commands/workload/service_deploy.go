@@ -86,7 +86,7 @@ func adaptSpec(
 	if err != nil {
 		return nil, err
 	}
-	if err := compose.CheckMountKeys(spec, cluster); err != nil {
+	if err := compose.CheckFeatureLevel(spec, cluster); err != nil {
 		return nil, err
 	}
 	compose.NameAnonymousVolumes(spec)

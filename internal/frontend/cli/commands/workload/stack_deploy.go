@@ -142,7 +142,7 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	}
 	isJob := map[string]bool{}
 	for _, service := range stack.Services {
-		if err := compose.CheckMountKeys(service, current.Cluster); err != nil {
+		if err := compose.CheckFeatureLevel(service, current.Cluster); err != nil {
 			return err
 		}
 		isJob[service.Name] = compose.AdaptJob(service, current.Cluster)

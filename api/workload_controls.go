@@ -25,3 +25,17 @@ func ListGPUIndexes(mask uint64) (indexes []uint32) {
 func (p Priority) FormatName() string {
 	return strings.ToLower(strings.TrimPrefix(p.String(), "PRIORITY_"))
 }
+
+// MakePromotion returns the operation that promotes the update to the revision of s.
+func (s *ServiceInfo) MakePromotion() *Operation {
+	return &Operation{Kind: &Operation_PromoteService{PromoteService: &PromoteService{Name: s.GetSpec().GetName(), Update: s.referToUpdate()}}}
+}
+
+// MakeAbort returns the operation that aborts the update to the revision of s.
+func (s *ServiceInfo) MakeAbort() *Operation {
+	return &Operation{Kind: &Operation_RollbackService{RollbackService: &RollbackService{Name: s.GetSpec().GetName(), Abort: s.referToUpdate()}}}
+}
+
+func (s *ServiceInfo) referToUpdate() *UpdateReference {
+	return &UpdateReference{ServiceId: s.GetId(), Revision: s.GetRevision()}
+}
