@@ -33,5 +33,5 @@ func callRolloutRoutes(t *testing.T, cluster *testcluster.Cluster, c *caller) {
 	c.send("POST", path+"/promote", "{}", 400)
 	c.send("POST", path+"/promote", stale, 409)
 	c.send("POST", path+"/promote", current, 200)
-	stageImage("v3", "none")
+	c.send("POST", path+"/promote", current, 409)
 }

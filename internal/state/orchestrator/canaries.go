@@ -250,7 +250,7 @@ func (o *Orchestrator) PromoteService(commandID certificate.Hash, operation *api
 		obstacle = "has canaries that are not ready yet; repeat the command once its rollout state is awaiting_promotion"
 	default:
 		s = o.store.EditService(s.GetIndex())
-		s.Rollout.Canaries, s.Rollout.AwaitsPromotion = 0, false
+		s.Rollout.Canaries, s.Rollout.AwaitsPromotion, s.Rollout.FirstBatchMonitorMs = 0, false, 0
 		o.continueRollout(commandID, s)
 		return nil
 	}
