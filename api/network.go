@@ -36,3 +36,8 @@ func (u *UpdateNetwork) FormatChanges() (changes []string) {
 	}
 	return changes
 }
+
+// IsChangingTo reports whether the worker of t, which may be nil, has acknowledged another tunnel than setting.
+func (t *WorkerTunnel) IsChangingTo(setting TunnelKind) bool {
+	return t.GetAppliedKind() != TunnelKind_TUNNEL_KIND_UNSPECIFIED && t.GetAppliedKind() != setting
+}

@@ -315,8 +315,10 @@ type WorkerTunnel struct {
 	Port      uint32                 `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
 	// The worker's router names the task that it expects in each new flow, so other workers require that. From feature level 5.
 	SendsTaskNumbers bool `protobuf:"varint,3,opt,name=sends_task_numbers,json=sendsTaskNumbers,proto3" json:"sends_task_numbers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last NetworkSettings.tunnel that the worker has acknowledged. From feature level 5.
+	AppliedKind   TunnelKind `protobuf:"varint,4,opt,name=applied_kind,json=appliedKind,proto3,enum=quorate.v1.TunnelKind" json:"applied_kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerTunnel) Reset() {
@@ -368,6 +370,13 @@ func (x *WorkerTunnel) GetSendsTaskNumbers() bool {
 		return x.SendsTaskNumbers
 	}
 	return false
+}
+
+func (x *WorkerTunnel) GetAppliedKind() TunnelKind {
+	if x != nil {
+		return x.AppliedKind
+	}
+	return TunnelKind_TUNNEL_KIND_UNSPECIFIED
 }
 
 // WorkerProblem is a fault of a worker's machine that its agent cannot repair.
@@ -467,12 +476,13 @@ const file_api_network_proto_rawDesc = "" +
 	"\rprefix_length\x18\x02 \x01(\rR\fprefixLength\"~\n" +
 	"\rUpdateNetwork\x12=\n" +
 	"\raddress_range\x18\x01 \x01(\v2\x18.quorate.v1.AddressRangeR\faddressRange\x12.\n" +
-	"\x06tunnel\x18\x02 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\"o\n" +
+	"\x06tunnel\x18\x02 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\"\xaa\x01\n" +
 	"\fWorkerTunnel\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12,\n" +
-	"\x12sends_task_numbers\x18\x03 \x01(\bR\x10sendsTaskNumbers\"\xd6\x01\n" +
+	"\x12sends_task_numbers\x18\x03 \x01(\bR\x10sendsTaskNumbers\x129\n" +
+	"\fapplied_kind\x18\x04 \x01(\x0e2\x16.quorate.v1.TunnelKindR\vappliedKind\"\xd6\x01\n" +
 	"\rWorkerProblem\x12.\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x18.quorate.v1.ProblemScopeR\x05scope\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +
@@ -519,12 +529,13 @@ var file_api_network_proto_depIdxs = []int32{
 	0, // 2: quorate.v1.NetworkSettings.tunnel:type_name -> quorate.v1.TunnelKind
 	3, // 3: quorate.v1.UpdateNetwork.address_range:type_name -> quorate.v1.AddressRange
 	0, // 4: quorate.v1.UpdateNetwork.tunnel:type_name -> quorate.v1.TunnelKind
-	1, // 5: quorate.v1.WorkerProblem.scope:type_name -> quorate.v1.ProblemScope
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 5: quorate.v1.WorkerTunnel.applied_kind:type_name -> quorate.v1.TunnelKind
+	1, // 6: quorate.v1.WorkerProblem.scope:type_name -> quorate.v1.ProblemScope
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_network_proto_init() }

@@ -83,6 +83,7 @@ func (m *WorkerTunnel) CloneVT() *WorkerTunnel {
 	r := new(WorkerTunnel)
 	r.Port = m.Port
 	r.SendsTaskNumbers = m.SendsTaskNumbers
+	r.AppliedKind = m.AppliedKind
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -205,6 +206,9 @@ func (this *WorkerTunnel) EqualVT(that *WorkerTunnel) bool {
 		return false
 	}
 	if this.SendsTaskNumbers != that.SendsTaskNumbers {
+		return false
+	}
+	if this.AppliedKind != that.AppliedKind {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -438,6 +442,11 @@ func (m *WorkerTunnel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedKind))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.SendsTaskNumbers {
 		i--
 		if m.SendsTaskNumbers {
@@ -610,6 +619,9 @@ func (m *WorkerTunnel) SizeVT() (n int) {
 	}
 	if m.SendsTaskNumbers {
 		n += 2
+	}
+	if m.AppliedKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1091,6 +1103,25 @@ func (m *WorkerTunnel) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SendsTaskNumbers = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedKind", wireType)
+			}
+			m.AppliedKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedKind |= TunnelKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

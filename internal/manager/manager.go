@@ -106,6 +106,7 @@ type Manager struct {
 
 	// The servers of those outputs.
 	dispatcher *dispatcher.Dispatcher
+	forwarder  *forwarder
 	queries    *query.Server
 	clients    *clientRegistry
 
@@ -151,7 +152,7 @@ func New(config Config) (*Manager, error) {
 		reportSignal:  wait.NewSignal(),
 		statusSignal:  wait.NewSignal(),
 	}
-	m.resources = newResources(m.throttling)
+	m.resources, m.forwarder = newResources(m.throttling), newForwarder(m.throttling)
 	if config.Now == nil {
 		m.config.Now = (&slewedClock{getWallTime: config.GetWallTime, getClusterTimeMs: m.getClusterTimeMs, logger: config.Logger}).getTime
 	}
@@ -235,6 +236,8 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveClient(ctx, stream) })
 	case transport.ChannelWorker:
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.dispatcher.ServeWorker(ctx, stream) })
+	case transport.ChannelForward:
+		err = m.serveForward(ctx, stream)
 	case transport.ChannelSuccession:
 		err = m.serveSuccession(stream)
 	case transport.ChannelArchive:

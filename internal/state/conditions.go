@@ -40,7 +40,7 @@ func copyTunnel(tunnel *api.WorkerTunnel) *api.WorkerTunnel {
 	if tunnel == nil {
 		return nil
 	}
-	return &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port, SendsTaskNumbers: tunnel.SendsTaskNumbers}
+	return &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port, SendsTaskNumbers: tunnel.SendsTaskNumbers, AppliedKind: tunnel.AppliedKind}
 }
 
 // applyConditions applies each condition that the recent reports of two managers hold.

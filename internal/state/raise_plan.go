@@ -41,7 +41,7 @@ func (s *State) PlanRaise() *api.RaisePlan {
 	plan.Warnings = append(plan.Warnings, trial.listGrantWarnings()...)
 	for name, token := range trial.joinTokens.byName.All() {
 		if token.Creator == "" && token.RemainingUses > 0 && token.ExpiresAtMs > s.header.TimeMs {
-			plan.Losses = append(plan.Losses, stable.Sprintf("join token %q has no known creator, so it outlasts the removal of any operator: "+
+			plan.Losses = append(plan.Losses, stable.Sprintf("join token %q has no known creator, so no worker can join with it after the raise: "+
 				"revoke it, and create another after the raise", name))
 		}
 	}
@@ -142,6 +142,7 @@ func (s *State) raiseToLevel5(request *request) error {
 	}
 	trial.raiseFeatureLevel(request, 5)
 	trial.migrateLevel4Grants(request)
+	trial.revokeTokensWithoutCreator(request)
 	*s = *trial
 	return nil
 }

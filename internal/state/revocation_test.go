@@ -1,13 +1,11 @@
 package state
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -76,10 +74,10 @@ func TestJoinTokenEndsWithACreatorThatLevel3HasRemoved(t *testing.T) {
 	c.applyOperations(buildAddOperator("bob", roleAdmin, ""))
 	c.expectResult("bob", codeApplied, "", c.buildCreateToken("token", 9))
 	c.applyOperations(buildRemoveOperator("bob"))
-	c.activateLevel4()
-	var violation error
-	if c.state.IsJoinToken(deriveKey("token").Public()) {
-		violation = errors.New("the join token of a removed operator is valid")
-	}
-	knownissue.ExpectFailure(t, "SEC-7", violation)
+	c.applyOperations(c.buildCreateToken("kept", 1))
+	c.reportLevel5()
+	c.applyOperations(buildSetLevel5())
+	require.False(t, c.state.IsJoinToken(deriveKey("token").Public()))
+	require.True(t, c.state.IsJoinToken(deriveKey("kept").Public()))
+	require.Len(t, c.listEvents("root", &api.Query{Action: "join-token.revoke"}), 1)
 }

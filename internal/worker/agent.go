@@ -229,7 +229,8 @@ func (a *Agent) Run(parent context.Context) error {
 			a.enterEpoch(ctx, trust)
 			return nil
 		},
-		Serve: a.serveManager,
+		Serve:          a.serveManager,
+		ListForwarders: a.listForwarders,
 		OnError: func(index int, err error) {
 			a.recordDialError(index, err)
 			a.checkKeyRefusals(ctx, index, err)

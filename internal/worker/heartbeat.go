@@ -32,6 +32,9 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 	if lacksEngine := a.launcher.traits.LacksEngine; lacksEngine != nil {
 		heartbeat.LacksEngine = lacksEngine.Load()
 	}
+	if getAppliedTunnel := a.launcher.traits.GetAppliedTunnel; getAppliedTunnel != nil {
+		heartbeat.AppliedTunnel = getAppliedTunnel()
+	}
 	heartbeat.Problem = a.launcher.traits.GetProblem()
 	heartbeat.UnresponsiveManagers = a.guard.GetUnresponsiveManagers(now)
 	return heartbeat

@@ -1,4 +1,4 @@
-# NET-32: undoing a change of the tunnel interrupts traffic (partly fixed)
+# NET-32: undoing a change of the tunnel interrupts traffic (open below level 5)
 
 Found by an independent tester of the workers (a model).
 
@@ -18,10 +18,16 @@ VXLAN, its peers now keep WireGuard for it while it is down, or while its resolv
 the 10 s before it open, and probes alone would give up during a link outage. `TestWorkerKeepsWireGuardForAPeerWhoseAgentIsStopped` and
 `TestChangeToVXLANKeepsAStoppedAgentsTasksReachable` show it.
 
-**Still open.** After a change to WireGuard, the stopped worker still sends VXLAN. Its peers cannot tell those packets from forged ones, so they cannot both honor the
-setting and wait for it. `TestWorkerKeepsVXLANForAPeerWhoseAgentIsStopped` is expected to fail. After a change to VXLAN, a worker that joins or reboots later does
-not know of the change, and does not reach the stopped one.
+**Acknowledgements.** That left a change to WireGuard, where peers cannot tell the stopped worker's VXLAN from forged packets, and a worker that joins or reboots after either change. A second
+reader (a model) proposed to keep the change visibly pending. From level 5, a worker acknowledges a setting in its heartbeats 6 s after it has written it, and the directory certifies that
+in its route. Two workers accept the previous tunnel from each other until both have acknowledged, and a worker sends on it to a peer that is down or whose probes name it. That follows from the
+directory alone, so it holds for a new worker too. The state accepts only an acknowledgement of the current setting, so no worker can reopen VXLAN.
 
-**Independent check.** A second reader (a model) found a gap, so this is no inherent limit. The argument assumes that the stopped worker can only send VXLAN. But each worker could keep a WireGuard device
-beside VXLAN, and its table could send to a peer through WireGuard once an authenticated packet has come from there, which needs no agent. Or the change could stay pending, and visibly so, until every worker has applied it.
-Neither was built.
+A barrier of the whole cluster was rejected without being built: a large fleet always has a worker that is down, so it would never encrypt anything.
+
+**Cost.** After a change to WireGuard, packets with the address of a pending worker stay unauthenticated until its agent runs or it is removed. `network update` says so, and `network show` lists those
+workers. A change rewrites each worker's route once.
+
+**Limit.** A stopped agent changes nothing in its kernel. If it has acknowledged, and stops while it still waits for a second stopped agent, those two workers lose each other when the second returns.
+
+**Tests of level 5.** `TestChangeToWireGuardKeepsAStoppedAgentsTasksReachable`, `TestPeersKeepThePreviousTunnelUntilItsWorkerAcknowledges` and `TestWorkerCanAcknowledgeOnlyTheCurrentTunnel`.

@@ -1,4 +1,4 @@
-# SEC-7: rights outlasted a removed key (partly fixed)
+# SEC-7: rights outlasted a removed key (open below level 5)
 
 Found by a developer (a model), and reproduced by an independent tester (a model). A removed operator's join tokens, its log grants and, for an
 administrator of the genesis, its signature in a succession stayed valid.
@@ -24,11 +24,14 @@ push a list that has shrunk.
 **Earlier tokens.** The raise to level 4 reads the creator of each token from the unsealed events of the stream `access`, of which the state holds up to
 1 MiB (`TestJoinTokenOfLevel3EndsWithTheRightsOfItsCreator`).
 
-**Open.** A token has no creator if its event is in a sealed segment, or if the raise starts at level 1. One whose creator was removed before the raise stays
-valid, because an upgrade would otherwise stop enrolments: `TestJoinTokenEndsWithACreatorThatLevel3HasRemoved` is expected to fail.
+**Tokens without a creator.** A token has no creator if its event is in a sealed segment, if the raise starts at level 1, or if its creator was removed before level 4. The raise to level 5
+revokes each, with an event (`TestJoinTokenEndsWithACreatorThatLevel3HasRemoved`). That must not stop enrolments unnoticed, so the client lists the usable ones and refuses the raise
+(`TestRaisePlanListsWhatEarlierLevelsHaveNotKept`). A restore that raises an older backup revokes them without asking.
 
-**Release 0.5.0.** The client lists each usable token without a known creator, which includes those of a creator that was removed before level 4, and refuses the raise
-(`TestRaisePlanListsWhatEarlierLevelsHaveNotKept`).
+**The offline worker is a limit.** A worker that has received nothing since before the removal has the same state as in a history without the removal. In that history it must accept a
+succession of two managers and that administrator, which is the purpose of the signature. Holders of those three keys can send it the same bytes in both. Only an expiry would
+separate the histories, and it would strand the workers of a cluster whose restore comes later. The case needs the keys of two managers, so it is beyond P6, and
+[the threat model](../../docs/internals/threat-model.md) states it.
 
 **Log grants.** Below level 5 the state holds no grants, so a manager that restarts forgets those below its snapshot. If two honest managers did, a faulty one could relay such a grant for the
 rest of its 10 minutes. From level 5, the state keeps the expiry of each operator's newest grant (`TestSnapshotKeepsALogReaderUntilItsGrantExpires`,

@@ -174,6 +174,14 @@ func TestLargeTransferNeedsNoFragmentsOnEitherTunnel(t *testing.T) {
 }
 
 func TestChangeToVXLANKeepsAStoppedAgentsTasksReachable(t *testing.T) {
+	checkChangeOfTunnelWithAStoppedAgent(t, "wireguard", "vxlan")
+}
+
+func TestChangeToWireGuardKeepsAStoppedAgentsTasksReachable(t *testing.T) {
+	checkChangeOfTunnelWithAStoppedAgent(t, "vxlan", "wireguard")
+}
+
+func checkChangeOfTunnelWithAStoppedAgent(t *testing.T, previous, next string) {
 	t.Parallel()
 	n, _ := startNetwork(t, testcluster.Options{})
 	machines := n.addMachines(2, executablePath)
@@ -181,14 +189,18 @@ func TestChangeToVXLANKeepsAStoppedAgentsTasksReachable(t *testing.T) {
 	client, server := machines[0].createService("client", "--network a"), machines[1].createService("server", "--network a")
 	n.waitForConnection(client, "server")
 	n.waitForConnection(server, "client")
+	n.selectTunnel(previous, machines)
+	n.waitForOutput("network show", "Tunnel: "+previous+`\n$`)
 	machines[1].killAgent()
-	n.expectSuccess("network update --tunnel vxlan", "")
+	n.expectSuccess("network update --tunnel "+next, "")
 	// Without the peer's acknowledgment, the change would end after 10 s.
 	for deadline := time.Now().Add(12 * time.Second); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		require.NotEmpty(t, fetchTaskID(client.namespace, server.address+":80", 5*time.Second))
 		require.NotEmpty(t, fetchTaskID(server.namespace, client.address+":80", 5*time.Second))
 	}
+	n.waitForOutput("network show", `Pending on: [^,]+$`)
 	machines[1].startAgent()
-	n.waitForTunnel("vxlan", machines)
+	n.waitForOutput("network show", "Tunnel: "+next+`\n$`)
+	n.waitForTunnel(next, machines)
 	n.waitForConnection(client, "server")
 }

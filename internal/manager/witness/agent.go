@@ -106,6 +106,12 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 	}
 	o.lastSeenAt, o.unresponsiveManagers = now, heartbeat.GetUnresponsiveManagers()
 	o.condition.LacksEngine, o.problem = heartbeat.GetLacksEngine(), spec.NormalizeProblem(heartbeat.GetProblem())
+	kind := heartbeat.GetAppliedTunnel()
+	if o.tunnel != nil && kind != o.tunnel.AppliedKind && (kind == api.TunnelKind_TUNNEL_KIND_WIREGUARD || kind == api.TunnelKind_TUNNEL_KIND_VXLAN) {
+		// A report may share the previous value.
+		o.tunnel = o.tunnel.CloneVT()
+		o.tunnel.AppliedKind = kind
+	}
 	o.hasLateReply = time.Duration(heartbeat.GetReplyDelayMs())*time.Millisecond >= lateReplyDelay
 	return nil
 }

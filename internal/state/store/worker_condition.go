@@ -22,7 +22,7 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	if !problem.EqualVT(w.Problem) {
 		w.Problem = problem
 	}
-	if tunnel := condition.GetTunnel(); tunnel != nil && !tunnel.EqualVT(w.Tunnel) && st.isTunnelUsable(worker, tunnel) {
+	if tunnel := st.resolveAppliedTunnel(worker, condition.GetTunnel()); tunnel != nil && !tunnel.EqualVT(w.Tunnel) && st.isTunnelUsable(worker, tunnel) {
 		w.Tunnel = tunnel
 	}
 	w.LacksLease, w.LacksEngine, w.HasDuplicateAgent = condition.GetLacksLease(), condition.GetLacksEngine(), condition.GetHasDuplicateAgent()

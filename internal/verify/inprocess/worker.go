@@ -33,6 +33,8 @@ type Worker struct {
 	// Driver is a memory driver, unless the caller replaces it before Start.
 	Driver        Driver
 	DataDirectory string
+	// WrapDial, if set, wraps the function with which the next agent opens its connections.
+	WrapDial func(transport.DialFunc) transport.DialFunc
 
 	cluster *Cluster
 	runner  runner
@@ -66,10 +68,13 @@ func (w *Worker) Start() error {
 	if err != nil {
 		return err
 	}
-	metrics := prometheus.NewRegistry()
+	metrics, dial := prometheus.NewRegistry(), w.cluster.DialSocket
+	if w.WrapDial != nil {
+		dial = w.WrapDial(dial)
+	}
 	agent, err := worker.New(worker.Config{
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: w.DataDirectory, Driver: w.Driver,
-		Network: transport.NewNetwork(w.cluster.DialSocket), Logger: w.cluster.config.Logger.With("node", w.Spec.Name), Metrics: metrics,
+		Network: transport.NewNetwork(dial), Logger: w.cluster.config.Logger.With("node", w.Spec.Name), Metrics: metrics,
 	})
 	if err != nil {
 		return err

@@ -33,3 +33,17 @@ const (
 
 // maxHelloReconfigurationBytes keeps Hello within the 4 KiB of a first message.
 const maxHelloReconfigurationBytes = 3 << 10
+
+// Forwarded connections.
+const (
+	// forwardDelay is how long a manager must be unreachable before each attempt through a forwarder. A fleet that merely
+	// reconnects thus makes none.
+	forwardDelay = 4 * time.Second
+	// directProbeInterval bounds the time between the attempts to replace a forwarded connection by a direct one.
+	directProbeInterval = 6 * time.Second
+	// These bound what a forwarder buffers for one direction of a connection.
+	maxForwardChunkBytes = 16 << 10
+	forwardWindowChunks  = 8
+	// forwardCloseTimeout bounds the delivery of the buffered chunks after the end of their stream.
+	forwardCloseTimeout = time.Second
+)

@@ -32,6 +32,8 @@ type Config struct {
 	// OnError reports why manager index of the current set has no stream. A failure of SaveTrust is reported for
 	// every index. Optional.
 	OnError func(index int, err error)
+	// ListForwarders returns the managers that may carry the connection to the unreachable manager target. Optional.
+	ListForwarders func(target int) []int
 }
 
 // Maintain keeps one stream open to each manager of the current set. It returns after ctx has ended and every
@@ -100,6 +102,9 @@ type dialer struct {
 	key        *certificate.PrivateKey
 	// expiryTimer closes a connection that has outlived the epoch of its TLS handshake.
 	expiryTimer *time.Timer
+	// unreachableSince is zero, or the start of the failed direct dials since the last of forwardCount forwarded ones.
+	unreachableSince time.Time
+	forwardCount     int
 }
 
 func (d *dialer) isUsableIn(trust *certificate.Trust) bool {
@@ -156,7 +161,7 @@ func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err 
 	if d.connection == nil {
 		manager := managers.Set().Managers[d.index]
 		d.address, d.key = manager.Address, d.config.GetKey()
-		d.connection, err = dialManager(ctx, d.config.Network, d.config.Channel, d.key, sent, manager)
+		d.connection, err = d.dialDirectlyOrForwarded(ctx, sent)
 		return err
 	}
 	if d.expiryTimer == nil {

@@ -222,6 +222,97 @@ func (x *EpochEnd) GetReconfigurations() []*api.Reconfiguration {
 	return nil
 }
 
+// ForwardRequest follows the greeting of a Forward stream, whose other messages are ForwardChunk in both directions.
+type ForwardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The manager of the current set to which the receiver opens a TCP connection.
+	ManagerIndex  uint32 `protobuf:"varint,1,opt,name=manager_index,json=managerIndex,proto3" json:"manager_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardRequest) Reset() {
+	*x = ForwardRequest{}
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardRequest) ProtoMessage() {}
+
+func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
+func (*ForwardRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ForwardRequest) GetManagerIndex() uint32 {
+	if x != nil {
+		return x.ManagerIndex
+	}
+	return 0
+}
+
+// ForwardChunk carries bytes of a forwarded connection. One without data acknowledges one with data.
+type ForwardChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardChunk) Reset() {
+	*x = ForwardChunk{}
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardChunk) ProtoMessage() {}
+
+func (x *ForwardChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardChunk.ProtoReflect.Descriptor instead.
+func (*ForwardChunk) Descriptor() ([]byte, []int) {
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ForwardChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_internal_wire_streampb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_wire_streampb_handshake_proto_rawDesc = "" +
@@ -243,7 +334,11 @@ const file_internal_wire_streampb_handshake_proto_rawDesc = "" +
 	"\bEpochEnd\x12\x1e\n" +
 	"\n" +
 	"next_epoch\x18\xe8\a \x01(\x04R\tnextEpoch\x12H\n" +
-	"\x10reconfigurations\x18\xe9\a \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurationsB3Z1github.com/quorate/quorate/internal/wire/streampbb\x06proto3"
+	"\x10reconfigurations\x18\xe9\a \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\"5\n" +
+	"\x0eForwardRequest\x12#\n" +
+	"\rmanager_index\x18\x01 \x01(\rR\fmanagerIndex\"\"\n" +
+	"\fForwardChunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04dataB3Z1github.com/quorate/quorate/internal/wire/streampbb\x06proto3"
 
 var (
 	file_internal_wire_streampb_handshake_proto_rawDescOnce sync.Once
@@ -257,17 +352,19 @@ func file_internal_wire_streampb_handshake_proto_rawDescGZIP() []byte {
 	return file_internal_wire_streampb_handshake_proto_rawDescData
 }
 
-var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_streampb_handshake_proto_goTypes = []any{
 	(*Hello)(nil),               // 0: quorate.v1.Hello
 	(*Welcome)(nil),             // 1: quorate.v1.Welcome
 	(*EpochEnd)(nil),            // 2: quorate.v1.EpochEnd
-	(*api.Reconfiguration)(nil), // 3: quorate.v1.Reconfiguration
+	(*ForwardRequest)(nil),      // 3: quorate.v1.ForwardRequest
+	(*ForwardChunk)(nil),        // 4: quorate.v1.ForwardChunk
+	(*api.Reconfiguration)(nil), // 5: quorate.v1.Reconfiguration
 }
 var file_internal_wire_streampb_handshake_proto_depIdxs = []int32{
-	3, // 0: quorate.v1.Hello.last_reconfiguration:type_name -> quorate.v1.Reconfiguration
-	3, // 1: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	3, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	5, // 0: quorate.v1.Hello.last_reconfiguration:type_name -> quorate.v1.Reconfiguration
+	5, // 1: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	5, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -286,7 +383,7 @@ func file_internal_wire_streampb_handshake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_streampb_handshake_proto_rawDesc), len(file_internal_wire_streampb_handshake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,7 +54,7 @@ func (t *handshakeThrottle) runHandshake(connection *tls.Conn, pending *pendingC
 // waitForTurn is a tls.Config.GetConfigForClient.
 func (t *handshakeThrottle) waitForTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	pending, turns := hello.Context().Value(pendingKey{}).(*pendingConnection), t.otherTurns
-	if slices.Contains(hello.SupportedProtos, alpnPrefix+string(ChannelWorker)) {
+	if slices.Contains(hello.SupportedProtos, alpnPrefix+string(ChannelWorker)) || slices.Contains(hello.SupportedProtos, alpnPrefix+string(ChannelForward)) {
 		turns = t.workerTurns
 		if time.Now().Before(t.startupEndsAt) && t.openCount.Load() < t.maxOpenCount {
 			pending.leaveSlot()

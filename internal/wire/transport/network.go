@@ -17,7 +17,7 @@ import (
 	"github.com/quorate/quorate/internal/async/panics"
 )
 
-var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive}
+var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelForward}
 
 // channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
@@ -74,6 +74,10 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 		return n.dialLane(ctx, address, key, laneKey{peerKey, token})
 	})
 	return dialed, nil
+}
+
+func (n *network) DialConnection(ctx context.Context, address string) (net.Conn, error) {
+	return n.dial(ctx, address)
 }
 
 func (n *network) dialWire(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (_ *wire, peerKey certificate.PublicKey, _ error) {
@@ -198,7 +202,7 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	}
 	keepOpen()
 	budget := &streamBudget{quota: s.managerBytes, key: peerKey}
-	if channel == ChannelClient || channel == ChannelWorker {
+	if channel == ChannelClient || channel == ChannelWorker || channel == ChannelForward {
 		budget.quota = s.sharedBytes
 	}
 	opened := newWire(connection, budget)

@@ -29,6 +29,8 @@ const (
 	ChannelSuccession Channel = "Succession"
 	// ChannelArchive carries statepb.SegmentRequest and statepb.SegmentResponse between managers.
 	ChannelArchive Channel = "Archive"
+	// ChannelForward carries a worker's connection to another manager, in streampb.ForwardChunk.
+	ChannelForward Channel = "Forward"
 )
 
 // Stream is an authenticated, bidirectional sequence of messages. They arrive in order, except that others overtake
@@ -60,6 +62,11 @@ type Network interface {
 	// Serve accepts streams until ctx ends, then closes listener and waits for the handlers.
 	// It calls getKey for the identity at each TLS handshake.
 	Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler Handler) error
+}
+
+// ConnectionDialer is a Network that also opens connections without TLS, as the result of NewNetwork does.
+type ConnectionDialer interface {
+	DialConnection(ctx context.Context, address string) (net.Conn, error)
 }
 
 // DialFunc opens a TCP connection.

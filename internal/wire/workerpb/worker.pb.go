@@ -855,8 +855,10 @@ type Heartbeat struct {
 	// Bit i is set if manager i has not confirmed the epoch within the lease duration. With two bits, there is no lease.
 	UnresponsiveManagers uint32 `protobuf:"varint,5,opt,name=unresponsive_managers,json=unresponsiveManagers,proto3" json:"unresponsive_managers,omitempty"`
 	// The container engine does not respond.
-	LacksEngine   bool               `protobuf:"varint,10,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
-	Problem       *api.WorkerProblem `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
+	LacksEngine bool               `protobuf:"varint,10,opt,name=lacks_engine,json=lacksEngine,proto3" json:"lacks_engine,omitempty"`
+	Problem     *api.WorkerProblem `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
+	// WorkerTunnel.applied_kind. It is unspecified in the first seconds of an agent.
+	AppliedTunnel api.TunnelKind `protobuf:"varint,12,opt,name=applied_tunnel,json=appliedTunnel,proto3,enum=quorate.v1.TunnelKind" json:"applied_tunnel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +940,13 @@ func (x *Heartbeat) GetProblem() *api.WorkerProblem {
 		return x.Problem
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetAppliedTunnel() api.TunnelKind {
+	if x != nil {
+		return x.AppliedTunnel
+	}
+	return api.TunnelKind(0)
 }
 
 // HeartbeatReply confirms that epoch is current.
@@ -1407,7 +1416,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
 	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
-	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\x8d\x02\n" +
+	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\xcc\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
@@ -1416,7 +1425,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x15unresponsive_managers\x18\x05 \x01(\rR\x14unresponsiveManagers\x12!\n" +
 	"\flacks_engine\x18\n" +
 	" \x01(\bR\vlacksEngine\x123\n" +
-	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\"\x8c\x02\n" +
+	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12=\n" +
+	"\x0eapplied_tunnel\x18\f \x01(\x0e2\x16.quorate.v1.TunnelKindR\rappliedTunnel\"\x8c\x02\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -1487,8 +1497,9 @@ var file_internal_wire_workerpb_worker_proto_goTypes = []any{
 	(*api.WorkerTunnel)(nil),         // 24: quorate.v1.WorkerTunnel
 	(*DirectoryUpdate)(nil),          // 25: quorate.v1.DirectoryUpdate
 	(*api.WorkerProblem)(nil),        // 26: quorate.v1.WorkerProblem
-	(*statepb.TaskStatusUpdate)(nil), // 27: quorate.v1.TaskStatusUpdate
-	(*api.SecretPayload)(nil),        // 28: quorate.v1.SecretPayload
+	(api.TunnelKind)(0),              // 27: quorate.v1.TunnelKind
+	(*statepb.TaskStatusUpdate)(nil), // 28: quorate.v1.TaskStatusUpdate
+	(*api.SecretPayload)(nil),        // 29: quorate.v1.SecretPayload
 }
 var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
@@ -1516,14 +1527,15 @@ var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	3,  // 22: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
 	25, // 23: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
 	26, // 24: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
-	27, // 25: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	28, // 26: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	28, // 27: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	27, // 25: quorate.v1.Heartbeat.applied_tunnel:type_name -> quorate.v1.TunnelKind
+	28, // 26: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	29, // 27: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	29, // 28: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_worker_proto_init() }

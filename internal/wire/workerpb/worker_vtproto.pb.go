@@ -310,6 +310,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.UnresponsiveManagers = m.UnresponsiveManagers
 	r.LacksEngine = m.LacksEngine
 	r.Problem = m.Problem.CloneVT()
+	r.AppliedTunnel = m.AppliedTunnel
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -874,6 +875,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if !this.Problem.EqualVT(that.Problem) {
+		return false
+	}
+	if this.AppliedTunnel != that.AppliedTunnel {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1885,6 +1889,11 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedTunnel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedTunnel))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Problem != nil {
 		size, err := m.Problem.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2621,6 +2630,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Problem != nil {
 		l = m.Problem.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AppliedTunnel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTunnel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5101,6 +5113,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTunnel", wireType)
+			}
+			m.AppliedTunnel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedTunnel |= api.TunnelKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

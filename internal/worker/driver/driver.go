@@ -52,6 +52,8 @@ type Traits struct {
 	Problem *atomic.Pointer[api.WorkerProblem]
 	// Tunnel is nil unless the driver's tasks have service networks.
 	Tunnel *api.WorkerTunnel
+	// GetAppliedTunnel, unless nil, returns the current value of Tunnel.AppliedKind. It does not block.
+	GetAppliedTunnel func() api.TunnelKind
 	// Volumes is nil unless the driver's tasks can have mounts.
 	Volumes VolumeEngine
 	// GetImageID, unless nil, returns the engine's ID of the image of a task that has not been removed, or "".

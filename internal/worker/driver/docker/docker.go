@@ -235,7 +235,7 @@ func (d *Driver) GetTraits() driver.Traits {
 	traits.Volumes = volumeEngine{d}
 	traits.GetImageID = d.getImageID
 	if d.router != nil {
-		traits.Tunnel = d.router.GetTunnel()
+		traits.Tunnel, traits.GetAppliedTunnel = d.router.GetTunnel(), d.router.GetAppliedTunnel
 	}
 	return traits
 }

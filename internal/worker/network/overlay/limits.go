@@ -50,6 +50,8 @@ const (
 	// lets it stop using the old one.
 	transportSwitchDelay = 3 * time.Second
 	transportOverlap     = 10 * time.Second
+	// tunnelAcknowledgementDelay follows a change of the tunnel. By then, the worker sends on the new one.
+	tunnelAcknowledgementDelay = 2 * transportSwitchDelay
 
 	// A worker's host name is resolved once. While that worker is unreachable, it is resolved again after a delay that
 	// doubles from minLookupInterval to maxLookupInterval.

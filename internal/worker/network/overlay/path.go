@@ -33,7 +33,7 @@ var routerSysctls = map[string]string{
 	"netfilter/nf_conntrack_tcp_be_liberal": "1",
 }
 
-// dataPath writes and repairs all that outlives the agent. Only problems is safe for concurrent use.
+// dataPath writes and repairs all that outlives the agent. Only problems and applied.kind are safe for concurrent use.
 type dataPath struct {
 	site     *site
 	planner  *planner
@@ -50,6 +50,7 @@ type dataPath struct {
 	flows   *flowCleaner
 
 	resolverReplacement sync.Once
+	applied             appliedTunnel
 
 	// ownSubnets starts with the current one, and report holds the local tasks.
 	ownSubnets []netip.Prefix
@@ -104,6 +105,7 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 	if err != nil {
 		return err
 	}
+	d.applied.recordWrite(d.peers.settings.GetTunnel(), time.Now())
 	d.flows.removeAddresses(d.planner.balancers.staleAddresses)
 	clear(d.planner.balancers.staleAddresses)
 	return nil

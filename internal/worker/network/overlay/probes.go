@@ -126,7 +126,7 @@ func selectProbedPeers(
 		if len(selected) < samplePeerCount && !p.route.IsDown && p.sendTransport != noTransport {
 			selected[p] = true
 		}
-		if p.isLeavingWireGuard() && p.sendTransport == wireGuardTransport && !p.route.IsDown {
+		if p.sendTransport != p.transport && !p.route.IsDown {
 			selected[p] = true
 		}
 		if slices.ContainsFunc(p.subnets, hasEndpoints) {

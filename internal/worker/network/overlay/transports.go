@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"os"
 	"time"
-
-	"github.com/quorate/quorate/api"
 )
 
 // transportsFileName is the file in the worker's runtime directory that passes unfinished changes of transport to the next agent.
@@ -21,18 +19,8 @@ type transportState struct {
 	// replacedAt holds when each earlier transport was replaced, for transportOverlap. The peer may have switched to any of
 	// them, even if this worker has not.
 	replacedAt [transportCount]time.Time
-	// isAwaited is set while a change from WireGuard to VXLAN waits for the peer to learn of it. The opposite change waits for
-	// no peer, because the worker would keep accepting unauthenticated packets.
+	// isAwaited is set while a change waits for the peer to learn of it.
 	isAwaited bool
-}
-
-func (s *transportState) isLeavingWireGuard() bool {
-	return s.transport == vxlanTransport && s.uses(wireGuardTransport)
-}
-
-// mayLackVXLAN reports whether the peer's agent is down, or its last response to a probe says that it uses WireGuard.
-func (p *peer) mayLackVXLAN() bool {
-	return p.route.IsDown || (!p.isUnreachable && p.report.getTunnel() == api.TunnelKind_TUNNEL_KIND_WIREGUARD)
 }
 
 // uses reports whether packets of the peer may arrive on kind.
@@ -51,18 +39,22 @@ func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
 		}
 		p.transport, p.changedAt = selected, now
 	}
-	p.isAwaited = p.isLeavingWireGuard() && p.mayLackVXLAN()
-	if before.isAwaited && !p.isAwaited && p.isLeavingWireGuard() {
+	pending := ps.findPendingTransport(p)
+	if pending != noTransport && !p.uses(pending) {
+		p.replacedAt[pending] = now
+	}
+	awaited := p.findAwaitedTransport()
+	if p.isAwaited = awaited != noTransport; before.isAwaited && !p.isAwaited && p.sendTransport != p.transport {
 		// The peer's own change has only just begun.
-		p.replacedAt[wireGuardTransport] = now
+		p.replacedAt[p.sendTransport] = now
 	}
 	for kind, replacedAt := range p.replacedAt {
-		if now.Sub(replacedAt) >= transportOverlap && (!p.isAwaited || transport(kind) != wireGuardTransport) {
+		if now.Sub(replacedAt) >= transportOverlap && transport(kind) != awaited && transport(kind) != pending {
 			p.replacedAt[kind] = time.Time{}
 		}
 	}
 	if p.isAwaited {
-		p.sendTransport = wireGuardTransport
+		p.sendTransport = awaited
 	} else if now.Sub(p.changedAt) >= transportSwitchDelay || !p.uses(p.sendTransport) {
 		p.sendTransport = p.transport
 	}

@@ -32,8 +32,15 @@ func newNetworkShowCommand(a *app.App) *cobra.Command {
 			if cluster.Network == nil {
 				tunnel = api.TunnelKind_TUNNEL_KIND_VXLAN.FormatName()
 			}
-			return a.PrintLines(output.Object{"address_range": addressRange, "tunnel": tunnel},
-				"Address range: "+addressRange, "Tunnel: "+tunnel)
+			result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS})
+			if err != nil {
+				return err
+			}
+			lines, pending := []string{"Address range: " + addressRange, "Tunnel: " + tunnel}, listPendingWorkers(result.Workers, cluster.Network.GetTunnel())
+			if len(pending) > 0 {
+				lines = append(lines, describePendingWorkers(pending, cluster.Network.GetTunnel()))
+			}
+			return a.PrintLines(output.Object{"address_range": addressRange, "tunnel": tunnel, "pending_workers": pending}, lines...)
 		}),
 	}
 }
@@ -49,9 +56,13 @@ func newNetworkUpdateCommand(a *app.App) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return conn.ExecuteAndPrint(ctx, []string{"network"}, func(string) *api.Operation {
+			err = conn.ExecuteAndPrint(ctx, []string{"network"}, func(string) *api.Operation {
 				return &api.Operation{Kind: &api.Operation_UpdateNetwork{UpdateNetwork: update}}
 			})
+			if err == nil && update.Tunnel == api.TunnelKind_TUNNEL_KIND_WIREGUARD {
+				output.PrintLine(a.Stderr, "VXLAN stays open until 'quorate network show' lists no pending worker.")
+			}
+			return err
 		}),
 	}
 	command.Flags().StringVar(

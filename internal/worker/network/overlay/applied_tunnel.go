@@ -1,0 +1,60 @@
+package overlay
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/quorate/quorate/api"
+)
+
+// appliedTunnel is the worker's acknowledgement of the cluster's tunnel. Its peers accept the previous one until the
+// directory shows that acknowledgement.
+type appliedTunnel struct {
+	kind atomic.Int32
+	// written is the setting that the kernel has had since writtenAt.
+	written   api.TunnelKind
+	writtenAt time.Time
+}
+
+// recordWrite follows each successful write of the router for setting.
+func (t *appliedTunnel) recordWrite(setting api.TunnelKind, now time.Time) {
+	if setting != t.written {
+		t.written, t.writtenAt = setting, now
+	}
+	if now.Sub(t.writtenAt) >= tunnelAcknowledgementDelay {
+		t.kind.Store(int32(setting))
+	}
+}
+
+// GetAppliedTunnel returns the newest setting on which this worker sends to every peer that has learned of it.
+func (r *Router) GetAppliedTunnel() api.TunnelKind { return api.TunnelKind(r.path.applied.kind.Load()) }
+
+// findPendingTransport returns the transport of the previous setting if this worker or p has not acknowledged the current
+// one, and otherwise noTransport.
+func (ps *peerSet) findPendingTransport(p *peer) transport {
+	switch {
+	case p.isOnThisMachine || !ps.own.GetTunnel().IsChangingTo(ps.settings.GetTunnel()) && !p.route.Tunnel.IsChangingTo(ps.settings.GetTunnel()):
+		return noTransport
+	case p.transport == wireGuardTransport:
+		return vxlanTransport
+	case p.transport == vxlanTransport && ps.own.GetTunnel() != nil && p.route.Tunnel != nil:
+		return wireGuardTransport
+	}
+	return noTransport
+}
+
+// findAwaitedTransport returns the previous transport if p may lack the current one, and otherwise noTransport. A response to a
+// probe over VXLAN can be forged, so it keeps VXLAN only for a peer that the directory shows without an acknowledgement.
+func (p *peer) findAwaitedTransport() transport {
+	mayHaveOnly := func(kind api.TunnelKind) bool {
+		return p.route.IsDown || !p.isUnreachable && p.report.getTunnel() == kind
+	}
+	// Below feature level 5, no worker acknowledges anything.
+	switch hasVXLAN := p.route.Tunnel.GetAppliedKind() == api.TunnelKind_TUNNEL_KIND_VXLAN; {
+	case !hasVXLAN && p.transport == vxlanTransport && p.uses(wireGuardTransport) && mayHaveOnly(api.TunnelKind_TUNNEL_KIND_WIREGUARD):
+		return wireGuardTransport
+	case hasVXLAN && p.transport == wireGuardTransport && p.uses(vxlanTransport) && mayHaveOnly(api.TunnelKind_TUNNEL_KIND_VXLAN):
+		return vxlanTransport
+	}
+	return noTransport
+}

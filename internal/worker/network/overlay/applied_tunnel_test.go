@@ -1,0 +1,53 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+func TestPeersKeepThePreviousTunnelUntilItsWorkerAcknowledges(t *testing.T) {
+	const wireGuard, vxlan = api.TunnelKind_TUNNEL_KIND_WIREGUARD, api.TunnelKind_TUNNEL_KIND_VXLAN
+	transports := map[api.TunnelKind]transport{wireGuard: wireGuardTransport, vxlan: vxlanTransport}
+	for previous, next := range map[api.TunnelKind]api.TunnelKind{wireGuard: vxlan, vxlan: wireGuard} {
+		// This worker has started after the change.
+		own, route := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{AppliedKind: next}}, &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{AppliedKind: previous}}
+		peers, p, now := &peerSet{own: own, settings: &api.NetworkSettings{Tunnel: next}}, &peer{route: route}, time.Unix(0, 0)
+		requireTransport := func(expected api.TunnelKind, acceptsPrevious bool, step string) {
+			t.Helper()
+			for range 2 {
+				now = now.Add(transportOverlap)
+				peers.refreshTransport(p, now)
+			}
+			require.Equal(t, transports[expected], p.sendTransport, "change to %v: %s", next, step)
+			require.Equal(t, acceptsPrevious, p.uses(transports[previous]), "change to %v: %s", next, step)
+		}
+		p.report = taskReport{byte(previous)}
+		requireTransport(previous, true, "the agent has just stopped")
+		route.IsDown, p.report = true, nil
+		requireTransport(previous, true, "the worker is down")
+		route.IsDown, p.report = false, taskReport{byte(next)}
+		requireTransport(next, true, "the agent has returned")
+		route.Tunnel.AppliedKind = next
+		requireTransport(next, false, "the worker has acknowledged")
+		route.IsDown, p.report = true, taskReport{byte(previous)}
+		requireTransport(next, false, "a response is forged")
+		own.Tunnel.AppliedKind = previous
+		requireTransport(next, true, "this worker has not acknowledged")
+	}
+}
+
+func TestWorkerAcknowledgesATunnelOnlyOnceItSendsOnIt(t *testing.T) {
+	router, now := &Router{path: &dataPath{}}, time.Unix(0, 0)
+	for _, step := range []struct {
+		age      time.Duration
+		expected api.TunnelKind
+	}{{0, 0}, {transportSwitchDelay, 0}, {tunnelAcknowledgementDelay, api.TunnelKind_TUNNEL_KIND_VXLAN}} {
+		router.path.applied.recordWrite(api.TunnelKind_TUNNEL_KIND_VXLAN, now.Add(step.age))
+		require.Equal(t, step.expected, router.GetAppliedTunnel(), "after %v", step.age)
+	}
+}
