@@ -47,7 +47,7 @@ func TestObservationsWithUnknownFieldsCommit(t *testing.T) {
 			return result
 		}
 		taskID := readAll(t.Context(), api.QueryKind_QUERY_KIND_TASKS).Tasks[0].Id
-		tunnel := &api.WorkerTunnel{PublicKey: bytes.Repeat([]byte{7}, 32), Port: 51820}
+		tunnel := &api.WorkerTunnel{PublicKey: bytes.Repeat([]byte{7}, 32), Port: 51820, AppliedKind: api.TunnelKind_TUNNEL_KIND_WIREGUARD}
 		problem := &api.WorkerProblem{Message: "the disk is full"}
 		request := &workerpb.WorkerRequest{
 			Agent:     &workerpb.AgentDescription{Tunnel: tunnel.CloneVT()},

@@ -11,7 +11,10 @@ import (
 )
 
 // Dial implements transport.Network.
-func (c *fakeCluster) Dial(_ context.Context, address string, _ transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
+func (c *fakeCluster) Dial(_ context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
+	if channel == transport.ChannelForward {
+		return nil, errors.New("the fake managers forward no connection")
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	manager := c.byAddress[address]

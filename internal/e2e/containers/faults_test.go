@@ -198,7 +198,7 @@ func checkChangeOfTunnelWithAStoppedAgent(t *testing.T, previous, next string) {
 		require.NotEmpty(t, fetchTaskID(client.namespace, server.address+":80", 5*time.Second))
 		require.NotEmpty(t, fetchTaskID(server.namespace, client.address+":80", 5*time.Second))
 	}
-	n.waitForOutput("network show", `Pending on: [^,]+$`)
+	n.waitForOutput("network show", `Pending on: worker2\b`)
 	machines[1].startAgent()
 	n.waitForOutput("network show", "Tunnel: "+next+`\n$`)
 	n.waitForTunnel(next, machines)

@@ -48,7 +48,10 @@ func hasReachedManager(dialErr error) bool {
 func (d *dialer) dialForwarded(ctx context.Context, sent greeting, forwarder int) (transport.Stream, error) {
 	network, channel, key, managers := d.config.Network, d.config.Channel, d.key, sent.trust.Current().Set().Managers
 	target := managers[d.index]
-	carrier, err := Dial(ctx, network, transport.ChannelForward, key, sent.trust, managers[forwarder])
+	// A forwarder that stalls must not delay the next direct dial for long.
+	dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	defer cancelDial()
+	carrier, err := Dial(dialCtx, network, transport.ChannelForward, key, sent.trust, managers[forwarder])
 	if errors.As(err, new(*RefusalError)) {
 		return nil, fmt.Errorf("manager %d forwards no connection: %v", forwarder, err) //nolint:errorlint // The refusal is not the target's.
 	}
@@ -76,7 +79,7 @@ func (d *dialer) dialForwarded(ctx context.Context, sent greeting, forwarder int
 		}
 	}()
 	forwarded := transport.NewNetwork(func(context.Context, string) (net.Conn, error) { return local, nil })
-	stream, err := dialManager(ctx, forwarded, channel, key, sent, target)
+	stream, err := dialManager(dialCtx, forwarded, channel, key, sent, target)
 	if err != nil {
 		_ = local.Close()
 	}
