@@ -110,6 +110,7 @@ func (o *Orchestrator) EndBlock(jobs *parallel.Group, hasher io.Writer) Effects 
 func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, available *budget) Effects {
 	o.work.budget = available
 	o.advanceClaims()
+	o.workers.advancePeerScan(nil)
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
 	o.workers.checkTimeouts()
@@ -130,7 +131,7 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 func (o *Orchestrator) HasWork() bool {
 	_, timerDue := o.store.Queues.FindDueTimer(o.store.ClockMs)
 	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.workers.findEvictableWorker() != nil || timerDue ||
-		o.store.Volumes.Scan.IsPending() || o.volumes.hasWork() || o.hasCompleteClaim()
+		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim()
 }
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have

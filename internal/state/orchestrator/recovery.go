@@ -35,6 +35,10 @@ func (c *workerController) recordReturn(returning *store.Worker) {
 	if c.store.IsLevel1() || c.store.Totals.DownWorkers == 1 || isAffected && !returning.Evicted {
 		return
 	}
+	if !c.store.IsBelowLevel5() {
+		c.requestPeerScan(returning)
+		return
+	}
 	var peers []*store.Worker
 	for _, w := range c.store.Workers.Ascend(0) {
 		distanceMs := w.EvictionClockMs - returning.EvictionClockMs
@@ -42,6 +46,11 @@ func (c *workerController) recordReturn(returning *store.Worker) {
 			peers = append(peers, w)
 		}
 	}
+	c.protectPeers(peers, returning.Spec.GetName())
+}
+
+// protectPeers gives a new grace period to peers, which failed together with the returned worker called name.
+func (c *workerController) protectPeers(peers []*store.Worker, name string) {
 	for _, w := range peers {
 		c.beginRecovery()
 		if w.Evicted {
@@ -49,7 +58,7 @@ func (c *workerController) recordReturn(returning *store.Worker) {
 			next := w.WorkerStatus
 			next.Evicted = false
 			if next.ReconcileCause == nil {
-				next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: returning.Spec.GetName()}
+				next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: name}
 			}
 			c.store.SetWorkerStatus(c.store.EditWorker(w.Index), next)
 		}

@@ -268,7 +268,28 @@ func TestRandomOutagesKeepTheRulesOfReturns(t *testing.T) {
 	}
 }
 
-// BenchmarkReturnOfLargeRegion reports the slowest blocks after 25,000 of 100,000 workers return. They return over 2 s, as
+func TestReturnOfOneWorkerCancelsItsPeersEvictionsWithinABudget(t *testing.T) {
+	s := newSimulation(t)
+	s.checked = false
+	s.addWorkers(0, 4000, nil)
+	s.setWorkersDown(true, listIndexes(1000, 4)...)
+	s.runUntilSettled()
+	s.setWorkersDown(false, 0)
+	previousCount := 0
+	for s.fleet.store.EvictionQueue.Len() < 999 {
+		count := s.fleet.store.EvictionQueue.Len()
+		s.require(count > previousCount && count-previousCount <= 256, "a block has cancelled %d evictions", count-previousCount)
+		var err error
+		s.fleet, err = reloadFleet(s.fleet)
+		s.requireNoError(err)
+		s.require(s.fleet.HasWork(), "the unfinished scan is no work")
+		previousCount = count
+		s.runStep(0)
+	}
+	s.require(previousCount > 0, "one block has cancelled all evictions")
+}
+
+// BenchmarkReturnOfLargeRegion times the blocks after 25,000 of 100,000 workers return. They return over 2 s, as
 // their heartbeats do, and their 25,000 replicas move back 5 minutes later.
 func BenchmarkReturnOfLargeRegion(b *testing.B) {
 	const workerCount, serviceCount = 100_000, 100
@@ -284,17 +305,18 @@ func BenchmarkReturnOfLargeRegion(b *testing.B) {
 	s.setWorkersDown(true, north...)
 	s.runUntilSettled()
 	evicted, evictedAtMs := s.fleet, s.timeMs
-	var slowestReturn, slowestMove time.Duration
-	runTimedBlock := func(slowest *time.Duration, apply func(*Orchestrator)) {
+	blockTimes := map[string][]time.Duration{}
+	runTimedBlock := func(phase string, apply func(*Orchestrator)) {
 		startedAt := time.Now()
-		s.runBlock(apply)
-		*slowest = max(*slowest, time.Since(startedAt))
+		if effects := s.runBlock(apply); apply != nil || len(effects.TaskChanges) > 0 {
+			blockTimes[phase] = append(blockTimes[phase], time.Since(startedAt))
+		}
 	}
 	for b.Loop() {
 		s.fleet, s.timeMs = evicted, evictedAtMs
 		for returning := range slices.Chunk(north, len(north)/200) {
 			s.timeMs += 10
-			runTimedBlock(&slowestReturn, func(o *Orchestrator) {
+			runTimedBlock("return", func(o *Orchestrator) {
 				for _, index := range returning {
 					o.SetWorkerUp(index)
 				}
@@ -303,7 +325,7 @@ func BenchmarkReturnOfLargeRegion(b *testing.B) {
 		s.runUntilSettled()
 		for range 400 {
 			for s.timeMs += 1000; ; {
-				if runTimedBlock(&slowestMove, nil); !s.fleet.HasWork() {
+				if runTimedBlock("move", nil); !s.fleet.HasWork() {
 					break
 				}
 			}
@@ -311,6 +333,9 @@ func BenchmarkReturnOfLargeRegion(b *testing.B) {
 		}
 		s.requireRegionCounts("web-0", 250, 250, 250, 250)
 	}
-	b.ReportMetric(slowestReturn.Seconds()*1000, "ms/return-block")
-	b.ReportMetric(slowestMove.Seconds()*1000, "ms/move-block")
+	for phase, times := range blockTimes {
+		slices.Sort(times)
+		b.ReportMetric(times[len(times)/2].Seconds()*1000, phase+"-median-ms")
+		b.ReportMetric(times[len(times)-1].Seconds()*1000, phase+"-max-ms")
+	}
 }

@@ -15,6 +15,8 @@ type workQueue struct {
 	// initialQueueSequence is the sequence number of the backlog at the start of the block.
 	initialQueueSequence uint64
 
+	// peerScanCost is the part of peerScanBudget that the block has used.
+	peerScanCost int
 	// previousClockMs is the clock before the block.
 	previousClockMs int64
 	// previousEvictionCredit is Store.EvictionCredit at the end of the previous block.

@@ -48,6 +48,8 @@ type FleetRecord struct {
 	// Added to a worker's index to number its subnet. It derives from the key of the first container worker, so that
 	// clusters on one machine get different subnets. 0 until then.
 	SubnetOffset uint32 `protobuf:"varint,30,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
+	// Set while a scan is unfinished. From feature level 5.
+	PeerScan *PeerScanRecord `protobuf:"bytes,170,opt,name=peer_scan,json=peerScan,proto3" json:"peer_scan,omitempty"`
 	// Whether a worker has ever had an index of 65,536 or more. From feature level 5.
 	HasWideIndexes bool `protobuf:"varint,31,opt,name=has_wide_indexes,json=hasWideIndexes,proto3" json:"has_wide_indexes,omitempty"`
 	// The number of VolumeLocationRecords.
@@ -193,6 +195,13 @@ func (x *FleetRecord) GetSubnetOffset() uint32 {
 		return x.SubnetOffset
 	}
 	return 0
+}
+
+func (x *FleetRecord) GetPeerScan() *PeerScanRecord {
+	if x != nil {
+		return x.PeerScan
+	}
+	return nil
 }
 
 func (x *FleetRecord) GetHasWideIndexes() bool {
@@ -497,6 +506,78 @@ func (x *ResourceAmount) GetGpus() uint32 {
 	return 0
 }
 
+// PeerScanRecord is the search for the down workers that failed together with one that has returned.
+type PeerScanRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of the next worker.
+	Cursor uint32 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The range of WorkerRecord.eviction_clock_ms that the scan selects.
+	FirstEvictionClockMs int64 `protobuf:"varint,2,opt,name=first_eviction_clock_ms,json=firstEvictionClockMs,proto3" json:"first_eviction_clock_ms,omitempty"`
+	LastEvictionClockMs  int64 `protobuf:"varint,3,opt,name=last_eviction_clock_ms,json=lastEvictionClockMs,proto3" json:"last_eviction_clock_ms,omitempty"`
+	// The name of the returned worker.
+	Worker        string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerScanRecord) Reset() {
+	*x = PeerScanRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerScanRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerScanRecord) ProtoMessage() {}
+
+func (x *PeerScanRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerScanRecord.ProtoReflect.Descriptor instead.
+func (*PeerScanRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PeerScanRecord) GetCursor() uint32 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *PeerScanRecord) GetFirstEvictionClockMs() int64 {
+	if x != nil {
+		return x.FirstEvictionClockMs
+	}
+	return 0
+}
+
+func (x *PeerScanRecord) GetLastEvictionClockMs() int64 {
+	if x != nil {
+		return x.LastEvictionClockMs
+	}
+	return 0
+}
+
+func (x *PeerScanRecord) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
 // WorkerRecord is a worker without its tasks. A record without a spec is a deletion.
 type WorkerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -535,7 +616,7 @@ type WorkerRecord struct {
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +628,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +641,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkerRecord) GetIndex() uint32 {
@@ -714,7 +795,7 @@ type ExclusionList struct {
 
 func (x *ExclusionList) Reset() {
 	*x = ExclusionList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +807,7 @@ func (x *ExclusionList) String() string {
 func (*ExclusionList) ProtoMessage() {}
 
 func (x *ExclusionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +820,7 @@ func (x *ExclusionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExclusionList.ProtoReflect.Descriptor instead.
 func (*ExclusionList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExclusionList) GetEntries() []*Exclusion {
@@ -760,7 +841,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +853,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +866,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Exclusion) GetServiceId() uint64 {
@@ -815,7 +896,7 @@ type TemplateRecord struct {
 
 func (x *TemplateRecord) Reset() {
 	*x = TemplateRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +908,7 @@ func (x *TemplateRecord) String() string {
 func (*TemplateRecord) ProtoMessage() {}
 
 func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +921,7 @@ func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TemplateRecord.ProtoReflect.Descriptor instead.
 func (*TemplateRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TemplateRecord) GetServiceName() string {
@@ -912,7 +993,7 @@ type TaskRecord struct {
 
 func (x *TaskRecord) Reset() {
 	*x = TaskRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1005,7 @@ func (x *TaskRecord) String() string {
 func (*TaskRecord) ProtoMessage() {}
 
 func (x *TaskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1018,7 @@ func (x *TaskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskRecord.ProtoReflect.Descriptor instead.
 func (*TaskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TaskRecord) GetId() uint64 {
@@ -1160,7 +1241,7 @@ type SlotRecord struct {
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1253,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1266,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlotRecord) GetServiceId() uint64 {
@@ -1316,7 +1397,7 @@ type ReservationRecord struct {
 
 func (x *ReservationRecord) Reset() {
 	*x = ReservationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1409,7 @@ func (x *ReservationRecord) String() string {
 func (*ReservationRecord) ProtoMessage() {}
 
 func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1422,7 @@ func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRecord.ProtoReflect.Descriptor instead.
 func (*ReservationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReservationRecord) GetWorkerIndex() uint32 {
@@ -1432,7 +1513,7 @@ type VolumeClaimRecord struct {
 
 func (x *VolumeClaimRecord) Reset() {
 	*x = VolumeClaimRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1525,7 @@ func (x *VolumeClaimRecord) String() string {
 func (*VolumeClaimRecord) ProtoMessage() {}
 
 func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1538,7 @@ func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeClaimRecord.ProtoReflect.Descriptor instead.
 func (*VolumeClaimRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VolumeClaimRecord) GetKey() []byte {
@@ -1629,7 +1710,7 @@ type VolumeLocationRecord struct {
 
 func (x *VolumeLocationRecord) Reset() {
 	*x = VolumeLocationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1722,7 @@ func (x *VolumeLocationRecord) String() string {
 func (*VolumeLocationRecord) ProtoMessage() {}
 
 func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1735,7 @@ func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLocationRecord.ProtoReflect.Descriptor instead.
 func (*VolumeLocationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VolumeLocationRecord) GetKey() []byte {
@@ -1703,7 +1784,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1796,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1809,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestartRecord) GetDueClockMs() int64 {
@@ -1826,7 +1907,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1919,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1932,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServiceRecord) GetId() uint64 {
@@ -2041,7 +2122,7 @@ type CountChangeRecord struct {
 
 func (x *CountChangeRecord) Reset() {
 	*x = CountChangeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2134,7 @@ func (x *CountChangeRecord) String() string {
 func (*CountChangeRecord) ProtoMessage() {}
 
 func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2147,7 @@ func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountChangeRecord.ProtoReflect.Descriptor instead.
 func (*CountChangeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountChangeRecord) GetPreviousReplicas() uint32 {
@@ -2096,7 +2177,7 @@ type RegionLossList struct {
 
 func (x *RegionLossList) Reset() {
 	*x = RegionLossList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2189,7 @@ func (x *RegionLossList) String() string {
 func (*RegionLossList) ProtoMessage() {}
 
 func (x *RegionLossList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2202,7 @@ func (x *RegionLossList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLossList.ProtoReflect.Descriptor instead.
 func (*RegionLossList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RegionLossList) GetEntries() []*RegionLoss {
@@ -2153,7 +2234,7 @@ type RegionLoss struct {
 
 func (x *RegionLoss) Reset() {
 	*x = RegionLoss{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2246,7 @@ func (x *RegionLoss) String() string {
 func (*RegionLoss) ProtoMessage() {}
 
 func (x *RegionLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2259,7 @@ func (x *RegionLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoss.ProtoReflect.Descriptor instead.
 func (*RegionLoss) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegionLoss) GetRegion() string {
@@ -2220,7 +2301,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2313,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2326,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -2292,7 +2373,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2385,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2398,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -2453,7 +2534,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2546,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2559,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -2536,7 +2617,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2629,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2642,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -2611,7 +2692,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xeb\a\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xa5\b\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2627,7 +2708,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
-	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x12(\n" +
+	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x128\n" +
+	"\tpeer_scan\x18\xaa\x01 \x01(\v2\x1a.quorate.v1.PeerScanRecordR\bpeerScan\x12(\n" +
 	"\x10has_wide_indexes\x18\x1f \x01(\bR\x0ehasWideIndexes\x122\n" +
 	"\x15volume_location_count\x182 \x01(\x04R\x13volumeLocationCount\x125\n" +
 	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x12,\n" +
@@ -2660,7 +2742,12 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"cpu_millis\x18\x01 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x02 \x01(\rR\tmemoryMib\x12\x12\n" +
-	"\x04gpus\x18\x03 \x01(\rR\x04gpus\"\xdd\x06\n" +
+	"\x04gpus\x18\x03 \x01(\rR\x04gpus\"\xac\x01\n" +
+	"\x0ePeerScanRecord\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\rR\x06cursor\x125\n" +
+	"\x17first_eviction_clock_ms\x18\x02 \x01(\x03R\x14firstEvictionClockMs\x123\n" +
+	"\x16last_eviction_clock_ms\x18\x03 \x01(\x03R\x13lastEvictionClockMs\x12\x16\n" +
+	"\x06worker\x18\x04 \x01(\tR\x06worker\"\xdd\x06\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -2896,87 +2983,89 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),           // 0: quorate.v1.FleetRecord
 	(*PreemptionRecord)(nil),      // 1: quorate.v1.PreemptionRecord
 	(*PreemptionClaim)(nil),       // 2: quorate.v1.PreemptionClaim
 	(*ResourceAmount)(nil),        // 3: quorate.v1.ResourceAmount
-	(*WorkerRecord)(nil),          // 4: quorate.v1.WorkerRecord
-	(*ExclusionList)(nil),         // 5: quorate.v1.ExclusionList
-	(*Exclusion)(nil),             // 6: quorate.v1.Exclusion
-	(*TemplateRecord)(nil),        // 7: quorate.v1.TemplateRecord
-	(*TaskRecord)(nil),            // 8: quorate.v1.TaskRecord
-	(*SlotRecord)(nil),            // 9: quorate.v1.SlotRecord
-	(*ReservationRecord)(nil),     // 10: quorate.v1.ReservationRecord
-	(*VolumeClaimRecord)(nil),     // 11: quorate.v1.VolumeClaimRecord
-	(*VolumeLocationRecord)(nil),  // 12: quorate.v1.VolumeLocationRecord
-	(*RestartRecord)(nil),         // 13: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),         // 14: quorate.v1.ServiceRecord
-	(*CountChangeRecord)(nil),     // 15: quorate.v1.CountChangeRecord
-	(*RegionLossList)(nil),        // 16: quorate.v1.RegionLossList
-	(*RegionLoss)(nil),            // 17: quorate.v1.RegionLoss
-	(*ResizeRecord)(nil),          // 18: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),         // 19: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),            // 20: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),  // 21: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),   // 22: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),     // 23: quorate.v1.VolumeFleetRecord
-	(*api.WorkerSpec)(nil),        // 24: quorate.v1.WorkerSpec
-	(api.Availability)(0),         // 25: quorate.v1.Availability
-	(*api.Cause)(nil),             // 26: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),      // 27: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),     // 28: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil), // 29: quorate.v1.VolumeStoreStatus
-	(*api.RestartPolicy)(nil),     // 30: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),       // 31: quorate.v1.TaskMountRecord
-	(api.RolloutState)(0),         // 32: quorate.v1.RolloutState
-	(*api.Revision)(nil),          // 33: quorate.v1.Revision
-	(*api.TaskInfo)(nil),          // 34: quorate.v1.TaskInfo
+	(*PeerScanRecord)(nil),        // 4: quorate.v1.PeerScanRecord
+	(*WorkerRecord)(nil),          // 5: quorate.v1.WorkerRecord
+	(*ExclusionList)(nil),         // 6: quorate.v1.ExclusionList
+	(*Exclusion)(nil),             // 7: quorate.v1.Exclusion
+	(*TemplateRecord)(nil),        // 8: quorate.v1.TemplateRecord
+	(*TaskRecord)(nil),            // 9: quorate.v1.TaskRecord
+	(*SlotRecord)(nil),            // 10: quorate.v1.SlotRecord
+	(*ReservationRecord)(nil),     // 11: quorate.v1.ReservationRecord
+	(*VolumeClaimRecord)(nil),     // 12: quorate.v1.VolumeClaimRecord
+	(*VolumeLocationRecord)(nil),  // 13: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),         // 14: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),         // 15: quorate.v1.ServiceRecord
+	(*CountChangeRecord)(nil),     // 16: quorate.v1.CountChangeRecord
+	(*RegionLossList)(nil),        // 17: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),            // 18: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),          // 19: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),         // 20: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),            // 21: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),  // 22: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),   // 23: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),     // 24: quorate.v1.VolumeFleetRecord
+	(*api.WorkerSpec)(nil),        // 25: quorate.v1.WorkerSpec
+	(api.Availability)(0),         // 26: quorate.v1.Availability
+	(*api.Cause)(nil),             // 27: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),      // 28: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),     // 29: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil), // 30: quorate.v1.VolumeStoreStatus
+	(*api.RestartPolicy)(nil),     // 31: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),       // 32: quorate.v1.TaskMountRecord
+	(api.RolloutState)(0),         // 33: quorate.v1.RolloutState
+	(*api.Revision)(nil),          // 34: quorate.v1.Revision
+	(*api.TaskInfo)(nil),          // 35: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	22, // 0: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	23, // 1: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
-	1,  // 2: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
-	2,  // 3: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
-	3,  // 4: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
-	3,  // 5: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
-	24, // 6: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	25, // 7: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	26, // 8: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	26, // 9: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	27, // 10: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	28, // 11: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
-	5,  // 12: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	29, // 13: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	6,  // 14: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	26, // 15: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
-	7,  // 16: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	26, // 17: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	30, // 18: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	31, // 19: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	26, // 20: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	13, // 21: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	10, // 22: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	18, // 23: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	19, // 24: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	20, // 25: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	16, // 26: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	15, // 27: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	17, // 28: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	26, // 29: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	32, // 30: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	26, // 31: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	26, // 32: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	33, // 33: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	33, // 34: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	34, // 35: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	33, // 36: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	4,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
+	23, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	24, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	1,  // 3: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
+	2,  // 4: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
+	3,  // 5: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
+	3,  // 6: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
+	25, // 7: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	26, // 8: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	27, // 9: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	27, // 10: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	28, // 11: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	29, // 12: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	6,  // 13: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
+	30, // 14: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	7,  // 15: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	27, // 16: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	8,  // 17: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	27, // 18: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	31, // 19: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	32, // 20: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	27, // 21: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	14, // 22: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	11, // 23: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	19, // 24: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	20, // 25: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	21, // 26: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	17, // 27: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	16, // 28: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	18, // 29: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	27, // 30: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	33, // 31: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	27, // 32: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	27, // 33: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	34, // 34: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	34, // 35: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	35, // 36: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	34, // 37: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -2985,14 +3074,14 @@ func file_internal_wire_statepb_fleet_proto_init() {
 		return
 	}
 	file_internal_wire_statepb_volume_proto_init()
-	file_internal_wire_statepb_fleet_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_wire_statepb_fleet_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.RecoveryGraceMs = m.RecoveryGraceMs
 	r.RemovalCount = m.RemovalCount
 	r.SubnetOffset = m.SubnetOffset
+	r.PeerScan = m.PeerScan.CloneVT()
 	r.HasWideIndexes = m.HasWideIndexes
 	r.VolumeLocationCount = m.VolumeLocationCount
 	r.Network = m.Network.CloneVT()
@@ -130,6 +131,26 @@ func (m *ResourceAmount) CloneVT() *ResourceAmount {
 }
 
 func (m *ResourceAmount) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *PeerScanRecord) CloneVT() *PeerScanRecord {
+	if m == nil {
+		return (*PeerScanRecord)(nil)
+	}
+	r := new(PeerScanRecord)
+	r.Cursor = m.Cursor
+	r.FirstEvictionClockMs = m.FirstEvictionClockMs
+	r.LastEvictionClockMs = m.LastEvictionClockMs
+	r.Worker = m.Worker
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *PeerScanRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -764,6 +785,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 	if !this.Preemption.EqualVT(that.Preemption) {
 		return false
 	}
+	if !this.PeerScan.EqualVT(that.PeerScan) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -885,6 +909,34 @@ func (this *ResourceAmount) EqualVT(that *ResourceAmount) bool {
 
 func (this *ResourceAmount) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ResourceAmount)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *PeerScanRecord) EqualVT(that *PeerScanRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Cursor != that.Cursor {
+		return false
+	}
+	if this.FirstEvictionClockMs != that.FirstEvictionClockMs {
+		return false
+	}
+	if this.LastEvictionClockMs != that.LastEvictionClockMs {
+		return false
+	}
+	if this.Worker != that.Worker {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *PeerScanRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PeerScanRecord)
 	if !ok {
 		return false
 	}
@@ -1840,6 +1892,18 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeerScan != nil {
+		size, err := m.PeerScan.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Preemption != nil {
 		size, err := m.Preemption.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2209,6 +2273,61 @@ func (m *ResourceAmount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.CpuMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuMillis))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PeerScanRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PeerScanRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PeerScanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Worker) > 0 {
+		i -= len(m.Worker)
+		copy(dAtA[i:], m.Worker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Worker)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.LastEvictionClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEvictionClockMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.FirstEvictionClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEvictionClockMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Cursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cursor))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4262,6 +4381,10 @@ func (m *FleetRecord) SizeVT() (n int) {
 		l = m.Preemption.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PeerScan != nil {
+		l = m.PeerScan.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4348,6 +4471,29 @@ func (m *ResourceAmount) SizeVT() (n int) {
 	}
 	if m.Gpus != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Gpus))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PeerScanRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Cursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cursor))
+	}
+	if m.FirstEvictionClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstEvictionClockMs))
+	}
+	if m.LastEvictionClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEvictionClockMs))
+	}
+	l = len(m.Worker)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5618,6 +5764,42 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerScan", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PeerScan == nil {
+				m.PeerScan = &PeerScanRecord{}
+			}
+			if err := m.PeerScan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6181,6 +6363,146 @@ func (m *ResourceAmount) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PeerScanRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PeerScanRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PeerScanRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			m.Cursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cursor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEvictionClockMs", wireType)
+			}
+			m.FirstEvictionClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEvictionClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEvictionClockMs", wireType)
+			}
+			m.LastEvictionClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEvictionClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Worker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Worker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
