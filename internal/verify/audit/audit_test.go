@@ -184,6 +184,12 @@ var corruptions = []corruption{
 	{"late start", "P2 starts", "no command explains", func(r *record) { findProcess(r, fixedService).StartAt = r.FinalAt + maxAssignmentDelay }},
 	{"forged spec", "P2 starts", "no command explains", func(r *record) { findProcess(r, rollingService).Release = "forged" }},
 	{"task that runs twice", "P2 starts", "twice", func(r *record) { r.Processes = append(r.Processes, r.Processes[0]) }},
+	{"restart in place beside a quorum", "P2 starts", "twice", func(r *record) {
+		crashed := findProcess(r, fixedService)
+		restarted := *crashed
+		crashed.CrashedAt, crashed.ExitAt, restarted.StartAt = r.FinalAt-1, r.FinalAt-1, r.FinalAt-1
+		r.Processes = append(r.Processes, &restarted)
+	}},
 	{"stop without a command", "P2 stops", "no command explains", func(r *record) { findProcess(r, fixedService).ExitAt = r.LoadEnd }},
 	{"process on another worker", "P2 final processes", "its certified", func(r *record) { findProcess(r, fixedService).Worker = "other" }},
 	{"task without a process", "P2 final processes", "no process runs", func(r *record) { findProcess(r, fixedService).ExitAt = r.LoadEnd }},

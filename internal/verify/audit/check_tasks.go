@@ -64,14 +64,14 @@ func takeChange(changes map[taskClass][]interval, process *taskProcess, at time.
 // checkStarts matches each process with a start that an applied command calls for.
 func (c *checker) checkStarts() {
 	changes := c.listChanges(true)
-	started := map[uint64]bool{}
+	started := map[uint64]*taskProcess{}
 	for _, process := range slices.SortedFunc(slices.Values(c.Processes), func(a, b *taskProcess) int { return cmp.Compare(a.StartAt, b.StartAt) }) {
-		if started[process.TaskID] {
+		if previous := started[process.TaskID]; previous != nil && !c.isOfflineRestart(previous, process) {
 			c.reportf("task %d started twice: %+v", process.TaskID, *process)
-		} else if !takeChange(changes, process, process.StartAt) {
+		} else if previous == nil && !takeChange(changes, process, process.StartAt) {
 			c.reportf("no command explains the start of %+v", *process)
 		}
-		started[process.TaskID] = true
+		started[process.TaskID] = process
 	}
 }
 
@@ -80,7 +80,7 @@ func (c *checker) checkStarts() {
 func (c *checker) checkStops() {
 	changes := c.listChanges(false)
 	for _, process := range slices.SortedFunc(slices.Values(c.Processes), func(a, b *taskProcess) int { return cmp.Compare(a.ExitAt, b.ExitAt) }) {
-		if process.ExitAt != 0 && !takeChange(changes, process, process.ExitAt) {
+		if process.ExitAt != 0 && process.CrashedAt == 0 && !takeChange(changes, process, process.ExitAt) {
 			c.reportf("no command explains the exit of %+v", *process)
 		}
 	}

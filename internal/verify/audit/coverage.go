@@ -23,6 +23,7 @@ var requiredActions = map[string]string{
 	"withhold-block":     "withheld proposals",
 	"forge-commands":     "forged commands",
 	"forge-orders":       "forged orders",
+	"forge-restarts":     "forged restart policies",
 	"replay-orders":      "replayed orders",
 	"forge-status":       "forged reports",
 	"drop-status":        "dropped status messages",

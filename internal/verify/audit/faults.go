@@ -47,7 +47,11 @@ func (i *injector) injectFault(ctx context.Context) error {
 	case "reset-connections":
 		return i.resetConnections(ctx)
 	case faultLongOutage:
-		return i.pauseManagers(order[:2], func() error { sleepFor(ctx, longOutageDuration); return ctx.Err() })
+		return i.pauseManagers(order[:2], func() error {
+			err := i.watcher.crashTask(fixedService)
+			sleepFor(ctx, longOutageDuration)
+			return errors.Join(err, ctx.Err())
+		})
 	case "rollback":
 		return i.rollBack(ctx, order[0], "data")
 	case "rollback-keys":

@@ -28,6 +28,7 @@ const (
 type injector struct {
 	cluster  *cluster
 	recorder *recorder
+	watcher  *watcher
 	admin    *client.Client
 	random   *rand.Rand
 	// censoredKey is the key whose commands the behavior censor drops.

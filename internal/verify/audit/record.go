@@ -138,6 +138,8 @@ type taskProcess struct {
 	SecretDigest string
 	// StartAt and ExitAt are the polls that first saw the process and its exit. ExitAt is 0 while it runs.
 	StartAt, ExitAt time.Duration
+	// CrashedAt is when the audit killed the process, or 0.
+	CrashedAt time.Duration
 }
 
 func (r *record) save(path string) error {

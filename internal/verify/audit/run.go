@@ -216,7 +216,7 @@ func (r *run) runLoad(ctx context.Context) error {
 func (r *run) runSchedule(ctx context.Context, random *rand.Rand) {
 	faults := &injector{
 		cluster: r.cluster, recorder: r.recorder, admin: r.admin, random: random, censoredKey: r.censoredKey, faultyIndex: random.IntN(certificate.ManagerCount),
-		requiresActions: r.requiresActions,
+		requiresActions: r.requiresActions, watcher: r.cluster.watcher,
 	}
 	deadline := time.Now().Add(r.duration)
 	for isFirst := true; isFirst || time.Now().Before(deadline); isFirst = false {

@@ -17,6 +17,7 @@ var behaviors = []string{
 // what they serve.
 var resourceSteps = []step{
 	{behavior: "flood-all"},
+	{behavior: "forge-restarts"},
 	{behavior: behaviorCensorLarge},
 	{behavior: "fill-sync-queue", fault: "rollback"},
 	{behavior: "slow-serving", fault: "wipe"},

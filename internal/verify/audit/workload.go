@@ -88,6 +88,9 @@ func (o operation) convertToAPI() *api.Operation {
 		Update:   &api.UpdatePolicy{Parallelism: new(uint32(0)), MonitorMs: new(uint32(100)), FailureAction: api.FailureAction_FAILURE_ACTION_CONTINUE},
 		Restart:  &api.RestartPolicy{DelayMs: new(uint32(100))},
 	}
+	if o.Service == fixedService {
+		spec.OfflineRestart = api.OfflineRestart_OFFLINE_RESTART_PROCESS
+	}
 	if o.Service == rollingService {
 		spec.Task.Secrets = []*api.SecretReference{{Name: secretName}}
 	}

@@ -42,7 +42,12 @@ func (f *assignmentForger) forgeAssignment(genuine *workerpb.AssignmentUpdate) *
 	assignment := decodeAssignment(genuine)
 	assignment.ChangeCounter += math.MaxUint32
 	assignment.Tasks = []*workerpb.AssignedTask{{Id: forgedTaskID, Service: ForgedService, Slot: 1, SpecHash: specHash[:]}}
-	forged := &workerpb.AssignmentUpdate{Assignment: api.Encode(assignment), Specs: [][]byte{spec}, Path: genuine.Path, Certificate: f.epoch.getCommit()}
+	return f.forgeProof(genuine, assignment, [][]byte{spec})
+}
+
+// forgeProof returns an update that carries assignment and specs, with one of the false proofs of forgeAssignment.
+func (f *assignmentForger) forgeProof(genuine *workerpb.AssignmentUpdate, assignment *workerpb.Assignment, specs [][]byte) *workerpb.AssignmentUpdate {
+	forged := &workerpb.AssignmentUpdate{Assignment: api.Encode(assignment), Specs: specs, Path: genuine.Path, Certificate: f.epoch.getCommit()}
 	if forged.Certificate == nil {
 		forged.Certificate = genuine.Certificate
 	}

@@ -25,6 +25,7 @@ const (
 	RuleRepeatedStart    Rule = "P2 repeated start"
 	RuleLateStart        Rule = "P2 late start"
 	RuleRunningTasks     Rule = "P2 running tasks"
+	RuleTwoWriters       Rule = "two writers of a volume"
 	RuleStaleRead        Rule = "P3 stale read"
 	RuleLinearizable     Rule = "P3 linearizability"
 	RuleAgreement        Rule = "P4 agreement"
@@ -58,6 +59,7 @@ type checker struct {
 	report  *Report
 	workers []trace.Worker
 	sources []*source
+	runs    []*run
 	// primary is the replay component that has the reference clock.
 	primary *source
 
@@ -97,6 +99,7 @@ func Check(input Input) (*Report, error) {
 	services := c.applyModel()
 	c.checkReads(services)
 	c.checkTasks()
+	c.checkWriters()
 	c.checkCommitGap()
 	c.checkCommandLatencies()
 	c.checkPanics()

@@ -117,6 +117,8 @@ type Coverage struct {
 	// but whose order among themselves was not decided in time.
 	ReadSegmentTimeouts int `json:"read_segment_timeouts"`
 	FinalTasks          int `json:"final_tasks"`
+	OfflineRestarts     int `json:"offline_restarts"`
+	WriterRuns          int `json:"writer_runs"`
 }
 
 // ManagerReport holds the cost of one position of the manager set during the run phase.

@@ -26,6 +26,8 @@ type task struct {
 	added, removed *block
 	// Each time is clock.Never if the worker did not do that.
 	startedAt, stoppedAt, exitedAt clock.Time
+	// lastRun is nil until the first start.
+	lastRun *run
 }
 
 // agent is what one worker did.
@@ -124,6 +126,10 @@ func (c *checker) hasCause(agreed *block, change history.Change) bool {
 		sent := c.byID[change.Command]
 		return sent != nil && sent.isApplied() && sent.block.Height <= agreed.Height &&
 			(sent.event.Service == change.Service || sent.event.Type == trace.TypeDrain && isDisplaced)
+	case api.CauseKind_CAUSE_KIND_REGION_RETURN:
+		return slices.ContainsFunc(c.workers, func(lost trace.Worker) bool {
+			return c.isWorker(change.CauseWorker) && lost.Region == c.workers[change.CauseWorker].Region && wasAffected(lost.Index, outageActions...)
+		})
 	case api.CauseKind_CAUSE_KIND_TASK_EXIT:
 		return wasAffected(change.Worker, crashingActions...) || isDisplaced && wasAffected(change.CauseWorker, crashingActions...)
 	case api.CauseKind_CAUSE_KIND_WORKER_DOWN, api.CauseKind_CAUSE_KIND_WORKER_UP, api.CauseKind_CAUSE_KIND_TIMEOUT:
@@ -164,6 +170,7 @@ func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.Work
 		if started := c.findTask(event.Worker, event.Started, "started"); started != nil {
 			c.checkStart(started, at-s.maxError)
 			started.startedAt = min(started.startedAt, at)
+			c.beginRun(started, at)
 			// The driver can report an exit before Start returns.
 			if started.exitedAt != clock.Never {
 				delete(a.running, started.ID)
@@ -173,6 +180,7 @@ func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.Work
 		delete(a.running, event.Stopped)
 		if stopped := c.findTask(event.Worker, event.Stopped, "stopped"); stopped != nil {
 			stopped.stoppedAt = min(stopped.stoppedAt, at)
+			stopped.endRun(at)
 			if stopped.removed == nil {
 				c.report.TasksMovedWithoutCause++
 				c.addViolation(RuleUncertified, "worker %s stopped task %d, which never left its assignment", c.getWorkerName(event.Worker), stopped.ID)
@@ -182,12 +190,18 @@ func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.Work
 		delete(a.running, event.Exited)
 		if exited := c.tasks[event.Exited]; exited != nil {
 			exited.exitedAt = min(exited.exitedAt, at)
+			exited.endRun(at)
 		}
 	}
 }
 
 func (c *checker) checkStart(started *task, at clock.Time) {
 	endpoint := c.getWorkerEndpoint(started.Worker)
+	if started.startedAt != clock.Never && c.isOfflineRestart(started, at) {
+		c.report.Checked.OfflineRestarts++
+		started.exitedAt = clock.Never
+		return
+	}
 	if started.startedAt != clock.Never {
 		c.addViolation(RuleRepeatedStart, "worker %s started task %d twice", endpoint.Worker, started.ID)
 	}

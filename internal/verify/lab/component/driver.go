@@ -3,6 +3,7 @@ package component
 import (
 	"sync"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -20,6 +21,7 @@ type recordingDriver struct {
 	history   *history.Writer
 	worker    int
 	endpoints endpointConsumer
+	runtime   api.Runtime
 
 	mutex sync.Mutex
 	// signalled holds the tasks that were told to stop and have not been removed.
@@ -28,6 +30,12 @@ type recordingDriver struct {
 
 func newRecordingDriver(tasks fleetDriver, writer *history.Writer, worker int) *recordingDriver {
 	return &recordingDriver{fleetDriver: tasks, history: writer, worker: worker, signalled: map[uint64]bool{}}
+}
+
+func (d *recordingDriver) GetTraits() driver.Traits {
+	traits := d.fleetDriver.GetTraits()
+	traits.Runtime, traits.IsImmediate = d.runtime, traits.IsImmediate && d.runtime != api.Runtime_RUNTIME_CONTAINER
+	return traits
 }
 
 func (d *recordingDriver) record(event history.WorkerEvent) {
@@ -72,8 +80,9 @@ func (d *recordingDriver) Stop(taskID uint64) {
 	d.mutex.Lock()
 	d.signalled[taskID] = true
 	d.mutex.Unlock()
-	d.fleetDriver.Stop(taskID)
+	// The record comes first, because the exit can release a successor at once.
 	d.record(history.WorkerEvent{Stopped: taskID})
+	d.fleetDriver.Stop(taskID)
 }
 
 func (d *recordingDriver) Remove(taskID uint64) {

@@ -118,6 +118,7 @@ func (h *workerHost) run(ctx context.Context, driverName string) (err error) {
 		tasks = processes
 	}
 	h.driver = newRecordingDriver(tasks, h.process.History, h.worker.Index)
+	h.driver.runtime = h.worker.GetRuntime()
 	defer h.driver.recordListing()
 	h.process.Watch(h.applyFaults)
 	for ctx.Err() == nil && err == nil {

@@ -73,6 +73,8 @@ func Generate(options Options) (*trace.Trace, error) {
 		g.addEvent(trace.Event{Type: trace.TypeRead, Service: name}, trace.PhaseRun, atMs)
 	}
 	g.addBulkLoad()
+	g.addWriters()
+	g.applyServiceOptions(&fleet)
 	for _, text := range options.Faults {
 		fault, err := trace.ParseFault(text)
 		if err != nil {

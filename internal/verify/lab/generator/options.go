@@ -36,6 +36,10 @@ type Options struct {
 	// ServicesPerNetwork, unless 0, puts the services on networks of that size. All of them then also share one network, on
 	// which every task resolves the service that changes most often.
 	ServicesPerNetwork int
+	// WriterCount is the number of further services with a volume. Unless it is 0, all tasks are containers.
+	WriterCount int
+	// HasOfflineRestarts makes every service ask for offline restarts.
+	HasOfflineRestarts bool
 	// Faults are in the syntax of trace.ParseFault.
 	Faults []string
 }
@@ -78,6 +82,7 @@ func (o *Options) validate() error {
 		{"the duration in seconds", o.Duration.Seconds(), 0},
 		{"the number of commands", o.CommandRate * o.Duration.Seconds(), 0},
 		{"the number of reads", o.ReadRate * o.Duration.Seconds(), 0},
+		{"the number of writers", float64(o.WriterCount), 0},
 		{"the number of services per network", float64(o.ServicesPerNetwork), 0},
 		{"the size of the burst", float64(o.Burst.CommandCount), 0},
 		{"the number of bursts", float64(o.Burst.countBursts(o.Duration)), 0},

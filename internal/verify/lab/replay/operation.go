@@ -59,6 +59,19 @@ func buildServiceSpec(event *trace.Event) *api.ServiceSpec {
 	if event.UpdateParallelism != nil {
 		spec.Update = &api.UpdatePolicy{Parallelism: new(uint32(*event.UpdateParallelism))}
 	}
+	if event.OfflineRestart {
+		spec.OfflineRestart = api.OfflineRestart_OFFLINE_RESTART_PROCESS
+	}
+	if event.IsContainer {
+		spec.Task.Runtime, spec.Task.UnresolvedImage = api.Runtime_RUNTIME_CONTAINER.Enum(), true
+	}
+	if event.Volume != "" {
+		mount := &api.Mount{Source: event.Service, Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_LOCAL}
+		if event.Volume == trace.VolumeShared {
+			mount.Scope = api.MountScope_MOUNT_SCOPE_SHARED
+		}
+		spec.Task.Container = &api.ContainerSpec{Mounts: []*api.Mount{mount}}
+	}
 	if len(event.Constraints) > 0 {
 		spec.Placement = &api.Placement{Constraints: event.Constraints}
 	}
@@ -77,7 +90,7 @@ func buildServiceSpec(event *trace.Event) *api.ServiceSpec {
 // BuildAddWorker returns the operation that enrolls a worker of the trace with key.
 func BuildAddWorker(worker trace.Worker, key []byte) *api.Operation {
 	return &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: &api.WorkerSpec{
-		Name: worker.Name, Key: key, Region: worker.Region,
+		Name: worker.Name, Key: key, Runtime: worker.GetRuntime(), Region: worker.Region,
 		CpuMillis: worker.CPUMillis, MemoryMib: worker.MemoryMiB, Labels: buildLabels(worker.Labels),
 	}}}}
 }

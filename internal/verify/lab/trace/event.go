@@ -28,6 +28,12 @@ const (
 // BulkOperator is the operator whose commands disturb the others. The report also gives the latencies without it.
 const BulkOperator = "bulk"
 
+// The values of Event.Volume.
+const (
+	VolumeLocal  = "local"
+	VolumeShared = "shared"
+)
+
 // LookupVariable is the key in Event.Env of a name that the tasks resolve on each of their networks.
 const LookupVariable = "LOOKUP"
 
@@ -53,6 +59,10 @@ type Event struct {
 	Worker            string            `json:"worker,omitempty"`
 	Name              string            `json:"name,omitempty"`
 	SizeBytes         int64             `json:"size_bytes,omitempty"`
+	OfflineRestart    bool              `json:"offline_restart,omitempty"`
+	IsContainer       bool              `json:"container,omitempty"`
+	// Volume is VolumeLocal or VolumeShared for a container that writes a volume. Its service must have one replica.
+	Volume string `json:"volume,omitempty"`
 
 	Fault
 }
@@ -70,6 +80,9 @@ func (e *Event) IsFault() bool { return e.Type == TypeFault || e.Type == TypeRep
 func (e *Event) validate(fleet *Fleet, workers WorkerIndexes) error {
 	if e.Phase != PhaseSetup && e.Phase != PhaseRun {
 		return fmt.Errorf("phase is %q, expected %q or %q", e.Phase, PhaseSetup, PhaseRun)
+	}
+	if e.Volume != "" && (e.Volume != VolumeLocal && e.Volume != VolumeShared || !e.IsContainer) {
+		return fmt.Errorf("volume is %q, expected %q or %q together with container", e.Volume, VolumeLocal, VolumeShared)
 	}
 	if err := checkMilliseconds("at_ms", e.AtMs); err != nil {
 		return err

@@ -177,7 +177,7 @@ func (t Target) Contains(endpoint Endpoint) bool {
 		return value == endpoint.Region
 	case "workers":
 		for name := range strings.SplitSeq(value, ",") {
-			if name == endpoint.Worker {
+			if name == endpoint.Worker || endpoint.Worker != "" && name == endpoint.Region {
 				return true
 			}
 		}
@@ -216,7 +216,7 @@ func (t Target) validate(fleet *Fleet, workers WorkerIndexes) error {
 		return fleet.checkRegion(value)
 	case kind == "workers":
 		for name := range strings.SplitSeq(value, ",") {
-			if _, found := workers[name]; !found {
+			if _, found := workers[name]; !found && fleet.checkRegion(name) != nil {
 				return fmt.Errorf("the target names worker %q, which is not in the fleet", name)
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/quorate/quorate/api"
 )
 
 // Fleet is the first line of a trace.
@@ -25,6 +27,16 @@ type WorkerGroup struct {
 	CPUMillis uint32            `json:"cpu_millis"`
 	MemoryMiB uint32            `json:"memory_mib"`
 	Labels    map[string]string `json:"labels,omitempty"`
+	// RunsContainers makes the memory driver pose as a container engine.
+	RunsContainers bool `json:"containers,omitempty"`
+}
+
+// GetRuntime returns the runtime of the group's workers.
+func (g *WorkerGroup) GetRuntime() api.Runtime {
+	if g.RunsContainers {
+		return api.Runtime_RUNTIME_CONTAINER
+	}
+	return api.Runtime_RUNTIME_STAND_IN
 }
 
 // Worker is one member of a WorkerGroup.
