@@ -156,6 +156,12 @@ func (c *rolloutController) takeSlot(s *store.Service, number uint32) {
 	}
 }
 
+// lacksTriedCanary reports whether an update has taken its canaries, and none has run, because no worker has room for them.
+func lacksTriedCanary(s *store.Service) bool {
+	r := &s.Rollout
+	return r.Canaries != 0 && r.Stage == store.StageMonitoring && !r.HasReadyTask && r.Failures == 0 && s.GetUpdatedCount() == 0 && s.GetDesiredCount() > 0
+}
+
 // awaitPromotion takes the place of completeRollout during the canary stage.
 func (c *rolloutController) awaitPromotion(s *store.Service) {
 	s.Rollout.AwaitsPromotion = true

@@ -201,6 +201,20 @@ func TestServiceWithoutReadyTasksStillGetsOnlyItsCanaries(t *testing.T) {
 	s.requireSettledImages(awaitingPromotion, map[string]int{"hang": 4, "v2": 2})
 }
 
+func TestCanaryThatHasLostItsWorkerCannotBePromoted(t *testing.T) {
+	s, service := newRolloutSimulation(t, 4, &api.UpdatePolicy{Canaries: 1, ProgressDeadlineMs: 30_000})
+	service.Placement = &api.Placement{MaxReplicasPerWorker: 1}
+	s.deployImage(service, "hang")
+	s.runStep(0)
+	s.runBlock(func(o *Orchestrator) {
+		_, err := o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: s.listTasksOfImage("hang")[0].GetWorker(), Force: true})
+		s.requireNoError(err)
+	})
+	s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_PAUSED, 3)
+	s.requireContains(s.getService("web").GetRolloutMessage(), "maximum replicas per worker reached")
+	s.require(s.countEvents("rollout.awaiting-promotion") == 0, "the update has awaited its promotion without a canary")
+}
+
 func TestRotationReachesOnlyExistingCanaries(t *testing.T) {
 	s, service := newRegionalSimulation(t, 4), makeServiceSpec("web", "v1", 6)
 	s.secretVersions["key"] = 1

@@ -18,6 +18,9 @@ import (
 const (
 	// sweepIntervalMs is the time between the end of a sweep and the next one.
 	sweepIntervalMs = 1000
+	// searchIntervalMs is the least time between two blocks with a search. At the rate limit, limitedSearchIntervalMs lets one
+	// comparison of workers serve many replicas.
+	searchIntervalMs, limitedSearchIntervalMs = 10, 200
 	// maxSearchedWorkers is the most workers that one block compares for a service.
 	maxSearchedWorkers = 256
 	// victimIntervalMs limits preemption to 100 tasks a second. At most victimBurstMs of unused time count.
@@ -140,26 +143,33 @@ func (o *Orchestrator) advanceSweep() {
 		p.limit = o.store.Block.Cost + o.work.budget.busyPreemption
 	}
 	priorities.Record = p.record
-	// A victim may free more than its claim takes.
-	defer o.workers.wakeWaiters()
 	for _, claim := range p.record.Claims {
 		for _, id := range claim.GetVictimIds() {
 			p.claimedTasks[id] = true
 		}
 	}
 	// A busy cluster has many blocks, and a search in each would delay them all.
-	p.record.ResumeClockMs = o.store.ClockMs + victimIntervalMs
-	for o.store.Block.Cost < p.limit && p.mayPreempt() {
+	p.record.ResumeClockMs = o.store.ClockMs + searchIntervalMs
+	if p.visitServices(); !p.mayPreempt() {
+		p.record.ResumeClockMs = max(p.record.ResumeClockMs, o.store.ClockMs+limitedSearchIntervalMs)
+	}
+	// A victim may free more than its claim takes.
+	o.workers.wakeWaiters()
+}
+
+func (p *preemption) visitServices() {
+	priorities := &p.store.Priorities
+	for p.store.Block.Cost < p.limit && p.mayPreempt() {
 		key, found := priorities.Pending.Seek(p.record.ServiceCursor)
 		if !found || !priorities.CanPreempt(store.GetPendingRank(key)) {
-			p.record.ServiceCursor, p.record.Pass, p.record.Cursor, p.record.ResumeClockMs = 0, passUnplaced, 0, o.store.ClockMs+sweepIntervalMs
+			p.record.ServiceCursor, p.record.Pass, p.record.Cursor, p.record.ResumeClockMs = 0, passUnplaced, 0, p.store.ClockMs+sweepIntervalMs
 			return
 		}
 		if key != p.record.ServiceCursor {
 			p.record.ServiceCursor, p.record.Pass, p.record.Cursor = key, passUnplaced, 0
 		}
-		o.store.Block.Cost += slotReadCost
-		if !p.searchForService(o.store.Services.Get(store.GetServiceIndex(key))) {
+		p.store.Block.Cost += slotReadCost
+		if !p.searchForService(p.store.Services.Get(store.GetServiceIndex(key))) {
 			return
 		}
 		p.record.ServiceCursor, p.record.Pass, p.record.Cursor = key+1, passUnplaced, 0
@@ -213,9 +223,11 @@ func (p *preemption) listClaims(s *store.Service) (claims []*statepb.PreemptionC
 	return claims
 }
 
-// mayBePreemptor keeps a worker that fails each task of a slot from causing a preemption for each.
+// mayBePreemptor keeps a worker that fails each task of a slot from causing a preemption for each. The history of a slot outlasts
+// its failures, so it counts only if one of those has made the slot pending.
 func mayBePreemptor(sl *store.Slot) bool {
-	return sl.Restart == nil || sl.Restart.ConsecutiveExits < maxPreemptorExits && len(sl.Restart.FailedWorkers) < maxPreemptorExits
+	hasFailed := sl.Cause.GetKind() == api.CauseKind_CAUSE_KIND_TASK_EXIT || sl.Cause.GetKind() == api.CauseKind_CAUSE_KIND_TIMEOUT
+	return !hasFailed || sl.Restart == nil || sl.Restart.ConsecutiveExits < maxPreemptorExits && len(sl.Restart.FailedWorkers) < maxPreemptorExits
 }
 
 // searchForUnplacedSlots makes room for the slots of s that depend on one worker, or whose volumes need one.

@@ -228,6 +228,17 @@ func TestSlotInACrashLoopIsAVictimAndPreemptsNothing(t *testing.T) {
 	s.require(s.getService("critical").GetPendingTasks() == 1, "expected a pending replica: %v", s.getService("critical"))
 }
 
+func TestSlotThatHasRecoveredFromItsFailuresPreempts(t *testing.T) {
+	s := newPrioritySimulation(t, 2, makePrioritySpec("critical", priorityHigh, 1, 4))
+	for range 2 {
+		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.listAssignedTasks("critical")[0].GetId(), Exited: true, ExitCode: 1})
+		s.runUntilSettled()
+	}
+	s.deployAndSettle(makePrioritySpec("batch", priorityLow, 1, 4))
+	s.setAvailability(s.listAssignedTasks("critical")[0].GetWorker(), drain)
+	s.requireVictims(10_000, "batch")
+}
+
 func TestNothingIsPreemptedWhileEvictionsArePaused(t *testing.T) {
 	s := newPrioritySimulation(t, 5, makePrioritySpec("batch", priorityLow, 5, 4))
 	s.runBlock(func(o *Orchestrator) {

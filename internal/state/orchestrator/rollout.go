@@ -74,7 +74,7 @@ func (c *rolloutController) awaitsNewSlots(s *store.Service) bool {
 func awaitsReadiness(s *store.Service) bool {
 	// The exit of an unhealthy task counts against the rollout, and may come after the monitor period.
 	awaitsExit := s.Rollout.Stage == store.StageMonitoring && s.Tasks.Failing > 0
-	return s.IsBatchUnfinished() || s.Rollout.BatchRemaining > 0 || awaitsExit
+	return s.IsBatchUnfinished() || s.Rollout.BatchRemaining > 0 || awaitsExit || lacksTriedCanary(s)
 }
 
 // getRolloutWakeTime returns the time of an active rollout's progress deadline, next batch or completion, or 0.

@@ -110,6 +110,7 @@ func (sc *Scheduler) PlanPreemption(request *PreemptionRequest, w *store.Worker)
 	for index := range candidates {
 		candidates[index].share = measureShare(candidates[index].Amount, deficit)
 	}
+	// This is a total order: a task has its own ID, and a slot has at most one reservation.
 	slices.SortFunc(candidates, func(left, right Victim) int {
 		return cmp.Or(cmp.Compare(right.rank, left.rank), cmp.Compare(right.share, left.share),
 			cmp.Compare(store.CountIf(left.Task.IsServing()), store.CountIf(right.Task.IsServing())), cmp.Compare(right.getTaskID(), left.getTaskID()),
@@ -182,19 +183,20 @@ func (p *PreemptionPlan) takesLastReadyTask(candidate Victim) bool {
 
 // listCandidates returns all on w that the replica may preempt, in no particular order.
 func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker) (candidates []Victim) {
+	taskCounts := countTasksBySlot(w)
 	for _, t := range w.Tasks {
-		if t.Held || !t.Template.GetAmount().HasPositivePart() {
+		// The tasks of one slot on one worker share their resources, so the stop of one may free none.
+		if t.Held || !t.Template.GetAmount().HasPositivePart() || taskCounts[slotKey{t.Template.ServiceID, t.Slot}] > 1 {
 			continue
 		}
 		s := sc.store.FindService(t.Template.ServiceID)
 		candidate, sl := Victim{Task: t, Service: s, Slot: t.Slot, Amount: t.Template.GetAmount(), rank: s.GetRank()}, s.GetSlot(t.Slot)
-		// The tasks of one slot on one worker share their resources, so the stop of one may free none.
 		if t.IsStopping() {
 			isExpected := !request.ClaimedTasks[t.ID] && sc.store.ClockMs-t.UpdatedClockMs < GetStopTimeoutMs(t)
-			if candidate.rank = rankStopping; isExpected && (sl == nil || s.GetRank() >= request.HighestRank) && sc.isAloneInSlot(w, t) {
+			if candidate.rank = rankStopping; isExpected && (sl == nil || s.GetRank() >= request.HighestRank) {
 				candidates = append(candidates, candidate)
 			}
-		} else if sc.isPreemptible(request, s, t.Template) && sl.TaskID == t.ID && sl.PredecessorID == 0 && sl.AwaitedTaskID == 0 && sc.isAloneInSlot(w, t) {
+		} else if sc.isPreemptible(request, s, t.Template) && sl.TaskID == t.ID && sl.PredecessorID == 0 && sl.AwaitedTaskID == 0 {
 			candidates = append(candidates, candidate)
 		}
 	}
@@ -208,16 +210,22 @@ func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker)
 	return candidates
 }
 
-// isAloneInSlot reports whether t is the only task of its slot on w. t is stopping, or its slot has no predecessor.
-func (sc *Scheduler) isAloneInSlot(w *store.Worker, t *store.Task) bool {
-	const tasksPerCostUnit = 16
-	if !t.IsStopping() && int(w.AssignedCount) == len(w.Tasks) {
-		return true
+// slotKey identifies a slot of any service.
+type slotKey struct {
+	serviceID uint64
+	number    uint32
+}
+
+// countTasksBySlot counts the tasks on w of each slot. It returns nil if no task is stopping.
+func countTasksBySlot(w *store.Worker) map[slotKey]int {
+	if int(w.AssignedCount) == len(w.Tasks) {
+		return nil
 	}
-	sc.store.Block.Cost += len(w.Tasks) / tasksPerCostUnit
-	return w.CountTasks(func(other *store.Task) bool {
-		return other.Slot == t.Slot && other.Template.ServiceID == t.Template.ServiceID
-	}) == 1
+	counts := make(map[slotKey]int, len(w.Tasks))
+	for _, t := range w.Tasks {
+		counts[slotKey{t.Template.ServiceID, t.Slot}]++
+	}
+	return counts
 }
 
 // isPreemptible reports whether a task of template can run again elsewhere without loss, and its service s has a low enough priority.

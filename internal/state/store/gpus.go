@@ -8,14 +8,25 @@ import (
 // the worker never runs them together: the earlier one is stopping, or the later one is held.
 
 // GetUsedGPUMask returns the GPUs of all tasks on w.
-func (w *Worker) GetUsedGPUMask() uint64 {
-	used, _ := w.listGPUs(0, 0, false)
-	return used
+func (w *Worker) GetUsedGPUMask() uint64 { return w.usedGPUMask }
+
+// updateGPUMask follows the addition or the deletion of t.
+func (w *Worker) updateGPUMask(t *Task) {
+	if t.GPUMask == 0 {
+		return
+	}
+	w.usedGPUMask = 0
+	for _, other := range w.Tasks {
+		w.usedGPUMask |= other.GPUMask
+	}
 }
 
 // listGPUs returns the GPUs on w that a new task of a slot cannot have, and those that it may take over from the slot's earlier
 // tasks. slotNumber is 0 for a task that waits for none.
 func (w *Worker) listGPUs(serviceID uint64, slotNumber uint32, isHeld bool) (used, inherited uint64) {
+	if slotNumber == 0 || w.usedGPUMask == 0 {
+		return w.usedGPUMask, 0
+	}
 	for _, t := range w.Tasks {
 		if t.GPUMask != 0 && t.Slot == slotNumber && t.Template.ServiceID == serviceID && (t.IsStopping() || isHeld) {
 			inherited |= t.GPUMask

@@ -21,13 +21,16 @@ func (w *Worker) appendTask(t *Task) {
 		w.fingerprints[position] = getFingerprint(t.ID)
 	}
 	w.Tasks = append(w.Tasks, t)
+	w.updateGPUMask(t)
 }
 
 // deleteTask removes the task with id, which exists, from w.tasks.
 func (w *Worker) deleteTask(id uint64) {
 	const last = maxFingerprintedTasks - 1
 	position := w.findTaskPosition(id)
-	if w.Tasks = slices.Delete(w.Tasks, position, position+1); position > last {
+	deleted := w.Tasks[position]
+	w.Tasks = slices.Delete(w.Tasks, position, position+1)
+	if w.updateGPUMask(deleted); position > last {
 		return
 	}
 	copy(w.fingerprints[position:], w.fingerprints[position+1:])

@@ -32,6 +32,8 @@ type Worker struct {
 	stoppingDemand Resources
 	// claimedGPUs is the number of GPUs that the claims of preemptions reserve. Reserved includes their CPU and memory.
 	claimedGPUs int32
+	// usedGPUMask is the union of the masks of Tasks.
+	usedGPUMask uint64
 	// Reservations is immutable and in no particular order. Reserved includes it.
 	Reservations []SlotReservation
 	// reservedPorts counts the Reservations of each host port. In the result of CopyWithoutReservation, it still includes the

@@ -169,7 +169,7 @@ func hasFinishingJob(ctx context.Context, conn *app.Connection, tasks []*api.Tas
 	return false, nil
 }
 
-// areReplacementsPending reports whether each of tasks belongs to a service with replicas that fit on no worker.
+// areReplacementsPending reports whether each of tasks belongs to a service with replicas that fit on no worker, and preempt nothing.
 func areReplacementsPending(ctx context.Context, conn *app.Connection, tasks []*api.TaskInfo) (bool, error) {
 	isPending := map[string]bool{}
 	for _, task := range tasks {
@@ -183,7 +183,7 @@ func areReplacementsPending(ctx context.Context, conn *app.Connection, tasks []*
 		if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND {
 			return false, nil
 		}
-		if service.GetPendingTasks() == 0 {
+		if service.GetPendingTasks() == 0 || service.GetAwaitsPreemption() {
 			return false, err
 		}
 		isPending[task.Service] = true

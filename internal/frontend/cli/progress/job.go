@@ -38,7 +38,7 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 		current.cause = jobs.StandInCause
 	case state != jobs.StatePending:
 	case job.PendingTasks > 0:
-		current.cause, current.isBlocked = output.DescribePending(job), !job.AwaitsStoppingTasks
+		current.cause, current.isBlocked = output.DescribePending(job), !job.AwaitsStoppingTasks && !job.AwaitsPreemption
 	case job.DesiredTasks == 0:
 		current.cause, current.isBlocked = output.NoEligibleWorkerMessage, true
 	case job.LostTasks > 0:

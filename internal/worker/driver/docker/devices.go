@@ -51,8 +51,9 @@ func addDevices(request driver.Task, gpuPaths []string, options *client.Containe
 	// Below that level, the variable is a task's only way to a GPU.
 	if request.GPUMask != 0 || request.FeatureLevel >= api.WorkloadControlsFeatureLevel {
 		// The engine takes a variable from the image only if the container lacks it.
-		variables := slices.DeleteFunc(options.Config.Env, func(variable string) bool { return strings.HasPrefix(variable, visibleGPUsVariable+"=") })
-		options.Config.Env = append(variables, visibleGPUsVariable+"="+cmp.Or(strings.Join(nvidiaIDs, ","), noGPUs))
+		config := options.Config
+		config.Env = slices.DeleteFunc(config.Env, func(variable string) bool { return strings.HasPrefix(variable, visibleGPUsVariable+"=") })
+		config.Env = append(config.Env, visibleGPUsVariable+"="+cmp.Or(strings.Join(nvidiaIDs, ","), noGPUs))
 	}
 	return nil
 }
