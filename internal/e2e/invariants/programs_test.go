@@ -12,6 +12,7 @@ import (
 	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/frontend/cli"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -38,18 +39,28 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// runPartitionedWorker is the agent of directory, without a route to managers 2 and 3.
+// directNetwork opens no Forward stream, as if the managers had reached their limit of those.
+type directNetwork struct{ transport.Network }
+
+func (n directNetwork) Dial(ctx context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
+	if channel == transport.ChannelForward {
+		return nil, errors.New("no manager forwards the connection")
+	}
+	return n.Network.Dial(ctx, address, channel, key)
+}
+
+// runPartitionedWorker is the agent of directory, without a direct or forwarded route to managers 2 and 3.
 func runPartitionedWorker(directory string) error {
 	identity := lo.Must(bootstrap.LoadWorker(directory))
 	tasks := lo.Must(process.Open(process.Config{Directory: bootstrap.GetTaskDirectory(directory), AllowCommands: true}))
 	return lo.Must(worker.New(worker.Config{
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: directory, Driver: tasks,
-		Network: transport.NewNetwork(func(ctx context.Context, address string) (net.Conn, error) {
+		Network: directNetwork{transport.NewNetwork(func(ctx context.Context, address string) (net.Conn, error) {
 			if slices.ContainsFunc(identity.Trust.Current().Set().Managers[2:], func(manager *api.Manager) bool { return manager.Address == address }) {
 				return nil, errors.New("no route to the manager")
 			}
 			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
-		}),
+		})},
 	})).Run(context.Background())
 }
 
