@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/spec/taskspec"
+	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/process/supervisor"
 )
 
@@ -25,12 +26,12 @@ var sleepCommand = []string{"sleep", "2147483647"}
 
 // startProcess writes the secrets of t and starts its supervisor or its sleeping process. With an error, it may return a
 // process that exits by itself. It reads only the immutable fields of t, and initial, the task's first entry.
-func (d *Driver) startProcess(t *task, initial entry, secrets [][]byte) (pid int, err error) {
+func (d *Driver) startProcess(t *task, initial entry, request driver.Task) (pid int, err error) {
 	stopSignal, err := getStopSignal(t.spec)
 	if err != nil {
 		return 0, err
 	}
-	if err := writeSecrets(t.SecretsPath, t.spec.Secrets, secrets); err != nil {
+	if err := writeSecrets(t.SecretsPath, t.spec.Secrets, request.Secrets); err != nil {
 		return 0, err
 	}
 	record, environment := processRecord{Entry: initial}, d.createEnvironment(t, t.Token)
@@ -40,6 +41,7 @@ func (d *Driver) startProcess(t *task, initial entry, secrets [][]byte) (pid int
 		}
 		record.Command.StopSignal, record.Command.SecretsPath = stopSignal, t.SecretsPath
 		record.Command.LogPath, record.Command.ExitPath = d.getLogPath(t.Service, t.ID), d.getExitPath(t.Token)
+		record.Command.ContinuesLog = request.IsRestart
 	}
 	recordFile, err := d.createRecordFile(record)
 	if err != nil {

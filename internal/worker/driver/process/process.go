@@ -205,7 +205,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 		return driver.Status{TaskID: t.ID}
 	}
 	if err == nil {
-		d.writes.runWrite(func() { pid, err = d.startProcess(t, initial, request.Secrets) })
+		d.writes.runWrite(func() { pid, err = d.startProcess(t, initial, request) })
 	}
 	if err == nil {
 		// Without a stored PID, the next Open finds the process by its record.

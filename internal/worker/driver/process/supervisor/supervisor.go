@@ -53,6 +53,8 @@ type Command struct {
 	WorkingDirectory string         `json:"working_directory"`
 	StopSignal       syscall.Signal `json:"stop_signal"`
 	LogPath          string         `json:"log_path"`
+	// ContinuesLog keeps the output that the file already has.
+	ContinuesLog bool `json:"continues_log,omitempty"`
 	// ExitPath is the file for ReadExit.
 	ExitPath string `json:"exit_path"`
 	// SecretsPath, if set, is a directory that is locked in memory, and removed at the exit.
@@ -162,7 +164,11 @@ func (s *supervisor) startCommand() (err error) {
 		return err
 	}
 	s.log = &logWriter{path: s.LogPath}
-	if err := s.log.openFile(os.O_TRUNC); err != nil {
+	logFlags := os.O_TRUNC
+	if s.ContinuesLog {
+		logFlags = 0
+	}
+	if err := s.log.openFile(logFlags); err != nil {
 		return err
 	}
 	if s.SecretsPath != "" && memlock.CanSwap() {
