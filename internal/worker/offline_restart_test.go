@@ -30,13 +30,14 @@ func (c *fakeCluster) startRestartableTask(spec []byte) {
 	c.expectRunning(1)
 }
 
-func (c *fakeCluster) crashTask(taskID uint64) {
-	c.driver.ExitTask(taskID, 1, "crashed")
+func (c *fakeCluster) crashFirstTask() {
+	c.driver.ExitTask(1, 1, "crashed")
 	advanceClock(0)
 }
 
-func (c *fakeCluster) hasReceivedExit(index int, taskID uint64) bool {
-	return c.getStatusUpdate(index, taskID).GetExited()
+// hasReceivedExit reports whether manager index has the exit of task 1.
+func (c *fakeCluster) hasReceivedExit(index int) bool {
+	return c.getStatusUpdate(index, 1).GetExited()
 }
 
 // dropResponses makes the managers with indexes receive all requests, and send nothing.
@@ -55,13 +56,13 @@ func TestTaskRestartsWithoutQuorumAndTheManagersNeverLearnOfItsExit(t *testing.T
 			// The two others could commit an exit, which would hand the volume over.
 			c.setReachable(false, 2, 3)
 			advanceClock(crashDelay)
-			c.crashTask(1)
+			c.crashFirstTask()
 			advanceClock(9 * time.Second)
 			c.expectRunning(1)
 			c.setReachable(true, 2, 3)
 			advanceClock(time.Minute)
 			c.expectStarts(1, 1)
-			require.False(t, slices.ContainsFunc(allManagers, func(index int) bool { return c.hasReceivedExit(index, 1) }))
+			require.False(t, slices.ContainsFunc(allManagers, func(index int) bool { return c.hasReceivedExit(index) }))
 
 			c.commit()
 			c.expectRunning()
@@ -75,16 +76,16 @@ func TestExitUnderALeaseIsReportedAndNotRestarted(t *testing.T) {
 		// One manager can neither end the lease nor delay the report.
 		c.dropResponses(true, 3)
 		advanceClock(10 * time.Second)
-		c.crashTask(1)
+		c.crashFirstTask()
 		advanceClock(300 * time.Millisecond)
-		require.True(t, c.hasReceivedExit(0, 1))
+		require.True(t, c.hasReceivedExit(0))
 		advanceClock(time.Minute)
 		c.expectStarts(1)
 	})
 }
 
 func TestTasksThatStayDownWithoutALease(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
 		tasks := []testTask{
 			{1, 1, testSpec, nil}, {2, 2, createMountSpec(api.MountScope_MOUNT_SCOPE_SHARED), restartAlways}, {3, 3, testSpec, restartOnFailure},
 			{4, 4, testSpec, restartOnFailure}, {5, 5, testSpec, restartAlways}, {6, 6, testSpec, restartAlways},
@@ -109,13 +110,13 @@ func TestOfflineRestartsBackOffAndTheLastExitIsReportedWithTheLease(t *testing.T
 		c.setReachable(false, allManagers...)
 		advanceClock(10 * time.Second)
 		for _, delay := range []time.Duration{1, 2, 4, 8, 16} {
-			c.crashTask(1)
+			c.crashFirstTask()
 			advanceClock(delay*time.Second - time.Millisecond)
 			c.expectRunning()
 			advanceClock(time.Millisecond)
 			c.expectRunning(1)
 		}
-		c.crashTask(1)
+		c.crashFirstTask()
 		c.setReachable(true, allManagers...)
 		advanceClock(time.Minute)
 		c.expectRunning()
@@ -126,9 +127,9 @@ func TestOfflineRestartsBackOffAndTheLastExitIsReportedWithTheLease(t *testing.T
 func TestWriterNeverRestartsOnceItsExitWasSent(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.startRestartableTask(createMountSpec(api.MountScope_MOUNT_SCOPE_LOCAL))
-		c.crashTask(1)
+		c.crashFirstTask()
 		advanceClock(300 * time.Millisecond)
-		require.True(t, c.hasReceivedExit(0, 1) && c.hasReceivedExit(1, 1))
+		require.True(t, c.hasReceivedExit(0) && c.hasReceivedExit(1))
 		c.setReachable(false, allManagers...)
 		advanceClock(time.Minute)
 		c.expectStarts(1)
@@ -139,9 +140,9 @@ func TestTaskWhoseExitWasSentRestartsAndStopsBeforeAnyOtherStarts(t *testing.T) 
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.driver.ignoresStop = true
 		c.startRestartableTask(testSpec)
-		c.crashTask(1)
+		c.crashFirstTask()
 		advanceClock(300 * time.Millisecond)
-		require.True(t, c.hasReceivedExit(0, 1))
+		require.True(t, c.hasReceivedExit(0))
 		c.setReachable(false, allManagers...)
 		advanceClock(10 * time.Second)
 		c.expectRunning(1)
@@ -150,7 +151,7 @@ func TestTaskWhoseExitWasSentRestartsAndStopsBeforeAnyOtherStarts(t *testing.T) 
 		advanceClock(time.Minute)
 		c.expectRunning(1)
 		require.EqualValues(t, 1, c.agent.counters.stops)
-		c.crashTask(1)
+		c.crashFirstTask()
 		c.expectRunning(2)
 	})
 }
@@ -164,7 +165,7 @@ func TestRefusalsOfTwoManagersSuspendOfflineRestarts(t *testing.T) {
 			for index := range refusalCount {
 				c.configure(func() { c.managers[index].stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true}) })
 			}
-			c.crashTask(1)
+			c.crashFirstTask()
 			advanceClock(5 * time.Second)
 			c.expectRunning(expected...)
 		})
@@ -177,7 +178,7 @@ func TestNewerManagerSetSuspendsOfflineRestarts(t *testing.T) {
 		// The new managers have no assignment to respond with, so they give no lease.
 		c.installManagers(c.reconfigure(c.height + 1))
 		advanceClock(10 * time.Second)
-		c.crashTask(1)
+		c.crashFirstTask()
 		advanceClock(time.Minute)
 		c.expectRunning()
 	})
@@ -190,7 +191,7 @@ func TestRestartedAgentRestartsAdoptedTasksOnlyAfterALease(t *testing.T) {
 			c.setReachable(hasLease, allManagers...)
 			c.startAgent()
 			c.setReachable(false, allManagers...)
-			c.crashTask(1)
+			c.crashFirstTask()
 			advanceClock(time.Minute)
 			require.Equal(t, hasLease, len(c.driver.ListRunning()) == 1)
 		})
@@ -210,7 +211,7 @@ func TestLeaseThatReturnsDuringThePreparationCancelsTheRestart(t *testing.T) {
 		c.startAgent()
 		c.commitTasks([]testTask{{1, 1, testSpec, restartAlways}}, allManagers...)
 		c.setReachable(false, allManagers...)
-		c.crashTask(1)
+		c.crashFirstTask()
 		advanceClock(20 * time.Second)
 		c.setReachable(true, allManagers...)
 		advanceClock(time.Minute)
@@ -231,7 +232,7 @@ func TestPolicyThatArrivesAfterTheStartRestartsTheTaskWithItsSecrets(t *testing.
 		c.commitTasks([]testTask{{1, 1, spec, restartAlways}}, allManagers...)
 		c.setReachable(false, allManagers...)
 		for range 2 {
-			c.crashTask(1)
+			c.crashFirstTask()
 			advanceClock(10 * time.Second)
 		}
 		require.Equal(t, []string{"value", "value", "value"}, c.driver.secrets[1])

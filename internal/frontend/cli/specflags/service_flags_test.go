@@ -40,6 +40,8 @@ func TestFlagsEditSpec(t *testing.T) {
 	require.NoError(t, os.WriteFile(environmentPath, []byte("\ufeffA=file\r\n\r\n# comment\r\n  B=x y\r\nINHERITED\r\n"), 0o600))
 	for _, test := range []struct{ name, before, flags, expected string }{
 		{name: "no flag sets nothing", expected: `task{}`},
+		{name: "outages", flags: "--offline-restart Process --auto-rebalance=false", expected: `task{} offline_restart:OFFLINE_RESTART_PROCESS auto_rebalance:false`},
+		{name: "the default of auto-rebalance sets nothing", flags: "--auto-rebalance", expected: `task{}`},
 		{name: "working directory", flags: "-w /srv", expected: `task{working_directory:"/srv"}`},
 		{
 			name:     "units in any spelling",
