@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 )
 
 func signPaddedCommand(chain *managertest.Chain, signer int, sequence uint64, byteCount int) *state.Command {
@@ -34,6 +35,8 @@ func advanceClock(chain *managertest.Chain, duration time.Duration) {
 func TestOneKeyGetsOnlyItsByteBudgetFromAnyLeader(t *testing.T) {
 	chain := managertest.NewChain(t)
 	leader := newDetachedManager(chain)
+	// This leaves room for a whole payload in the bulk window, so that only the byte budget binds.
+	leader.committedLargeBytes.Store(validity.MaxPayloadBytes)
 	var commands []*state.Command
 	for sequence := range uint64(10) {
 		commands = append(commands, signPaddedCommand(chain, 0, sequence+1, 1_000_000))
