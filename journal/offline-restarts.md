@@ -34,4 +34,12 @@ The timer first counted as unfinished work, so a cluster with a dead region neve
 ## The return of 25,000 workers
 
 The first worker that returned cancelled the evictions of all its peers in one block, without a budget. In `BenchmarkReturnOfLargeRegion`, on a machine with a load
-average above 30, that block took 317 ms. From level 5 the search has a cursor, and cancels at most 256 evictions in a block. The slowest block then took 58 ms.
+average above 30, that block took 317 ms. From level 5 the search has a cursor, and cancels at most 256 evictions in a block. The slowest block then took 58 ms and 13 ms in two runs. In the second, the median was 3.0 ms, and 6.5 ms for the blocks that move replicas back.
+
+The two traces of `docs/internals/lab.md` ran once each at peak load, without pinning, on a machine with a load average of 30 to 90. Neither had a violation, in about
+8,190 offline restarts and 450 to 490 runs of writers. The goal of an effect p99 below 150 ms during the return was missed, and these runs cannot tell the product from the load:
+
+| Cut off | p99 of a typical second in the outage | p99 of the seconds after the return |
+| --- | --- | --- |
+| the region with its manager | 210 ms | 1,539, 1,674, 996, 888, 210 ms |
+| its workers, beside `forge-restarts` | 230 ms | 1,097, 754, 325, 237, 180 ms |
