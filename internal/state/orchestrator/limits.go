@@ -92,8 +92,8 @@ type budget struct {
 	timerCount int
 	// conversion is for the raise to feature level 5, and for the comparison of the markers after a restore.
 	conversion int
-	// idlePreemption and busyPreemption are for the search for victims, and claimCount is the number of claims that may end in a turn.
-	idlePreemption, busyPreemption, claimCount int
+	// idlePreemption and busyPreemption are for the search for victims, and claims is for the turns of the services whose victims have exited.
+	idlePreemption, busyPreemption, claims int
 }
 
 var blockBudget = budget{
@@ -105,7 +105,7 @@ var blockBudget = budget{
 	eviction:       512 * store.SlotWriteCost,
 	timerCount:     512,
 	conversion:     4096 * claimConversionCost,
-	idlePreemption: 512 * taskChangeCost, busyPreemption: 64 * taskChangeCost, claimCount: 32,
+	idlePreemption: 512 * taskChangeCost, busyPreemption: 64 * taskChangeCost, claims: 256 * taskChangeCost,
 }
 
 // maxFirstBatchMonitorMs bounds the wait after the first batch of an update that follows no failed one.

@@ -75,16 +75,16 @@ func (o *Orchestrator) advanceClaims() {
 			claim = claim.CloneVT()
 			o.reserveFreedResources(claim)
 		}
-		if len(claim.GetVictimIds()) == 0 && len(complete) < o.work.budget.claimCount {
+		if len(claim.GetVictimIds()) == 0 {
 			complete = append(complete, claim)
 		} else {
 			claims = append(claims, claim)
 		}
 	}
-	record.Claims = claims
-	for _, claim := range complete {
-		o.completeClaim(claim)
+	for limit := o.store.Block.Cost + o.work.budget.claims; len(complete) > 0 && o.store.Block.Cost < limit; complete = complete[1:] {
+		o.completeClaim(complete[0])
 	}
+	record.Claims = slices.Concat(complete, claims)
 }
 
 // hasCompleteClaim reports whether a claim waits only for the next block.

@@ -19,7 +19,7 @@ import (
 var tinyBudget = budget{
 	foreground: 2 * taskChangeCost, perCommand: store.SlotWriteCost, fullShareCount: 2, idleBacklog: 8 * taskChangeCost, busyBacklog: 1,
 	firstQuantum: store.SlotWriteCost, backlogQuantum: taskChangeCost, workers: 1, eviction: 1, timerCount: 1, conversion: 1,
-	idlePreemption: 2 * taskChangeCost, busyPreemption: 2, claimCount: 1,
+	idlePreemption: 2 * taskChangeCost, busyPreemption: 2, claims: 1,
 }
 
 func drawOne[T any](t *rapid.T, label string, values ...T) T {
