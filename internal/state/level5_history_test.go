@@ -89,3 +89,24 @@ func (g *historyGenerator) drawVolumeOperation(worker string) *api.Operation {
 		&api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: &api.MoveVolume{Volume: name, Instance: number, Worker: worker, WithoutData: true}}},
 		&api.Operation{Kind: &api.Operation_RemoveVolume{RemoveVolume: &api.RemoveVolume{Volume: name, CopyId: drawElement(g.random, 0, copyID)}}})
 }
+
+// addWorkloadControls gives some specs of feature level 5 canaries, a priority or a GPU.
+func (g *historyGenerator) addWorkloadControls(spec *api.ServiceSpec) {
+	if g.state.IsBelowLevel5() {
+		return
+	}
+	if spec.Update != nil && !spec.Job {
+		spec.Update.Canaries = drawElement[uint32](g.random, 0, 1, 2)
+	}
+	spec.Priority = drawElement(g.random, api.Priority_PRIORITY_NORMAL, api.Priority_PRIORITY_LOW)
+	spec.Task.Gpus = drawElement[uint32](g.random, 0, 0, 0, 1)
+}
+
+func (g *historyGenerator) drawWorkloadControl(service, worker string) *api.Operation {
+	current := g.state.getServiceRevision(service)
+	update := &api.ServiceInfo{Spec: &api.ServiceSpec{Name: service}, Id: current.Id, Revision: current.Revision}
+	return drawElement(g.random, update.MakePromotion(), update.MakeAbort(),
+		&api.Operation{Kind: &api.Operation_PauseService{PauseService: &api.PauseService{Name: service}}},
+		&api.Operation{Kind: &api.Operation_ResumeService{ResumeService: &api.ResumeService{Name: service}}},
+		&api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{Name: worker, Gpus: new(g.random.Uint32N(3))}}})
+}

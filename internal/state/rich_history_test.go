@@ -32,7 +32,7 @@ func (g *historyGenerator) enrichSpec(spec *api.ServiceSpec) {
 	if hasLevel3 && spec.Restart.Condition != 0 {
 		spec.Job = g.drawOneIn(2)
 	}
-	if spec.Task.Runtime == nil {
+	if g.addWorkloadControls(spec); spec.Task.Runtime == nil {
 		return
 	}
 	c := &api.ContainerSpec{Hostname: drawElement(g.random, "", "", "db", "web-1", "{{.Task.Name}}", "{{.Node.Hostname}}", "db-{{.Task.Slot}}")}
@@ -68,6 +68,8 @@ func (g *historyGenerator) drawRichOperation(service, worker string) *api.Operat
 	case g.state.IsBelowLevel3():
 	case choice >= 20 && choice < 24 && !g.state.IsBelowLevel5():
 		return g.drawVolumeOperation(worker)
+	case choice >= 16 && choice < 20 && !g.state.IsBelowLevel5():
+		return g.drawWorkloadControl(service, worker)
 	case choice < 4:
 		move := &api.MoveTask{Service: service, Slot: g.random.Uint32N(4), Worker: drawElement(g.random, "", worker)}
 		return &api.Operation{Kind: &api.Operation_MoveTask{MoveTask: move}}
