@@ -458,8 +458,11 @@ type FinishRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The administrator states that these workers are off.
 	WithoutWorkers []string `protobuf:"bytes,1,rep,name=without_workers,json=withoutWorkers,proto3" json:"without_workers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The names of workers that are off and newer than the backup. No instance is created until each has joined and reported
+	// its store, or RemoveWorker has named it.
+	WithoutNewerWorkers []string `protobuf:"bytes,2,rep,name=without_newer_workers,json=withoutNewerWorkers,proto3" json:"without_newer_workers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *FinishRestore) Reset() {
@@ -495,6 +498,13 @@ func (*FinishRestore) Descriptor() ([]byte, []int) {
 func (x *FinishRestore) GetWithoutWorkers() []string {
 	if x != nil {
 		return x.WithoutWorkers
+	}
+	return nil
+}
+
+func (x *FinishRestore) GetWithoutNewerWorkers() []string {
+	if x != nil {
+		return x.WithoutNewerWorkers
 	}
 	return nil
 }
@@ -1102,9 +1112,10 @@ const file_api_volume_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\rR\binstance\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12!\n" +
-	"\fwithout_data\x18\x04 \x01(\bR\vwithoutData\"8\n" +
+	"\fwithout_data\x18\x04 \x01(\bR\vwithoutData\"l\n" +
 	"\rFinishRestore\x12'\n" +
-	"\x0fwithout_workers\x18\x01 \x03(\tR\x0ewithoutWorkers\"\xd6\x01\n" +
+	"\x0fwithout_workers\x18\x01 \x03(\tR\x0ewithoutWorkers\x122\n" +
+	"\x15without_newer_workers\x18\x02 \x03(\tR\x13withoutNewerWorkers\"\xd6\x01\n" +
 	"\x0eAddedMountKeys\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x16\n" +

@@ -120,6 +120,11 @@ func (m *FinishRestore) CloneVT() *FinishRestore {
 		copy(tmpContainer, rhs)
 		r.WithoutWorkers = tmpContainer
 	}
+	if rhs := m.WithoutNewerWorkers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WithoutNewerWorkers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -480,6 +485,15 @@ func (this *FinishRestore) EqualVT(that *FinishRestore) bool {
 	}
 	for i, vx := range this.WithoutWorkers {
 		vy := that.WithoutWorkers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.WithoutNewerWorkers) != len(that.WithoutNewerWorkers) {
+		return false
+	}
+	for i, vx := range this.WithoutNewerWorkers {
+		vy := that.WithoutNewerWorkers[i]
 		if vx != vy {
 			return false
 		}
@@ -1095,6 +1109,15 @@ func (m *FinishRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WithoutNewerWorkers) > 0 {
+		for iNdEx := len(m.WithoutNewerWorkers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WithoutNewerWorkers[iNdEx])
+			copy(dAtA[i:], m.WithoutNewerWorkers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithoutNewerWorkers[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
 	}
 	if len(m.WithoutWorkers) > 0 {
 		for iNdEx := len(m.WithoutWorkers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1741,6 +1764,12 @@ func (m *FinishRestore) SizeVT() (n int) {
 	_ = l
 	if len(m.WithoutWorkers) > 0 {
 		for _, s := range m.WithoutWorkers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.WithoutNewerWorkers) > 0 {
+		for _, s := range m.WithoutNewerWorkers {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2741,6 +2770,38 @@ func (m *FinishRestore) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.WithoutWorkers = append(m.WithoutWorkers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutNewerWorkers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithoutNewerWorkers = append(m.WithoutNewerWorkers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -54,7 +54,7 @@ func defineVolumeOperations() []operationDefinition[*api.Operation] {
 				return s.chargeScanCost(r, s.orchestrator.FinishRestore(finish))
 			},
 			summarize: func(finish *api.FinishRestore) string {
-				return fmt.Sprintf("without %d workers", len(finish.WithoutWorkers))
+				return fmt.Sprintf("without %d workers", len(finish.WithoutWorkers)+len(finish.WithoutNewerWorkers))
 			},
 		}),
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** The cluster did not record which stores had missed the restore. It could thus not tell W from a new store, whose markers must stop no task, because a compromised worker can make any number of those.
 
-**Fix.** `restore finish` marks those stores as absent. While a worker has one, no numbered instance is created without `service move --without-data` or `node rm W`. An absent store reports once, and its active markers make instances `lost`, as they would have in the restore. The mark outlasts `node rm`. `--without` also takes the name of a worker that is newer than the backup: the first store that joins under that name is absent too.
+**Fix.** `restore finish` marks those stores as absent. While a worker has one, no numbered instance is created without `service move --without-data` or `node rm W`. An absent store reports once, and its active markers make instances `lost`, as they would have in the restore. The mark outlasts `node rm`. `--without-newer` takes the name of a worker that is newer than the backup: the first store that joins under that name is absent too.
 
 **What is inherent.** Let an instance move from X to W while X is unreachable, and let X stay so until the old cluster ends. Only W and the lost managers then know of the move. The backup and all reported markers equal those of a history without it, so a rule that holds this instance holds all instances, which is what happens until `restore finish`. `--without` is the administrator's choice to continue. The same holds for a worker that is newer than the backup and neither joins before the finish nor is named: nothing shows that it exists, so its copies are only listed, with the event `volume.copy-found`.
 

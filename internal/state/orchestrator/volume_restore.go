@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -83,7 +84,7 @@ func (o objectRules) listLateCopy(reported *statepb.ReportedMarkerRecord) {
 // FinishRestore begins the comparison of the markers, once every worker has reported them or is stated to be off.
 func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
 	catalog := &o.store.Catalog
-	o.scanCost += (o.store.Workers.Len() + len(operation.GetWithoutWorkers())) / store.RowsPerScanCost
+	o.scanCost += (o.store.Workers.Len() + len(operation.GetWithoutWorkers()) + len(operation.GetWithoutNewerWorkers())) / store.RowsPerScanCost
 	switch {
 	case catalog.GetRestoreID() == 0 || catalog.IsFinishingRestore:
 		return rejectConflict("no restore is waiting to be finished")
@@ -92,10 +93,19 @@ func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
 	}
 	isOff := map[string]bool{}
 	for _, name := range operation.GetWithoutWorkers() {
+		if !o.store.WorkersByName.Has(name) {
+			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND,
+				"worker %s does not exist; if it is newer than the backup, name it with --without-newer", spec.Quote(name))
+		}
+		isOff[name] = true
+	}
+	for _, name := range operation.GetWithoutNewerWorkers() {
 		if err := spec.ValidateName("worker", name); err != nil {
 			return err
 		}
-		isOff[name] = true
+		if o.store.WorkersByName.Has(name) {
+			return rejectConflict("worker %q is in this cluster; name it with --without", name)
+		}
 	}
 	var awaited []string
 	for name, index := range o.store.WorkersByName.All() {
@@ -107,14 +117,14 @@ func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
 		return rejectConflict("%d workers have not reported their volumes, among them %s; move them to this cluster and wait or, if a machine is off, name it with --without",
 			len(awaited), strings.Join(awaited[:min(len(awaited), maxListedWorkers)], ", "))
 	}
-	objectRules{o}.markAbsentStores(operation.GetWithoutWorkers())
+	objectRules{o}.markAbsentStores(operation.GetWithoutNewerWorkers())
 	catalog.IsFinishingRestore, catalog.RestoreCursor = true, string([]byte{stepMarkers})
 	return nil
 }
 
 // markAbsentStores marks each store that has not reported its markers. A worker that has none in the backup gets one without a key,
-// and so does each of withoutWorkers that is newer than the backup.
-func (o objectRules) markAbsentStores(withoutWorkers []string) {
+// and so does each of newerWorkers.
+func (o objectRules) markAbsentStores(newerWorkers []string) {
 	defer o.measureWork(o.store.Block.Cost + o.store.Block.SearchCost)
 	catalog := &o.store.Catalog
 	var absent []*statepb.VolumeStoreRecord
@@ -134,8 +144,8 @@ func (o objectRules) markAbsentStores(withoutWorkers []string) {
 		}
 		o.store.WriteStore(next)
 	}
-	for _, name := range withoutWorkers {
-		if o.store.Block.Cost++; !o.store.WorkersByName.Has(name) && catalog.FindNewerStore(name) == nil {
+	for _, name := range newerWorkers {
+		if o.store.Block.Cost++; catalog.FindNewerStore(name) == nil {
 			o.store.WriteStore(&statepb.VolumeStoreRecord{Id: catalog.AllocateStoreID(), WorkerName: name, IsAbsent: true, IsDetached: true})
 		}
 	}

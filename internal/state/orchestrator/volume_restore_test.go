@@ -117,8 +117,7 @@ func TestRestoreKeepsRunningTasksAndStartsNoOtherUntilItIsFinished(t *testing.T)
 	s.requirePendingReason("db", "quorate restore finish")
 	require.ErrorContains(t, s.tryMoveVolume("data", 1, "worker-2", false), "quorate restore finish")
 	require.ErrorContains(t, s.tryFinishRestore("worker-1"), "2 workers have not reported their volumes, among them worker-0, worker-2")
-	require.ErrorContains(t, s.tryFinishRestore("no name"), "worker name")
-	require.ErrorContains(t, s.tryFinishRestore("misspelled"), "3 workers have not reported their volumes")
+	require.ErrorContains(t, s.tryFinishRestore("unknown"), "does not exist")
 
 	// The end of an inventory counts only after all its markers.
 	s.applyVolumeUpdates(s.makeInventory("worker-0")[1])
@@ -319,7 +318,16 @@ func TestRestoreWaitsForAWorkerThatIsNewerThanTheBackupAndOff(t *testing.T) {
 		s.deployAndSettle(constrainToWorker("worker-3", makeMountingSpec("db", 1, namedText)))
 		copyID := s.getCopyOfSlot("db", 1)
 		s.restoreBackup()
-		s.finishRestore("worker-3", "worker-3")
+		for _, name := range []string{"worker-0", "worker-1", "worker-2"} {
+			s.applyVolumeUpdates(s.makeInventory(name)...)
+		}
+		finishWithout := func(names ...string) error {
+			return s.runOperation(func(o *Orchestrator) error { return o.FinishRestore(&api.FinishRestore{WithoutNewerWorkers: names}) })
+		}
+		require.ErrorContains(t, finishWithout("worker-1"), "name it with --without")
+		require.ErrorContains(t, finishWithout("no name"), "worker name")
+		require.NoError(t, finishWithout("worker-3", "worker-3"))
+		s.settleStores()
 		s.fleet = lo.Must(reloadFleet(s.fleet))
 		require.NoError(t, s.tryDeploy(makeMountingSpec("db", 1, namedText)))
 		s.runFor(5)

@@ -22,13 +22,15 @@ func NewRestoreCommand(a *app.App) *cobra.Command {
 
 func newRestoreFinishCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{
-		Use: "finish [--without WORKER]...", Args: cobra.NoArgs,
+		Use: "finish [--without WORKER]... [--without-newer WORKER]...", Args: cobra.NoArgs,
 		Short: "Compare the workers' copies with the backup, and let tasks with volumes start",
 		Long: "Compare the workers' copies with the backup, and let tasks with volumes start. First join the workers that are newer than the backup.\n" +
 			"The command waits up to --timeout for the workers' reports. An instance that has moved since the backup is lost until `quorate volume select`.",
 	}
 	finish, options := &api.FinishRestore{}, progress.AddFlags(command)
-	command.Flags().StringSliceVar(&finish.WithoutWorkers, "without", nil, "state that this `worker` is off, even if the backup does not have it; may be repeated")
+	command.Flags().StringSliceVar(&finish.WithoutWorkers, "without", nil, "state that this `worker` is off, so that its report is not awaited; may be repeated")
+	command.Flags().StringSliceVar(&finish.WithoutNewerWorkers, "without-newer", nil,
+		"state that this `worker` is off and newer than the backup, so that no instance is created until it joins; may be repeated")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 		if err := requireVolumeObjects(ctx, conn); err != nil {
 			return err
