@@ -25,7 +25,8 @@ func (c *Client) SelectVolume(ctx context.Context, selection *api.SelectVolume) 
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_SelectVolume{SelectVolume: selection}})
 }
 
-// MoveVolume gives an instance, and all others that a replica mounts together with it, new copies on a worker.
+// MoveVolume gives an instance, and all others that a replica mounts together with it, new copies on a worker. A move with data
+// continues after the command has applied: ListVolumeInstances shows its progress, and why it was cancelled if it was.
 func (c *Client) MoveVolume(ctx context.Context, move *api.MoveVolume) Outcome {
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: move}})
 }

@@ -19,6 +19,7 @@ const (
 	subjectCopy = iota
 	subjectMarker
 	subjectInventoryEnd
+	subjectMove
 )
 
 // GetVolumeUpdateSubject returns the key of the claims about update. A manager's claim replaces its earlier one with that key, so a
@@ -26,6 +27,8 @@ const (
 func GetVolumeUpdateSubject(update *statepb.VolumeUpdate) string {
 	form, number := byte(subjectCopy), update.GetCopyId()
 	switch {
+	case update.GetMove() != nil && update.GetRestoreId() == 0:
+		form, number = subjectMove, update.Move.MoveId
 	case update.GetMarker() != nil:
 		// The state does not know which copies an inventory has, so their markers share a fixed number of subjects.
 		form, number = subjectMarker, number%markerSubjectsPerWorker

@@ -44,9 +44,7 @@ func defineVolumeOperations() []operationDefinition[*api.Operation] {
 			apply: func(s *State, r *request, move *api.MoveVolume) error {
 				return s.chargeScanCost(r, s.orchestrator.MoveVolume(r.command.ID, move, s.getMoveAuthority(r)))
 			},
-			summarize: func(move *api.MoveVolume) string {
-				return fmt.Sprintf("instance %d to %s, without its data", move.Instance, cmp.Or(move.Worker, "another worker"))
-			},
+			summarize: summarizeMove,
 		}),
 		defineOperation((*api.Operation).GetFinishRestore, operationDefinition[*api.FinishRestore]{
 			action: "restore.finish", featureLevel: api.VolumeObjectsFeatureLevel, role: roleAdmin, class: eventClassWorkload, flags: flagScansState,
@@ -58,6 +56,17 @@ func defineVolumeOperations() []operationDefinition[*api.Operation] {
 			},
 		}),
 	}
+}
+
+func summarizeMove(move *api.MoveVolume) string {
+	if move.Cancel {
+		return fmt.Sprintf("instance %d, cancel", move.Instance)
+	}
+	preposition := "with"
+	if move.WithoutData {
+		preposition = "without"
+	}
+	return fmt.Sprintf("instance %d to %s, %s its data", move.Instance, cmp.Or(move.Worker, "another worker"), preposition)
 }
 
 func summarizeInstance(number uint32, copyID uint64) string {

@@ -10,7 +10,7 @@
 //   - stream.go passes the messages of one manager to the guard, and peer.go bounds what they can cost.
 //   - reconcile.go and launch.go are the only code that stops or starts a task. They ask the guard before each action.
 //   - offline_restart.go runs an exited task again without a lease, if its assignment asks for that and the guard agrees.
-//   - volume_orders.go is the only code that changes the store of volumes, and asks the guard in the same way.
+//   - volume_orders.go and volume_moves.go are the only code that changes or sends a volume, and ask the guard in the same way.
 //   - final_stops.go and displaced.go stop the omitted tasks of an agent that has lost its key to another.
 //   - unknown_key.go also stops the writers of shared volumes if three managers do not know the worker.
 //   - secrets.go combines secret shares, and logs.go verifies the grant of each log request.
@@ -51,6 +51,7 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/guard"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/volumemove"
 )
 
 // Config configures an Agent.
@@ -66,8 +67,10 @@ type Config struct {
 	VolumesDirectory string
 	// ReplacesStore accepts or creates another store than the one that the worker has used, whose copies it then lacks.
 	ReplacesStore bool
-	Driver        driver.Driver
-	Network       transport.Network
+	// MovePort is volumemove.Config.Port.
+	MovePort uint16
+	Driver   driver.Driver
+	Network  transport.Network
 	// CPUMillis, MemoryMiB and Address, unless zero, replace the values in the worker's spec.
 	CPUMillis, MemoryMiB uint32
 	Address              string
@@ -142,6 +145,7 @@ type Agent struct {
 	waitingTasks map[driver.Identity]waitingTask
 	inventory    *inventory
 	volumeSender volumeStatusSender
+	mover        *volumemove.Mover
 
 	fetches     map[secretKey]*secretFetch
 	lastFetchID uint64
@@ -173,6 +177,7 @@ func New(config Config) (*Agent, error) {
 		config: config, trust: config.Trust, tasks: map[uint64]*task{}, fetches: map[secretKey]*secretFetch{},
 		orders: copyOrders{running: map[uint64]bool{}}, waitingTasks: map[driver.Identity]waitingTask{}, inventory: &inventory{},
 	}
+	agent.mover = agent.newMover()
 	agent.guard = guard.New(config.Key.Public(), config.Trust.Current())
 	agent.launcher.traits = config.Driver.GetTraits()
 	for index := range agent.peers {
@@ -197,6 +202,7 @@ func (a *Agent) Run(parent context.Context) error {
 	defer a.endRun(nil)
 	a.store.ctx = ctx
 	defer a.closeStore()
+	defer a.mover.Close()
 	mark, err := a.openMark()
 	if err != nil {
 		return err

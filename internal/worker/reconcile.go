@@ -120,7 +120,7 @@ func (a *Agent) reconcile() {
 // task that it omits can start any more. Every later start is checked against this assignment or a newer one.
 func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 	a.recordOrders(assignment)
-	if !a.stopOmittedTasks(assignment) || !a.startOrders(assignment) {
+	if !a.stopOmittedTasks(assignment) || !a.applyMoves(assignment) || !a.startOrders(assignment) {
 		return false
 	}
 	a.requestInventory(assignment)

@@ -100,7 +100,7 @@ func (a *Agent) listVolumeUpdates() (updates []*statepb.VolumeUpdate) {
 			})
 		}
 	}
-	return sortByCopy(updates)
+	return append(sortByCopy(updates), a.listMoveUpdates()...)
 }
 
 // sortByCopy sorts updates, and keeps one for each copy.

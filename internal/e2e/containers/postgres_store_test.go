@@ -133,7 +133,7 @@ func TestPostgresLosesNoAcknowledgedRowInRenamesScalingAndMoves(t *testing.T) {
 	d.service = "books_db"
 	d.expectOneVolume("books", "the prune and the rename of the stack")
 
-	d.expectFailure("volume move ledger_data/1", "--without-data")
+	d.expectFailure("service move books_db.1", "--without-data")
 	d.expectSuccess("volume move ledger_data/1 --without-data", "")
 	d.waitUntil("an empty server on the other machine", func() bool {
 		_, err := d.runStatement(other, "select id from entries")

@@ -61,6 +61,8 @@ func classifyInstance(instance *api.VolumeInstanceInfo, _ int) instanceEntry {
 	current := state{name, volumeTones[name]}
 	if instance.State == api.InstanceState_INSTANCE_STATE_READY && instance.Message != "" {
 		current = state{"unavailable", "warning"}
+	} else if instance.Move != nil {
+		current = state{"moving", "accent"}
 	}
 	return instanceEntry{instance, api.FormatInstanceName(instance.Volume, instance.Number), current}
 }
@@ -69,7 +71,7 @@ func describeInstance(listed instanceEntry) instanceRow {
 	instance := listed.item
 	current, others := instance.SplitCopies()
 	row := instanceRow{
-		Volume: instance.Volume, Number: instance.Number, State: listed.state, Worker: current.GetWorker(), Cause: instance.Message,
+		Volume: instance.Volume, Number: instance.Number, State: listed.state, Worker: current.GetWorker(), Cause: instance.FormatMessage(),
 		OtherCopies: lo.Map(others, func(other *api.VolumeCopyInfo, _ int) string { return other.FormatLocation() }), Tasks: append([]string{}, instance.Tasks...),
 	}
 	if current != nil {

@@ -29,7 +29,7 @@ func (g *gateway) listVolumeReadRoutes(service, stack, limit parameter) []route 
 func (g *gateway) listVolumeCommandRoutes() []route {
 	return []route{{
 		method: http.MethodPost, path: "/v1/volumes/move", operationID: "moveVolume",
-		summary:          "Give an instance a new, empty copy on a worker, and keep the old one",
+		summary:          "Move an instance to a worker with or without its data, or cancel its move",
 		describeBody:     func(schemas apijson.Schemas) apijson.Object { return describeMessage(schemas, &api.MoveVolume{}) },
 		describeResponse: describeOutcomeSchema, handle: g.newCommandHandler(parseMove),
 	}}

@@ -65,7 +65,7 @@ func (w *Witness) RecordVolumeStatus(key certificate.PublicKey, status *workerpb
 
 // copyVolumeUpdate returns update without unknown fields, with which the report would be invalid.
 func copyVolumeUpdate(update *statepb.VolumeUpdate) (*statepb.VolumeUpdate, error) {
-	if size := len(update.GetMessage()); size > statepb.MaxStatusUpdateMessageBytes {
+	if size := max(len(update.GetMessage()), len(update.GetMove().GetFailure()), len(update.GetMove().GetProblem())); size > statepb.MaxStatusUpdateMessageBytes {
 		return nil, fmt.Errorf("the update of copy %s has a message of %d bytes, limit %d", api.FormatCopyID(update.CopyId), size, statepb.MaxStatusUpdateMessageBytes)
 	}
 	copied := &statepb.VolumeUpdate{}
@@ -143,7 +143,7 @@ func (c *volumeUpdateCollector) examineWorker(o *observation) (hasFit bool) {
 	clear(c.subjects)
 	for _, update := range o.volumeUpdates {
 		// A copy that was missing under an earlier assignment may have been selected or created since.
-		if update.MarkerVersion == 0 && update.RestoreId == 0 && !isCurrent {
+		if update.MarkerVersion == 0 && update.RestoreId == 0 && update.Move == nil && !isCurrent {
 			continue
 		}
 		if update.WorkerIndex = o.index; !fleet.NeedsVolumeUpdate(update) {
@@ -171,8 +171,11 @@ func (c *volumeUpdateCollector) examineWorker(o *observation) (hasFit bool) {
 
 // countFields returns an upper bound of the fields that update adds to a report.
 func countFields(update *statepb.VolumeUpdate) int {
-	const updateFields, markerFields, volumeFields, optionFields = 10, 3, 11, 3
+	const updateFields, markerFields, volumeFields, optionFields, moveFields = 10, 3, 11, 3, 9
 	count := updateFields
+	if update.Move != nil {
+		count += moveFields
+	}
 	if update.Marker != nil {
 		count += markerFields
 	}

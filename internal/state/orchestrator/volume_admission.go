@@ -142,7 +142,7 @@ func (o objectRules) admitServices(before *store.Store, services []changedServic
 }
 
 func (a *volumeAdmission) runChecks() error {
-	for _, step := range [...]func(changedService) error{a.convertClaims, a.checkKeys, a.registerVolumes} {
+	for _, step := range [...]func(changedService) error{a.convertClaims, a.checkKeys, a.registerVolumes, a.checkMoves} {
 		for _, s := range a.services {
 			if err := step(s); err != nil {
 				return err

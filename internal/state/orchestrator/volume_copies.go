@@ -117,6 +117,10 @@ func (o *Orchestrator) ApplyVolumeUpdate(update *statepb.VolumeUpdate) {
 		rules.applyInventoryUpdate(update)
 		return
 	}
+	if update.Move != nil {
+		rules.applyMoveUpdate(update.WorkerIndex, update.Move)
+		return
+	}
 	prefix, message := "worker "+o.store.Catalog.GetStore(c.StoreId).WorkerName, spec.NormalizeVolumeMessage(update.Message)
 	switch update.Outcome {
 	case statepb.CopyOutcome_COPY_OUTCOME_DONE:
@@ -136,7 +140,7 @@ func (o objectRules) rewriteNamingInstances(c *store.VolumeCopy, edit func(*stat
 	for _, instance := range slices.Collect(o.store.Catalog.ListNamingInstances(c)) {
 		next := &statepb.InstanceRecord{
 			Key: instance.Key, State: instance.State, CopyId: instance.CopyId, OtherCopyIds: instance.OtherCopyIds,
-			Message: instance.Message, FailedStoreIds: instance.FailedStoreIds,
+			Message: instance.Message, FailedStoreIds: instance.FailedStoreIds, MoveFailure: instance.MoveFailure,
 		}
 		if edit(next) {
 			o.store.WriteInstance(next)
@@ -271,6 +275,7 @@ func (o objectRules) detachStore(w *store.Worker) {
 	if vs == nil {
 		return
 	}
+	o.cancelMovesOf(vs)
 	o.failCreations(vs.Id)
 	var ids []uint64
 	for _, t := range w.Tasks {

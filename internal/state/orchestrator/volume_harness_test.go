@@ -136,7 +136,7 @@ func (s *simulation) drawVolumeOperation(t *rapid.T, workerName string) func(*Or
 	for instance := c.SeekInstance(0); instance != nil; instance = c.SeekInstance(instance.Key + 1) {
 		instances = append(instances, instance)
 	}
-	action := drawOne(t, "volume operation", "move", "select", "remove", "remove copy", "remove volume", "outcome", "outcome", "store")
+	action := drawOne(t, "volume operation", "move with data", "move with data", "move with data", "move", "select", "remove", "remove copy", "remove volume", "outcome", "outcome", "store")
 	if action == "store" || len(instances) == 0 {
 		storeName := drawOne(t, "store", workerName, "worker-0", "spare")
 		return func(o *Orchestrator) {
@@ -149,6 +149,8 @@ func (s *simulation) drawVolumeOperation(t *rapid.T, workerName string) func(*Or
 	name, number := c.GetVolume(store.GetVolumeID(instance.Key)).GetName(), store.GetInstanceNumber(instance.Key)
 	copyID := drawOne(t, "copy", append(slices.Clone(instance.OtherCopyIds), instance.CopyId)...)
 	switch action {
+	case "move with data":
+		return s.drawMoveOperation(t, &api.MoveVolume{Volume: name, Instance: number}, instance.Key)
 	case "move":
 		operation := &api.MoveVolume{Volume: name, Instance: number, Worker: drawOne(t, "target", "", workerName), WithoutData: true}
 		return func(o *Orchestrator) { _ = o.MoveVolume(id, operation, MoveAuthority{MayAdopt: true}) }

@@ -24,10 +24,11 @@ func (o objectRules) advance() {
 	o.advanceMigration()
 	o.advanceRestore()
 	o.failOverdueCreations()
+	o.advanceMoves()
 }
 
 func (o objectRules) hasWork() bool {
-	return o.store.FindOverdueCreation() != nil || o.store.Catalog.IsMigrating || o.store.Catalog.IsFinishingRestore
+	return o.store.FindOverdueCreation() != nil || o.store.Catalog.IsMigrating || o.store.Catalog.IsFinishingRestore || o.hasMoveWork()
 }
 
 // orderForeground lets the services that share a volume follow each other, ahead of the others. No other service then takes the

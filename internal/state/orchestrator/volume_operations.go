@@ -117,7 +117,7 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 		return rejectConflict("copy %s belongs to %s; an instance can get one of its own copies, or that of a ready unnumbered instance",
 			api.FormatCopyID(copyID), c.FormatInstanceName(owner.Key))
 	}
-	if err := rules.checkSelectable(v, instance, selected); err != nil {
+	if err := cmp.Or(rules.checkNotMoving(instance.Key), rules.checkSelectable(v, instance, selected)); err != nil {
 		return err
 	}
 	next := &statepb.InstanceRecord{
@@ -278,6 +278,9 @@ func (o objectRules) checkUnused(v *store.VolumeObject, instances []*statepb.Ins
 	}
 	isChecked := map[uint64]bool{}
 	for _, instance := range instances {
+		if err := o.checkNotMoving(instance.Key); err != nil {
+			return err
+		}
 		if instance.CopyId == 0 {
 			for t := range o.store.ListTasksOf(instance) {
 				return o.rejectMounted(t, v)
@@ -365,7 +368,7 @@ func (o objectRules) removeCopy(v *store.VolumeObject, instance *statepb.Instanc
 	return nil
 }
 
-// MoveVolume gives the group of an instance new, empty copies on a worker.
+// MoveVolume gives the group of an instance new copies on a worker.
 func (o *Orchestrator) MoveVolume(commandID certificate.Hash, operation *api.MoveVolume, authority MoveAuthority) error {
 	rules := objectRules{o}
 	defer rules.measureWork(o.store.Block.Cost + o.store.Block.SearchCost)
@@ -373,10 +376,11 @@ func (o *Orchestrator) MoveVolume(commandID certificate.Hash, operation *api.Mov
 	switch {
 	case err != nil:
 		return err
-	case !operation.GetWithoutData():
-		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "a move cannot copy data; --without-data gives the instance an empty copy, and keeps the old one")
 	case v.Definition.IsShared:
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "volume %s is shared, so it is on no worker; a drain or a rebalance moves its tasks", spec.Quote(v.GetName()))
+	}
+	if err := checkMoveOptions(operation); err != nil {
+		return err
 	}
 	var instance *statepb.InstanceRecord
 	if operation.GetInstance() != 0 {
@@ -386,6 +390,9 @@ func (o *Orchestrator) MoveVolume(commandID certificate.Hash, operation *api.Mov
 	}
 	if err != nil {
 		return err
+	}
+	if !operation.GetWithoutData() {
+		return rules.moveWithData(commandID, operation, instance, authority)
 	}
 	return rules.moveGroup(commandID, o.store.FindGroupOf(instance.Key), operation.GetWorker(), authority)
 }
@@ -428,6 +435,11 @@ func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup,
 	o.store.Block.Cost += g.ReadCount
 	if err := o.checkMovableGroup(g, authority.Scope); err != nil {
 		return err
+	}
+	for _, instance := range g.Instances {
+		if err := o.checkNotMoving(instance.Key); err != nil {
+			return err
+		}
 	}
 	w, err := o.selectGroupTarget(g, workerName, authority)
 	if err != nil {

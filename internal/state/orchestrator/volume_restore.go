@@ -36,6 +36,7 @@ func (o objectRules) beginRestore() {
 	for _, reported, found := catalog.GetReportedMarkers().Min(); found; _, reported, found = catalog.GetReportedMarkers().Min() {
 		o.store.WriteReportedMarker(&statepb.ReportedMarkerRecord{StoreId: reported.StoreId, CopyId: reported.CopyId})
 	}
+	o.discardMoves()
 	catalog.IsFinishingRestore, catalog.RestoreCursor = false, ""
 	// The task sequence differs between all restored clusters.
 	o.store.SetRestoreID(o.store.TaskSequence)

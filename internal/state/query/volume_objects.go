@@ -142,6 +142,7 @@ func (p *pageBuilder) describeInstance(v *store.VolumeObject, instance *statepb.
 	info := &api.VolumeInstanceInfo{
 		Volume: v.GetName(), Number: store.GetInstanceNumber(instance.Key), State: instance.State,
 		Message: p.scheduler.ExplainInstance(instance), CopyId: instance.CopyId,
+		Move: p.scheduler.DescribeMove(instance.Key), MoveFailure: instance.MoveFailure,
 	}
 	for id := range store.ListCopyIDs(instance) {
 		listed := catalog.GetCopy(id)

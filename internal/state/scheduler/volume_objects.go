@@ -77,6 +77,9 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 			// No command has checked the instance that the earlier revision would create.
 			return Affinity{IsRestricted: true, NeedsCurrentRevision: true, delayReason: "waiting for the scheduler"}
 		}
+		if sc.store.Catalog.IsSuspended(mount.Key) {
+			return Affinity{IsRestricted: true, delayReason: sc.explainSuspension(mount.Key)}
+		}
 		if store.IsLost(mount.Instance) {
 			return Affinity{IsRestricted: true, delayReason: sc.describeInstance(mount.Instance)}
 		}

@@ -21,6 +21,7 @@ type volumeCatalog struct {
 	// fences is keyed by the worker's key, and markers by MakeMarkerKey.
 	fences  table.Map[string, *statepb.VolumeFenceRecord]
 	markers table.Map[string, *statepb.ReportedMarkerRecord]
+	moves   moveTable
 
 	// These are the fields of statepb.VolumeFleetRecord. SetRestoreID sets both restore IDs.
 	copySequence, restoreID, lastRestoreID uint64
@@ -53,6 +54,7 @@ type volumeCatalog struct {
 
 func (c *volumeCatalog) fork() volumeCatalog {
 	fork := *c
+	fork.moves = c.moves.fork()
 	fork.volumes, fork.stores, fork.instances, fork.copies = c.volumes.Fork(), c.stores.Fork(), c.instances.Fork(), c.copies.Fork()
 	fork.fences, fork.markers, fork.volumesByName, fork.relatives = c.fences.Fork(), c.markers.Fork(), c.volumesByName.Fork(), c.relatives.Fork()
 	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()

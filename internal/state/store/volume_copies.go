@@ -198,7 +198,7 @@ func (st *Store) OrderMarker(id uint64, mayCreate, mayAdopt bool) {
 	marker := &statepb.CopyMarker{CopyId: id, Version: next.Version}
 	isNamed := false
 	for instance := range st.Catalog.ListNamingInstances(c) {
-		isNamed, marker.IsActive = true, marker.IsActive || instance.State == api.InstanceState_INSTANCE_STATE_READY
+		isNamed, marker.IsActive = true, marker.IsActive || instance.State == api.InstanceState_INSTANCE_STATE_READY && !st.Catalog.IsSuspended(instance.Key)
 	}
 	for key := range c.InstanceKeys.Ascend(0) {
 		// A lost instance may have its data in any of its copies, which another restore must find.
@@ -256,6 +256,9 @@ func (st *Store) NeedsVolumeUpdate(update *statepb.VolumeUpdate) bool {
 	}
 	if update.GetRestoreId() != 0 || st.Catalog.getInventoryID(w) != 0 {
 		return st.needsInventoryUpdate(w, update)
+	}
+	if update.GetMove() != nil {
+		return st.needsMoveUpdate(w, update.Move)
 	}
 	c := st.Catalog.GetCopy(update.GetCopyId())
 	if c == nil || c.StoreId != w.StoreID || update.GetMarkerVersion() != c.Order.GetMarker().GetVersion() {

@@ -15,6 +15,7 @@ func (c *volumeCatalog) makeFleetRecord() *statepb.VolumeFleetRecord {
 		CopyCount: uint64(c.copies.Len()), StoreCount: uint64(c.stores.Len()), FenceCount: uint64(c.fences.Len()), MarkerCount: uint64(c.markers.Len()),
 		RestoreId: c.restoreID, IsFinishingRestore: c.IsFinishingRestore, RestoreCursor: []byte(c.RestoreCursor),
 		IsMigrating: c.IsMigrating, MigrationCursor: []byte(c.MigrationCursor), LastRestoreId: c.lastRestoreID,
+		MoveCount: uint64(c.moves.records.Len()),
 	}
 	if record.SizeVT() == 0 {
 		return nil
@@ -41,6 +42,9 @@ func (c *volumeCatalog) WriteSnapshot(writer *table.Writer) {
 	}
 	for _, marker := range c.markers.All() {
 		writer.WriteMessage(marker)
+	}
+	for _, move := range c.moves.records.All() {
+		writer.WriteMessage(move)
 	}
 }
 
@@ -76,6 +80,7 @@ func (st *Store) ReadCatalog(reader *table.Reader, fleet *statepb.VolumeFleetRec
 	readRecords(reader, "marker", fleet.GetMarkerCount(), func(reported *statepb.ReportedMarkerRecord) bool {
 		return reported.Marker != nil && isValidMarker(reported.Marker) && c.GetStore(reported.StoreId) != nil
 	}, st.WriteReportedMarker)
+	readRecords(reader, "move", fleet.GetMoveCount(), st.isValidMove, st.WriteMove)
 	if reader.Err() == nil && fleet != nil {
 		reader.Fail(st.checkTaskMounts())
 	}

@@ -94,6 +94,7 @@ func (st *Store) WriteStore(record *statepb.VolumeStoreRecord) {
 // fillAssignment overwrites the fields of assignment that concern the store of w. hasCopies is set if one of its tasks mounts a copy.
 func (c *volumeCatalog) fillAssignment(assignment *workerpb.Assignment, w *Worker, hasCopies bool) {
 	assignment.StoreKey, assignment.CopyOrders, assignment.RestoreId = nil, assignment.CopyOrders[:0], c.getInventoryID(w)
+	assignment.Moves = c.appendMoveOrders(assignment.Moves[:0], w.StoreID)
 	if w.StoreID == 0 {
 		return
 	}
@@ -102,7 +103,7 @@ func (c *volumeCatalog) fillAssignment(assignment *workerpb.Assignment, w *Worke
 		// A marker in a store whose key the cluster never learns would make the data look known to a later worker.
 		return
 	}
-	if hasCopies || vs.orders.Len() > 0 {
+	if hasCopies || vs.orders.Len() > 0 || len(assignment.Moves) > 0 {
 		assignment.StoreKey = vs.Key
 	}
 	byteCount := 0

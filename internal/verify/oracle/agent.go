@@ -62,6 +62,7 @@ func (w *world) runAgent(m *machine, p pace) {
 		}
 	}
 	if w.canUseStore(m) {
+		w.runMoves(m, p)
 		w.executeOrders(m, p)
 	}
 	for _, assigned := range m.assignment.Tasks {
@@ -211,7 +212,7 @@ func (w *world) buildStatus(m *machine) *agentStatus {
 	if m.assignment.RestoreId != 0 && !hasUnassignedProcess {
 		status.volumeUpdates = m.listInventory()
 	} else if w.canUseStore(m) {
-		status.volumeUpdates = m.listOutcomes()
+		status.volumeUpdates = append(m.listOutcomes(), m.listMoveUpdates()...)
 	}
 	for _, update := range status.volumeUpdates {
 		update.StoreKeyPrefix = binary.BigEndian.Uint64(m.storeKey)

@@ -46,6 +46,9 @@ type History struct {
 
 const focusInterval = 4
 
+// Every movingInterval-th history also moves volumes with their data.
+const movingInterval = 3
+
 var stepFunctions = buildStepFunctions()
 
 func buildStepFunctions() map[string]func(*world) outcome {
@@ -66,6 +69,8 @@ func buildStepFunctions() map[string]func(*world) outcome {
 		"destroy copy":    (*world).destroyCopy, "replace store": (*world).replaceStore,
 
 		"volume move": (*world).moveVolume, "service move": (*world).moveTask, "volume select": (*world).selectCopy, "volume rm": (*world).removeVolume,
+
+		"volume move with data": (*world).moveVolumeWithData,
 
 		"backup": (*world).takeBackup, "restore": (*world).restoreBackup, "raise": (*world).raiseLevel,
 		"restore finish": func(w *world) outcome { return w.finishRestore(0.3) },
@@ -118,6 +123,9 @@ func GenerateHistory(seed uint64, mode Mode) History {
 	if seed%focusInterval == focusInterval-1 {
 		names = chooseValue(random, focusedStepNames...)
 		h.profile.targets = h.profile.targets[:min(len(h.profile.targets), 2)]
+	}
+	if seed%movingInterval == 0 {
+		names = slices.Concat(names, slices.Repeat([]string{"volume move with data"}, 1+len(names)/4))
 	}
 	promptProbability := chooseValue(random, 0.1, 0.5, 0.9)
 	addStep := func(name string) {

@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// directory is a physical directory. Nothing copies data, so its identity is its content.
+// directory is a physical directory. Only a move copies data, so otherwise its identity is its content.
 type directory struct {
 	name string
 	// storeID is 0 for the directory on the file server.
@@ -22,6 +22,9 @@ type directory struct {
 	isFromLevel4 bool
 	// isOnUnknownStore is set if an administrator can adopt it for another instance than its own: see recordUnknownStore.
 	isOnUnknownStore bool
+	// writerCount is the number of writers that have started on it. A move has copied original when that had originalWriterCount.
+	writerCount, originalWriterCount int
+	original                         *directory
 }
 
 func (d *directory) String() string { return d.name }

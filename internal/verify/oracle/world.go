@@ -89,7 +89,7 @@ func newWorld(p profile, statistics *Statistics, transcript *bytes.Buffer) *worl
 
 func buildAddWorker(name string, key []byte) *api.Operation {
 	return &api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{Spec: &api.WorkerSpec{
-		Name: name, Key: key, Region: "east", CpuMillis: workerCPUMillis, MemoryMib: 4096, Runtime: api.Runtime_RUNTIME_CONTAINER,
+		Name: name, Key: key, Region: "east", Address: name, CpuMillis: workerCPUMillis, MemoryMib: 4096, Runtime: api.Runtime_RUNTIME_CONTAINER,
 	}}}}
 }
 
@@ -271,7 +271,10 @@ func (w *world) recordStart(t *task) {
 				}
 			}
 		}
-		d.hasData = d.hasData || !mount.ReadOnly
+		if !mount.ReadOnly {
+			d.hasData = true
+			d.writerCount++
+		}
 	}
 }
 
@@ -294,6 +297,7 @@ func (w *world) runRound(p pace) (hasObservations bool) {
 	}
 	hasObservations = report.SizeVT() > 0
 	w.cluster.executeReports(report, signers)
+	w.recordMoves()
 	w.registerTasks()
 	return hasObservations
 }

@@ -306,9 +306,11 @@ type VolumeUpdate struct {
 	// The cause of FAILED or MISSING, at most 256 bytes. It must not vary between retries.
 	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
 	// Assignment.restore_id.
-	RestoreId     uint64      `protobuf:"varint,7,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	Marker        *CopyMarker `protobuf:"bytes,8,opt,name=marker,proto3" json:"marker,omitempty"`
-	MarkerCount   uint32      `protobuf:"varint,9,opt,name=marker_count,json=markerCount,proto3" json:"marker_count,omitempty"`
+	RestoreId   uint64      `protobuf:"varint,7,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	Marker      *CopyMarker `protobuf:"bytes,8,opt,name=marker,proto3" json:"marker,omitempty"`
+	MarkerCount uint32      `protobuf:"varint,9,opt,name=marker_count,json=markerCount,proto3" json:"marker_count,omitempty"`
+	// A fourth form has only this field besides the first two.
+	Move          *MoveUpdate `protobuf:"bytes,20,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,287 @@ func (x *VolumeUpdate) GetMarkerCount() uint32 {
 	return 0
 }
 
+func (x *VolumeUpdate) GetMove() *MoveUpdate {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// MoveOrder tells the two agents of a move with data to transfer its copies. Each accepts only the worker key that its own
+// assignment names.
+type MoveOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique in the cluster, also across restores.
+	Id              uint64        `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Phase           api.MovePhase `protobuf:"varint,2,opt,name=phase,proto3,enum=quorate.v1.MovePhase" json:"phase,omitempty"`
+	SourceWorkerKey []byte        `protobuf:"bytes,3,opt,name=source_worker_key,json=sourceWorkerKey,proto3" json:"source_worker_key,omitempty"`
+	TargetWorkerKey []byte        `protobuf:"bytes,4,opt,name=target_worker_key,json=targetWorkerKey,proto3" json:"target_worker_key,omitempty"`
+	// Where the source connects to. The port is 0 until the target has stated it.
+	TargetAddress  string       `protobuf:"bytes,5,opt,name=target_address,json=targetAddress,proto3" json:"target_address,omitempty"`
+	TargetPort     uint32       `protobuf:"varint,6,opt,name=target_port,json=targetPort,proto3" json:"target_port,omitempty"`
+	BandwidthLimit uint64       `protobuf:"varint,7,opt,name=bandwidth_limit,json=bandwidthLimit,proto3" json:"bandwidth_limit,omitempty"`
+	Copies         []*MovedCopy `protobuf:"bytes,8,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *MoveOrder) Reset() {
+	*x = MoveOrder{}
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveOrder) ProtoMessage() {}
+
+func (x *MoveOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveOrder.ProtoReflect.Descriptor instead.
+func (*MoveOrder) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MoveOrder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MoveOrder) GetPhase() api.MovePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return api.MovePhase(0)
+}
+
+func (x *MoveOrder) GetSourceWorkerKey() []byte {
+	if x != nil {
+		return x.SourceWorkerKey
+	}
+	return nil
+}
+
+func (x *MoveOrder) GetTargetWorkerKey() []byte {
+	if x != nil {
+		return x.TargetWorkerKey
+	}
+	return nil
+}
+
+func (x *MoveOrder) GetTargetAddress() string {
+	if x != nil {
+		return x.TargetAddress
+	}
+	return ""
+}
+
+func (x *MoveOrder) GetTargetPort() uint32 {
+	if x != nil {
+		return x.TargetPort
+	}
+	return 0
+}
+
+func (x *MoveOrder) GetBandwidthLimit() uint64 {
+	if x != nil {
+		return x.BandwidthLimit
+	}
+	return 0
+}
+
+func (x *MoveOrder) GetCopies() []*MovedCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+// MovedCopy is the transfer of one instance.
+type MovedCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// InstanceRecord.key.
+	InstanceKey  uint64 `protobuf:"fixed64,1,opt,name=instance_key,json=instanceKey,proto3" json:"instance_key,omitempty"`
+	SourceCopyId uint64 `protobuf:"fixed64,2,opt,name=source_copy_id,json=sourceCopyId,proto3" json:"source_copy_id,omitempty"`
+	// The inactive marker of the new copy. The target writes it after the last changes, and then accepts no further ones.
+	Marker        *CopyMarker `protobuf:"bytes,3,opt,name=marker,proto3" json:"marker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedCopy) Reset() {
+	*x = MovedCopy{}
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedCopy) ProtoMessage() {}
+
+func (x *MovedCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedCopy.ProtoReflect.Descriptor instead.
+func (*MovedCopy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MovedCopy) GetInstanceKey() uint64 {
+	if x != nil {
+		return x.InstanceKey
+	}
+	return 0
+}
+
+func (x *MovedCopy) GetSourceCopyId() uint64 {
+	if x != nil {
+		return x.SourceCopyId
+	}
+	return 0
+}
+
+func (x *MovedCopy) GetMarker() *CopyMarker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+// MoveUpdate is what one of the two agents states about a move.
+type MoveUpdate struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	MoveId uint64                 `protobuf:"fixed64,1,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	// If not empty, the move cannot succeed, and is cancelled. At most 256 bytes, as is problem.
+	Failure string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	// From the source.
+	CopiedBytes uint64 `protobuf:"varint,3,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	TotalBytes  uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// Further passes would not shorten the last one.
+	IsConverged bool `protobuf:"varint,5,opt,name=is_converged,json=isConverged,proto3" json:"is_converged,omitempty"`
+	// The error after which the source keeps retrying.
+	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	// From the target.
+	Port uint32 `protobuf:"varint,7,opt,name=port,proto3" json:"port,omitempty"`
+	// Every new copy has its marker.
+	IsComplete    bool `protobuf:"varint,8,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveUpdate) Reset() {
+	*x = MoveUpdate{}
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveUpdate) ProtoMessage() {}
+
+func (x *MoveUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveUpdate.ProtoReflect.Descriptor instead.
+func (*MoveUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MoveUpdate) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
+func (x *MoveUpdate) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *MoveUpdate) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *MoveUpdate) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *MoveUpdate) GetIsConverged() bool {
+	if x != nil {
+		return x.IsConverged
+	}
+	return false
+}
+
+func (x *MoveUpdate) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *MoveUpdate) GetPort() uint32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *MoveUpdate) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // VolumeFleetRecord holds the scalars of the volume tables.
 type VolumeFleetRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -428,13 +711,14 @@ type VolumeFleetRecord struct {
 	MigrationCursor []byte `protobuf:"bytes,13,opt,name=migration_cursor,json=migrationCursor,proto3" json:"migration_cursor,omitempty"`
 	// The last restore_id that was not 0. A store that has missed that restore reports its markers later.
 	LastRestoreId uint64 `protobuf:"varint,14,opt,name=last_restore_id,json=lastRestoreId,proto3" json:"last_restore_id,omitempty"`
+	MoveCount     uint64 `protobuf:"varint,20,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeFleetRecord) Reset() {
 	*x = VolumeFleetRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +730,7 @@ func (x *VolumeFleetRecord) String() string {
 func (*VolumeFleetRecord) ProtoMessage() {}
 
 func (x *VolumeFleetRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +743,7 @@ func (x *VolumeFleetRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeFleetRecord.ProtoReflect.Descriptor instead.
 func (*VolumeFleetRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VolumeFleetRecord) GetCopySequence() uint64 {
@@ -553,6 +837,13 @@ func (x *VolumeFleetRecord) GetLastRestoreId() uint64 {
 	return 0
 }
 
+func (x *VolumeFleetRecord) GetMoveCount() uint64 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
+}
+
 // VolumeRecord is a volume. A record with only an ID is a deletion.
 type VolumeRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -568,7 +859,7 @@ type VolumeRecord struct {
 
 func (x *VolumeRecord) Reset() {
 	*x = VolumeRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +871,7 @@ func (x *VolumeRecord) String() string {
 func (*VolumeRecord) ProtoMessage() {}
 
 func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +884,7 @@ func (x *VolumeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeRecord.ProtoReflect.Descriptor instead.
 func (*VolumeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VolumeRecord) GetId() uint32 {
@@ -636,7 +927,7 @@ type VolumeUser struct {
 
 func (x *VolumeUser) Reset() {
 	*x = VolumeUser{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +939,7 @@ func (x *VolumeUser) String() string {
 func (*VolumeUser) ProtoMessage() {}
 
 func (x *VolumeUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +952,7 @@ func (x *VolumeUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeUser.ProtoReflect.Descriptor instead.
 func (*VolumeUser) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeUser) GetServiceId() uint64 {
@@ -694,7 +985,7 @@ type VolumeFenceRecord struct {
 
 func (x *VolumeFenceRecord) Reset() {
 	*x = VolumeFenceRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +997,7 @@ func (x *VolumeFenceRecord) String() string {
 func (*VolumeFenceRecord) ProtoMessage() {}
 
 func (x *VolumeFenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +1010,7 @@ func (x *VolumeFenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeFenceRecord.ProtoReflect.Descriptor instead.
 func (*VolumeFenceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VolumeFenceRecord) GetWorkerKey() []byte {
@@ -764,7 +1055,7 @@ type FencedWriter struct {
 
 func (x *FencedWriter) Reset() {
 	*x = FencedWriter{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +1067,7 @@ func (x *FencedWriter) String() string {
 func (*FencedWriter) ProtoMessage() {}
 
 func (x *FencedWriter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1080,7 @@ func (x *FencedWriter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencedWriter.ProtoReflect.Descriptor instead.
 func (*FencedWriter) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FencedWriter) GetVolumeId() uint32 {
@@ -837,14 +1128,16 @@ type InstanceRecord struct {
 	// A restore has found that the instance had left this copy. While it is lost, no active marker of that copy lists it.
 	LeftCopyId uint64 `protobuf:"fixed64,7,opt,name=left_copy_id,json=leftCopyId,proto3" json:"left_copy_id,omitempty"`
 	// A task may have run with this shared volume of a plugin, so no worker creates it again.
-	IsUsed        bool `protobuf:"varint,12,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
+	IsUsed bool `protobuf:"varint,12,opt,name=is_used,json=isUsed,proto3" json:"is_used,omitempty"`
+	// VolumeInstanceInfo.move_failure.
+	MoveFailure   string `protobuf:"bytes,20,opt,name=move_failure,json=moveFailure,proto3" json:"move_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InstanceRecord) Reset() {
 	*x = InstanceRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1149,7 @@ func (x *InstanceRecord) String() string {
 func (*InstanceRecord) ProtoMessage() {}
 
 func (x *InstanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1162,7 @@ func (x *InstanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstanceRecord.ProtoReflect.Descriptor instead.
 func (*InstanceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InstanceRecord) GetKey() uint64 {
@@ -928,6 +1221,13 @@ func (x *InstanceRecord) GetIsUsed() bool {
 	return false
 }
 
+func (x *InstanceRecord) GetMoveFailure() string {
+	if x != nil {
+		return x.MoveFailure
+	}
+	return ""
+}
+
 // CopyRecord is a copy. A record with only an ID is a deletion.
 type CopyRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -951,7 +1251,7 @@ type CopyRecord struct {
 
 func (x *CopyRecord) Reset() {
 	*x = CopyRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1263,7 @@ func (x *CopyRecord) String() string {
 func (*CopyRecord) ProtoMessage() {}
 
 func (x *CopyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1276,7 @@ func (x *CopyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRecord.ProtoReflect.Descriptor instead.
 func (*CopyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopyRecord) GetId() uint64 {
@@ -1062,7 +1362,7 @@ type VolumeStoreRecord struct {
 
 func (x *VolumeStoreRecord) Reset() {
 	*x = VolumeStoreRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1374,7 @@ func (x *VolumeStoreRecord) String() string {
 func (*VolumeStoreRecord) ProtoMessage() {}
 
 func (x *VolumeStoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1387,7 @@ func (x *VolumeStoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStoreRecord.ProtoReflect.Descriptor instead.
 func (*VolumeStoreRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VolumeStoreRecord) GetId() uint32 {
@@ -1152,7 +1452,7 @@ type ReportedMarkerRecord struct {
 
 func (x *ReportedMarkerRecord) Reset() {
 	*x = ReportedMarkerRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1464,7 @@ func (x *ReportedMarkerRecord) String() string {
 func (*ReportedMarkerRecord) ProtoMessage() {}
 
 func (x *ReportedMarkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1477,7 @@ func (x *ReportedMarkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedMarkerRecord.ProtoReflect.Descriptor instead.
 func (*ReportedMarkerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportedMarkerRecord) GetStoreId() uint32 {
@@ -1225,7 +1525,7 @@ type TaskMountRecord struct {
 
 func (x *TaskMountRecord) Reset() {
 	*x = TaskMountRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1537,7 @@ func (x *TaskMountRecord) String() string {
 func (*TaskMountRecord) ProtoMessage() {}
 
 func (x *TaskMountRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1550,7 @@ func (x *TaskMountRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskMountRecord.ProtoReflect.Descriptor instead.
 func (*TaskMountRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TaskMountRecord) GetIndex() uint32 {
@@ -1281,12 +1581,116 @@ func (x *TaskMountRecord) GetIsExempt() bool {
 	return false
 }
 
+// MoveRecord is a move with data. The new copies get their records when it ends. A record without copies in its order is a deletion.
+type MoveRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         *MoveOrder             `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	SourceStoreId uint32                 `protobuf:"varint,2,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
+	TargetStoreId uint32                 `protobuf:"varint,3,opt,name=target_store_id,json=targetStoreId,proto3" json:"target_store_id,omitempty"`
+	// The command that has begun the move.
+	Cause *api.Cause `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The source's newest update, and the orchestration time at which it applied.
+	Progress        *MoveUpdate `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
+	ProgressClockMs int64       `protobuf:"varint,6,opt,name=progress_clock_ms,json=progressClockMs,proto3" json:"progress_clock_ms,omitempty"`
+	// Why the tasks cannot run on the target at present, and the orchestration time of the next check.
+	Obstacle      string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	CheckClockMs  int64  `protobuf:"varint,8,opt,name=check_clock_ms,json=checkClockMs,proto3" json:"check_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveRecord) Reset() {
+	*x = MoveRecord{}
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveRecord) ProtoMessage() {}
+
+func (x *MoveRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
+func (*MoveRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MoveRecord) GetOrder() *MoveOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetSourceStoreId() uint32 {
+	if x != nil {
+		return x.SourceStoreId
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetTargetStoreId() uint32 {
+	if x != nil {
+		return x.TargetStoreId
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetCause() *api.Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetProgress() *MoveUpdate {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetProgressClockMs() int64 {
+	if x != nil {
+		return x.ProgressClockMs
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *MoveRecord) GetCheckClockMs() int64 {
+	if x != nil {
+		return x.CheckClockMs
+	}
+	return 0
+}
+
 var File_internal_wire_statepb_volume_proto protoreflect.FileDescriptor
 
 const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/wire/statepb/volume.proto\x12\n" +
-	"quorate.v1\x1a\x10api/volume.proto\"\x90\x01\n" +
+	"quorate.v1\x1a\x0fapi/query.proto\x1a\x10api/volume.proto\"\x90\x01\n" +
 	"\n" +
 	"CopyMarker\x12\x17\n" +
 	"\acopy_id\x18\x01 \x01(\x06R\x06copyId\x12\x18\n" +
@@ -1303,7 +1707,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"may_create\x18\x02 \x01(\bR\tmayCreate\x12\x1b\n" +
 	"\tmay_adopt\x18\x03 \x01(\bR\bmayAdopt\x12\x18\n" +
-	"\adeletes\x18\x04 \x01(\bR\adeletes\"\xda\x02\n" +
+	"\adeletes\x18\x04 \x01(\bR\adeletes\"\x86\x03\n" +
 	"\fVolumeUpdate\x12!\n" +
 	"\fworker_index\x18\x01 \x01(\rR\vworkerIndex\x12(\n" +
 	"\x10store_key_prefix\x18\x02 \x01(\x06R\x0estoreKeyPrefix\x12\x17\n" +
@@ -1314,7 +1718,34 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\a \x01(\x04R\trestoreId\x12.\n" +
 	"\x06marker\x18\b \x01(\v2\x16.quorate.v1.CopyMarkerR\x06marker\x12!\n" +
-	"\fmarker_count\x18\t \x01(\rR\vmarkerCount\"\xf4\x03\n" +
+	"\fmarker_count\x18\t \x01(\rR\vmarkerCount\x12*\n" +
+	"\x04move\x18\x14 \x01(\v2\x16.quorate.v1.MoveUpdateR\x04move\"\xc0\x02\n" +
+	"\tMoveOrder\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x15.quorate.v1.MovePhaseR\x05phase\x12*\n" +
+	"\x11source_worker_key\x18\x03 \x01(\fR\x0fsourceWorkerKey\x12*\n" +
+	"\x11target_worker_key\x18\x04 \x01(\fR\x0ftargetWorkerKey\x12%\n" +
+	"\x0etarget_address\x18\x05 \x01(\tR\rtargetAddress\x12\x1f\n" +
+	"\vtarget_port\x18\x06 \x01(\rR\n" +
+	"targetPort\x12'\n" +
+	"\x0fbandwidth_limit\x18\a \x01(\x04R\x0ebandwidthLimit\x12-\n" +
+	"\x06copies\x18\b \x03(\v2\x15.quorate.v1.MovedCopyR\x06copies\"\x84\x01\n" +
+	"\tMovedCopy\x12!\n" +
+	"\finstance_key\x18\x01 \x01(\x06R\vinstanceKey\x12$\n" +
+	"\x0esource_copy_id\x18\x02 \x01(\x06R\fsourceCopyId\x12.\n" +
+	"\x06marker\x18\x03 \x01(\v2\x16.quorate.v1.CopyMarkerR\x06marker\"\xf5\x01\n" +
+	"\n" +
+	"MoveUpdate\x12\x17\n" +
+	"\amove_id\x18\x01 \x01(\x06R\x06moveId\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
+	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
+	"totalBytes\x12!\n" +
+	"\fis_converged\x18\x05 \x01(\bR\visConverged\x12\x18\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x12\n" +
+	"\x04port\x18\a \x01(\rR\x04port\x12\x1f\n" +
+	"\vis_complete\x18\b \x01(\bR\n" +
+	"isComplete\"\x93\x04\n" +
 	"\x11VolumeFleetRecord\x12#\n" +
 	"\rcopy_sequence\x18\x01 \x01(\x06R\fcopySequence\x12\x1f\n" +
 	"\vfence_count\x18\x03 \x01(\x04R\n" +
@@ -1333,7 +1764,9 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x0erestore_cursor\x18\v \x01(\fR\rrestoreCursor\x12!\n" +
 	"\fis_migrating\x18\f \x01(\bR\visMigrating\x12)\n" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12&\n" +
-	"\x0flast_restore_id\x18\x0e \x01(\x04R\rlastRestoreId\"\xb8\x01\n" +
+	"\x0flast_restore_id\x18\x0e \x01(\x04R\rlastRestoreId\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\x14 \x01(\x04R\tmoveCount\"\xb8\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12<\n" +
 	"\n" +
@@ -1358,7 +1791,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"service_id\x18\x02 \x01(\x04R\tserviceId\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\x91\x02\n" +
+	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\xb4\x02\n" +
 	"\x0eInstanceRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x19.quorate.v1.InstanceStateR\x05state\x12\x17\n" +
@@ -1368,7 +1801,8 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x10failed_store_ids\x18\x06 \x03(\rR\x0efailedStoreIds\x12 \n" +
 	"\fleft_copy_id\x18\a \x01(\x06R\n" +
 	"leftCopyId\x12\x17\n" +
-	"\ais_used\x18\f \x01(\bR\x06isUsed\"\x9d\x02\n" +
+	"\ais_used\x18\f \x01(\bR\x06isUsed\x12!\n" +
+	"\fmove_failure\x18\x14 \x01(\tR\vmoveFailure\"\x9d\x02\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1403,7 +1837,17 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
 	"\finstance_key\x18\x02 \x01(\x06R\vinstanceKey\x12\x17\n" +
 	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\x12\x1b\n" +
-	"\tis_exempt\x18\x04 \x01(\bR\bisExempt*\x8f\x01\n" +
+	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\xd4\x02\n" +
+	"\n" +
+	"MoveRecord\x12+\n" +
+	"\x05order\x18\x01 \x01(\v2\x15.quorate.v1.MoveOrderR\x05order\x12&\n" +
+	"\x0fsource_store_id\x18\x02 \x01(\rR\rsourceStoreId\x12&\n" +
+	"\x0ftarget_store_id\x18\x03 \x01(\rR\rtargetStoreId\x12'\n" +
+	"\x05cause\x18\x04 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x122\n" +
+	"\bprogress\x18\x05 \x01(\v2\x16.quorate.v1.MoveUpdateR\bprogress\x12*\n" +
+	"\x11progress_clock_ms\x18\x06 \x01(\x03R\x0fprogressClockMs\x12\x1a\n" +
+	"\bobstacle\x18\a \x01(\tR\bobstacle\x12$\n" +
+	"\x0echeck_clock_ms\x18\b \x01(\x03R\fcheckClockMs*\x8f\x01\n" +
 	"\vCopyOutcome\x12\x1c\n" +
 	"\x18COPY_OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COPY_OUTCOME_DONE\x10\x01\x12\x17\n" +
@@ -1424,43 +1868,56 @@ func file_internal_wire_statepb_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_statepb_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(CopyOutcome)(0),             // 0: quorate.v1.CopyOutcome
 	(*CopyMarker)(nil),           // 1: quorate.v1.CopyMarker
 	(*MarkedVolume)(nil),         // 2: quorate.v1.MarkedVolume
 	(*CopyOrder)(nil),            // 3: quorate.v1.CopyOrder
 	(*VolumeUpdate)(nil),         // 4: quorate.v1.VolumeUpdate
-	(*VolumeFleetRecord)(nil),    // 5: quorate.v1.VolumeFleetRecord
-	(*VolumeRecord)(nil),         // 6: quorate.v1.VolumeRecord
-	(*VolumeUser)(nil),           // 7: quorate.v1.VolumeUser
-	(*VolumeFenceRecord)(nil),    // 8: quorate.v1.VolumeFenceRecord
-	(*FencedWriter)(nil),         // 9: quorate.v1.FencedWriter
-	(*InstanceRecord)(nil),       // 10: quorate.v1.InstanceRecord
-	(*CopyRecord)(nil),           // 11: quorate.v1.CopyRecord
-	(*VolumeStoreRecord)(nil),    // 12: quorate.v1.VolumeStoreRecord
-	(*ReportedMarkerRecord)(nil), // 13: quorate.v1.ReportedMarkerRecord
-	(*TaskMountRecord)(nil),      // 14: quorate.v1.TaskMountRecord
-	(*api.VolumeDefinition)(nil), // 15: quorate.v1.VolumeDefinition
-	(api.InstanceState)(0),       // 16: quorate.v1.InstanceState
+	(*MoveOrder)(nil),            // 5: quorate.v1.MoveOrder
+	(*MovedCopy)(nil),            // 6: quorate.v1.MovedCopy
+	(*MoveUpdate)(nil),           // 7: quorate.v1.MoveUpdate
+	(*VolumeFleetRecord)(nil),    // 8: quorate.v1.VolumeFleetRecord
+	(*VolumeRecord)(nil),         // 9: quorate.v1.VolumeRecord
+	(*VolumeUser)(nil),           // 10: quorate.v1.VolumeUser
+	(*VolumeFenceRecord)(nil),    // 11: quorate.v1.VolumeFenceRecord
+	(*FencedWriter)(nil),         // 12: quorate.v1.FencedWriter
+	(*InstanceRecord)(nil),       // 13: quorate.v1.InstanceRecord
+	(*CopyRecord)(nil),           // 14: quorate.v1.CopyRecord
+	(*VolumeStoreRecord)(nil),    // 15: quorate.v1.VolumeStoreRecord
+	(*ReportedMarkerRecord)(nil), // 16: quorate.v1.ReportedMarkerRecord
+	(*TaskMountRecord)(nil),      // 17: quorate.v1.TaskMountRecord
+	(*MoveRecord)(nil),           // 18: quorate.v1.MoveRecord
+	(*api.VolumeDefinition)(nil), // 19: quorate.v1.VolumeDefinition
+	(api.MovePhase)(0),           // 20: quorate.v1.MovePhase
+	(api.InstanceState)(0),       // 21: quorate.v1.InstanceState
+	(*api.Cause)(nil),            // 22: quorate.v1.Cause
 }
 var file_internal_wire_statepb_volume_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.CopyMarker.volumes:type_name -> quorate.v1.MarkedVolume
-	15, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
+	19, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
 	1,  // 2: quorate.v1.CopyOrder.marker:type_name -> quorate.v1.CopyMarker
 	0,  // 3: quorate.v1.VolumeUpdate.outcome:type_name -> quorate.v1.CopyOutcome
 	1,  // 4: quorate.v1.VolumeUpdate.marker:type_name -> quorate.v1.CopyMarker
-	15, // 5: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
-	7,  // 6: quorate.v1.VolumeRecord.users:type_name -> quorate.v1.VolumeUser
-	9,  // 7: quorate.v1.VolumeFenceRecord.writers:type_name -> quorate.v1.FencedWriter
-	16, // 8: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
-	3,  // 9: quorate.v1.CopyRecord.order:type_name -> quorate.v1.CopyOrder
-	1,  // 10: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 5: quorate.v1.VolumeUpdate.move:type_name -> quorate.v1.MoveUpdate
+	20, // 6: quorate.v1.MoveOrder.phase:type_name -> quorate.v1.MovePhase
+	6,  // 7: quorate.v1.MoveOrder.copies:type_name -> quorate.v1.MovedCopy
+	1,  // 8: quorate.v1.MovedCopy.marker:type_name -> quorate.v1.CopyMarker
+	19, // 9: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
+	10, // 10: quorate.v1.VolumeRecord.users:type_name -> quorate.v1.VolumeUser
+	12, // 11: quorate.v1.VolumeFenceRecord.writers:type_name -> quorate.v1.FencedWriter
+	21, // 12: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
+	3,  // 13: quorate.v1.CopyRecord.order:type_name -> quorate.v1.CopyOrder
+	1,  // 14: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
+	5,  // 15: quorate.v1.MoveRecord.order:type_name -> quorate.v1.MoveOrder
+	22, // 16: quorate.v1.MoveRecord.cause:type_name -> quorate.v1.Cause
+	7,  // 17: quorate.v1.MoveRecord.progress:type_name -> quorate.v1.MoveUpdate
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_volume_proto_init() }
@@ -1474,7 +1931,7 @@ func file_internal_wire_statepb_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_volume_proto_rawDesc), len(file_internal_wire_statepb_volume_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/driver/docker"
+	"github.com/quorate/quorate/internal/worker/volumemove"
 )
 
 const (
@@ -40,6 +41,7 @@ type workerOptions struct {
 	// spec is what the worker states when it joins.
 	spec                                          *api.WorkerSpec
 	allowCommands, stopTasksOnExit, replacesStore bool
+	movePort                                      uint16
 }
 
 // NewWorkerCommand returns `quorate worker`.
@@ -56,6 +58,7 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 	flags.StringVar(&options.dataDirectory, "data-dir", defaultWorkerDataDirectory, "`directory` of the worker's key, task records and logs")
 	flags.StringVar(&options.volumesDirectory, "volumes-dir", "", "`directory` of the volumes' data, outside the data directory (default: that of the last start; at first the data directory's path with the suffix -volumes)")
 	flags.BoolVar(&options.replacesStore, "new-store", false, "continue without the volumes that the worker has had, if --volumes-dir no longer has them; pass it only once")
+	flags.Uint16Var(&options.movePort, "move-port", volumemove.DefaultPort, "TCP `port` on which the worker listens while a volume moves to it")
 	flags.StringVar(&options.token, "join", "", "join `token`; other users of this machine can read command lines, so prefer --join-file")
 	flags.StringVar(&options.tokenPath, "join-file", "", "`file` that holds a join token, or - for standard input")
 	flags.StringVar(&options.trustPath, "trust", "", "trust `file` of a restored cluster or a newer manager set, for an enrolled worker")
@@ -126,7 +129,7 @@ func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOption
 	agent, err := worker.NewService(worker.Config{
 		CPUMillis: stated.CpuMillis, MemoryMiB: stated.MemoryMib, Address: stated.Address,
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: options.dataDirectory, Driver: tasks,
-		VolumesDirectory: options.volumesDirectory, ReplacesStore: options.replacesStore,
+		VolumesDirectory: options.volumesDirectory, ReplacesStore: options.replacesStore, MovePort: options.movePort,
 		Network: transport.NewNetwork(nil), Logger: logger, Metrics: d.registry, Endpoints: bootstrap.GetEndpointConsumer(tasks),
 	})
 	if err != nil {

@@ -99,6 +99,10 @@ func newNodeChangeCommand(a *app.App, verb, summary string, change *api.UpdateWo
 	command := &cobra.Command{Use: verb + " NODE... | --filter KEY=VALUE", Short: summary}
 	wait, filters := progress.AddFlags(command), &listing.FilterSet[*api.WorkerInfo]{}
 	filters.BindFilterFlag(command.Flags(), "instead of names, select all workers", nodeListing.Filters)
+	volumes := &volumeDrain{}
+	if verb == "drain" {
+		volumes.addFlags(command)
+	}
 	command.Args = func(_ *cobra.Command, names []string) error {
 		if (len(names) == 0) == (len(filters.Given) == 0) {
 			return errors.New("expected either the names of workers or --filter")
@@ -106,6 +110,9 @@ func newNodeChangeCommand(a *app.App, verb, summary string, change *api.UpdateWo
 		return nil
 	}
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
+		if err := volumes.checkOptions(ctx, conn); err != nil {
+			return err
+		}
 		var outcome client.Outcome
 		err := app.RetryAfterChange(func() (err error) {
 			preconditions := &api.Preconditions{}
@@ -122,6 +129,9 @@ func newNodeChangeCommand(a *app.App, verb, summary string, change *api.UpdateWo
 			return err
 		})
 		if err != nil {
+			return err
+		}
+		if err := volumes.moveVolumes(ctx, conn, wait, outcome, names); err != nil {
 			return err
 		}
 		wait.Detach = wait.Detach || change.GetAvailability() != api.Availability_AVAILABILITY_DRAIN

@@ -112,7 +112,7 @@ var instanceListing = listing.Definition[*api.VolumeInstanceInfo]{
 		}
 		return []any{
 			getInstanceName(instance), apijson.FormatEnum(instance.State), current.GetWorker(), copyID,
-			strings.Join(lists.Map(others, (*api.VolumeCopyInfo).FormatLocation), ", "), strings.Join(instance.Tasks, ","), instance.Message,
+			strings.Join(lists.Map(others, (*api.VolumeCopyInfo).FormatLocation), ", "), strings.Join(instance.Tasks, ","), instance.FormatMessage(),
 		}
 	},
 	Filters: map[string]listing.FilterKey[*api.VolumeInstanceInfo]{

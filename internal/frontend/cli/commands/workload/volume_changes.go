@@ -50,35 +50,16 @@ func newVolumeSelectCommand(a *app.App) *cobra.Command {
 	return command
 }
 
-// addMoveFlags defines the flags of `volume move` and `service move`. The result checks them.
+// addMoveFlags defines the flags of `service move`. The result checks them.
 func addMoveFlags(command *cobra.Command, worker *string) cobra.PositionalArgs {
 	command.Flags().StringVar(worker, "to", "", "the new worker (default: the scheduler's choice)")
 	isConfirmed := command.Flags().Bool("without-data", false, "confirm that the data stays behind")
 	return func(*cobra.Command, []string) error {
 		if !*isConfirmed {
-			return errors.New("the data of local volumes does not move; confirm that with --without-data")
+			return errors.New("this command leaves the data of local volumes behind; confirm that with --without-data, or move it with `quorate volume move`")
 		}
 		return nil
 	}
-}
-
-func newVolumeMoveCommand(a *app.App) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "move VOLUME/INSTANCE --without-data",
-		Short: "Give an instance a new, empty copy on another worker",
-		Long: "Give an instance, and all that a replica mounts together with it, a new, empty copy on another worker, and restart their tasks there.\n" +
-			"The old copies remain until `quorate volume rm --copy`, and `quorate volume select` returns to them.",
-		Example: "  quorate volume move shop_data/1 --without-data --to worker2",
-	}
-	move, wait := &api.MoveVolume{WithoutData: true}, progress.AddFlags(command)
-	command.Args = cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, names []string) (err error) {
-		move.Volume, move.Instance, err = parseInstanceName(names[0])
-		return err
-	}, addMoveFlags(command, &move.Worker))
-	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
-		return changeInstance(ctx, conn, wait, move.Volume, move.Instance, &api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: move}})
-	})
-	return command
 }
 
 // changeInstance executes operation, and waits until the instance is ready and the tasks that mounted it run again.
@@ -89,6 +70,11 @@ func changeInstance(ctx context.Context, conn *app.Connection, wait *progress.Op
 	outcome, err := conn.Execute(ctx, operation)
 	if err != nil {
 		return err
+	}
+	if move := operation.GetMoveVolume(); move != nil && !move.WithoutData && !move.Cancel {
+		if err := progress.WaitForGoals(ctx, conn, wait, outcome, progress.ObserveMove(conn, volume, number)); err != nil {
+			return err
+		}
 	}
 	observers := []progress.Observer{progress.ObserveInstance(conn, volume, number)}
 	// The command has applied, so a failed read only shortens the wait. The first observer reports its cause.

@@ -1,0 +1,248 @@
+package orchestrator
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// This file advances the moves with data of docs/internals/volume-moves.md. An instance names its old copy until the one step that
+// commits the move, so a cancellation at any earlier point loses nothing.
+
+const (
+	// obstacleCheckIntervalMs is the time between two checks of a target that cannot take the tasks.
+	obstacleCheckIntervalMs = 5000
+	// maxMoveCheckCost is the cost after which a block checks the groups of no further move.
+	maxMoveCheckCost = 1 << 14
+)
+
+// applyMoveUpdate applies update, for which Store.NeedsVolumeUpdate holds.
+func (o objectRules) applyMoveUpdate(workerIndex uint32, update *statepb.MoveUpdate) {
+	w, move := o.store.Workers.Get(workerIndex), o.store.Catalog.GetMove(update.MoveId)
+	next := store.CloneMove(move)
+	switch {
+	case update.Failure != "":
+		o.cancelMove(move, "worker "+w.Spec.GetName()+": "+spec.NormalizeVolumeMessage(update.Failure))
+	case w.StoreID == move.SourceStoreId:
+		next.Progress, next.ProgressClockMs = store.ExtractMoveProgress(update), o.store.ClockMs
+		o.store.WriteMove(next)
+	case update.IsComplete && move.Order.Phase == api.MovePhase_MOVE_PHASE_FINISHING:
+		next.Progress = &statepb.MoveUpdate{CopiedBytes: move.Progress.GetCopiedBytes(), TotalBytes: move.Progress.GetTotalBytes(), IsComplete: true}
+		o.store.WriteMove(next)
+	default:
+		o.rewriteMoveOrder(move, func(order *statepb.MoveOrder) { order.TargetPort = update.Port })
+	}
+}
+
+// rewriteMoveOrder stores move with the order that edit has changed, and returns the new record.
+func (o objectRules) rewriteMoveOrder(move *statepb.MoveRecord, edit func(*statepb.MoveOrder)) *statepb.MoveRecord {
+	next := store.CloneMove(move)
+	next.Order = move.Order.CloneVT()
+	edit(next.Order)
+	o.store.WriteMove(next)
+	return next
+}
+
+// isDueForCheck reports whether the next step of move is a check of its groups, and may follow now.
+func (o objectRules) isDueForCheck(move *statepb.MoveRecord) bool {
+	if move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING {
+		return move.Progress.GetIsComplete()
+	}
+	source, _ := o.store.GetMoveWorkers(move)
+	return move.Progress.GetIsConverged() && move.Progress.Problem == "" && move.CheckClockMs <= o.store.ClockMs && source.CanAct() && source.HasUsableStore()
+}
+
+func (o objectRules) hasMoveWork() bool {
+	return slices.ContainsFunc(o.store.Catalog.ListMoves(), o.isDueForCheck)
+}
+
+func (o objectRules) advanceMoves() {
+	checkCost := 0
+	for _, move := range o.store.Catalog.ListMoves() {
+		o.store.Block.Cost += len(move.Order.Copies)
+		_, target := o.store.GetMoveWorkers(move)
+		switch reason := o.explainInterruption(move, target); {
+		case reason != "":
+			o.cancelMove(move, reason)
+		case o.isDueForCheck(move) && checkCost < maxMoveCheckCost:
+			initialCost := o.store.Block.Cost + o.store.Block.SearchCost
+			o.checkAndAdvance(move, target)
+			checkCost += o.store.Block.Cost + o.store.Block.SearchCost - initialCost
+		case move.Order.TargetAddress != target.Spec.GetAddress():
+			o.rewriteMoveOrder(move, func(order *statepb.MoveOrder) { order.TargetAddress = target.Spec.GetAddress() })
+		case move.Order.Phase == api.MovePhase_MOVE_PHASE_STOPPING && o.hasStopped(move):
+			o.rewriteMoveOrder(move, func(order *statepb.MoveOrder) { order.Phase = api.MovePhase_MOVE_PHASE_FINISHING })
+		}
+	}
+}
+
+// explainInterruption says why move must end now, or returns "". No stopped task waits for a target that has failed.
+func (o objectRules) explainInterruption(move *statepb.MoveRecord, target *store.Worker) string {
+	for _, moved := range move.Order.Copies {
+		if instance := o.store.Catalog.GetInstance(moved.InstanceKey); instance.GetCopyId() != moved.SourceCopyId || store.IsLost(instance) {
+			return "an instance has lost the copy that was moving"
+		}
+	}
+	if move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING && (target.Down || !target.HasUsableStore()) {
+		return "worker " + target.Spec.GetName() + " went down or lost its store while the tasks were stopped"
+	}
+	return ""
+}
+
+// listMovedGroups returns the groups of the instances of move. There was one when it began.
+func (o objectRules) listMovedGroups(move *statepb.MoveRecord) (groups []*store.VolumeGroup) {
+	for _, moved := range move.Order.Copies {
+		instance := o.store.Catalog.GetInstance(moved.InstanceKey)
+		if o.store.Block.Cost += len(groups); !slices.ContainsFunc(groups, func(g *store.VolumeGroup) bool { return g.Includes(instance) }) {
+			groups = append(groups, o.store.FindGroupOf(moved.InstanceKey))
+			o.store.Block.Cost += groups[len(groups)-1].ReadCount
+		}
+	}
+	return groups
+}
+
+// checkGroups repeats the checks of the command, which scaling, rollbacks and other placements may have outdated. It returns why
+// move cannot succeed, or else why target cannot take it at present.
+func (o objectRules) checkGroups(move *statepb.MoveRecord, target *store.Worker) (failure, obstacle string) {
+	for _, g := range o.listMovedGroups(move) {
+		for index := range g.Instances {
+			instance := &g.Instances[index]
+			if instance.Copy == nil || instance.Copy.StoreId == move.TargetStoreId {
+				continue
+			}
+			if g.IsTooLarge || o.store.Catalog.FindMove(instance.Key) != move {
+				return "a replica now mounts an instance together with one that is not moving", ""
+			}
+			if reason := o.explainUncopyable(instance, move.SourceStoreId); reason != "" {
+				return reason, ""
+			}
+		}
+		if obstacle == "" {
+			obstacle = o.scheduler.ExplainGroupRefusal(g, target, needsCopyOn(target))
+		}
+	}
+	return "", obstacle
+}
+
+// checkAndAdvance stops the tasks of a move that has converged, or commits one that is complete.
+func (o objectRules) checkAndAdvance(move *statepb.MoveRecord, target *store.Worker) {
+	next := store.CloneMove(move)
+	switch failure, obstacle := o.checkGroups(move, target); {
+	case failure != "":
+		o.cancelMove(move, failure)
+	case move.Progress.IsComplete && obstacle != "":
+		o.cancelMove(move, "worker "+target.Spec.GetName()+" can no longer take the tasks: "+obstacle)
+	case move.Progress.IsComplete:
+		o.commitMove(move)
+	case obstacle != "":
+		next.Obstacle, next.CheckClockMs = obstacle, o.store.ClockMs+obstacleCheckIntervalMs
+		o.store.WriteMove(next)
+	default:
+		next.Obstacle = ""
+		o.suspendInstances(o.rewriteMoveOrder(next, func(order *statepb.MoveOrder) { order.Phase = api.MovePhase_MOVE_PHASE_STOPPING }))
+	}
+}
+
+// suspendInstances stops the tasks of move, and orders inactive markers, so that no restore takes the old copies for current.
+func (o objectRules) suspendInstances(move *statepb.MoveRecord) {
+	for _, moved := range move.Order.Copies {
+		o.store.OrderMarker(moved.SourceCopyId, false, false)
+	}
+	for _, id := range o.listMountingTasks(move) {
+		if t := o.store.FindTask(id); t != nil && !t.IsStopping() {
+			o.tasks.stopTaskImmediately(t, move.Cause, api.EndReason_END_REASON_MOVED)
+		}
+	}
+	o.emitMoveEvent("volume.move-stopping", move, "the tasks stop for the last changes")
+}
+
+// listMountingTasks returns the IDs of the tasks that mount an old copy of move.
+func (o objectRules) listMountingTasks(move *statepb.MoveRecord) (ids []uint64) {
+	source, _ := o.store.GetMoveWorkers(move)
+	for _, moved := range move.Order.Copies {
+		o.store.Block.Cost += len(source.Tasks) / store.RowsPerScanCost
+		for t := range source.ListMountsOf(moved.SourceCopyId) {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
+}
+
+// hasStopped reports whether the old copies of move have durable inactive markers, and no task that may have a process.
+func (o objectRules) hasStopped(move *statepb.MoveRecord) bool {
+	return !slices.ContainsFunc(move.Order.Copies, func(moved *statepb.MovedCopy) bool {
+		return o.store.Catalog.GetCopy(moved.SourceCopyId).Order != nil
+	}) && len(o.listMountingTasks(move)) == 0
+}
+
+func (o objectRules) writeNewCopy(move *statepb.MoveRecord, moved *statepb.MovedCopy) {
+	o.store.WriteCopy(&statepb.CopyRecord{
+		Id: moved.Marker.CopyId, StoreId: move.TargetStoreId, Source: moved.Marker.Volumes[0].Definition.Source, Version: moved.Marker.Version,
+	})
+}
+
+// commitMove makes the instances of move name the new copies. They keep the old ones.
+func (o objectRules) commitMove(move *statepb.MoveRecord) {
+	o.store.DeleteMove(move)
+	for _, moved := range move.Order.Copies {
+		o.writeNewCopy(move, moved)
+		o.replaceInstance(&statepb.InstanceRecord{
+			Key: moved.InstanceKey, State: api.InstanceState_INSTANCE_STATE_READY, CopyId: moved.Marker.CopyId,
+			OtherCopyIds: o.listKeptCopies(o.store.Catalog.GetInstance(moved.InstanceKey), 0),
+		}, move.Cause)
+		o.store.OrderMarker(moved.Marker.CopyId, false, false)
+	}
+	o.emitMoveEvent("volume.moved", move, "the old copy remains")
+}
+
+// cancelMove ends move, and lets the tasks continue with the old copies.
+func (o objectRules) cancelMove(move *statepb.MoveRecord, reason string) {
+	o.store.DeleteMove(move)
+	for _, moved := range move.Order.Copies {
+		o.setMoveFailure(moved.InstanceKey, reason)
+		instance := o.store.Catalog.GetInstance(moved.InstanceKey)
+		if move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING && instance.GetCopyId() == moved.SourceCopyId && !store.IsLost(instance) {
+			o.store.OrderMarker(moved.SourceCopyId, false, false)
+		}
+		// The target itself deletes a copy without a marker.
+		if move.Order.Phase == api.MovePhase_MOVE_PHASE_FINISHING {
+			o.writeNewCopy(move, moved)
+			o.store.OrderMarker(moved.Marker.CopyId, false, false)
+		}
+	}
+	o.emitMoveEvent("volume.move-cancelled", move, reason)
+}
+
+// cancelMovesOf precedes the detachment of vs.
+func (o objectRules) cancelMovesOf(vs *store.VolumeStore) {
+	for _, move := range slices.Collect(o.store.Catalog.ListMovesOf(vs.Id)) {
+		o.cancelMove(move, "worker "+vs.WorkerName+" has been removed, or has another store")
+	}
+}
+
+// discardMoves ends the moves of a backup. It orders nothing, because the old cluster may have committed them.
+func (o objectRules) discardMoves() {
+	for _, move := range o.store.Catalog.ListMoves() {
+		o.store.DeleteMove(move)
+	}
+}
+
+func (o objectRules) setMoveFailure(key uint64, failure string) {
+	if instance := o.store.Catalog.GetInstance(key); instance != nil && instance.MoveFailure != failure {
+		next := instance.CloneVT()
+		next.MoveFailure = failure
+		o.store.WriteInstance(next)
+	}
+}
+
+func (o objectRules) emitMoveEvent(action string, move *statepb.MoveRecord, message string) {
+	c := &o.store.Catalog
+	for _, moved := range move.Order.Copies {
+		marked := moved.Marker.Volumes[0]
+		o.effects.emitEvent(action, marked.Definition.Name, api.FormatInstanceName(marked.Definition.Name, marked.Numbers[0])+
+			" from "+c.GetStore(move.SourceStoreId).WorkerName+" to "+c.GetStore(move.TargetStoreId).WorkerName+": "+message)
+	}
+}

@@ -1,0 +1,52 @@
+package scheduler
+
+import (
+	"fmt"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// DescribeMove returns the state of the move with data that includes the instance with key, or nil.
+func (sc *Scheduler) DescribeMove(key uint64) *api.VolumeMoveInfo {
+	move := sc.store.Catalog.FindMove(key)
+	if move == nil {
+		return nil
+	}
+	_, target := sc.store.GetMoveWorkers(move)
+	return &api.VolumeMoveInfo{
+		TargetWorker: target.Spec.GetName(), Phase: move.Order.Phase, BandwidthLimit: move.Order.BandwidthLimit,
+		CopiedBytes: move.Progress.GetCopiedBytes(), TotalBytes: move.Progress.GetTotalBytes(), Message: sc.explainMove(move),
+	}
+}
+
+// explainMove says what move waits for, or returns "" if it is making progress.
+func (sc *Scheduler) explainMove(move *statepb.MoveRecord) string {
+	source, target := sc.store.GetMoveWorkers(move)
+	for _, w := range [...]*store.Worker{source, target} {
+		if w.Down {
+			return "worker " + w.Spec.GetName() + " is down, and the move resumes when it returns"
+		}
+		if !w.HasUsableStore() {
+			return "worker " + w.Spec.GetName() + " cannot use its store: " + w.StoreStatus.GetProblem()
+		}
+	}
+	if problem := move.Progress.GetProblem(); problem != "" {
+		return "worker " + source.Spec.GetName() + " keeps retrying: " + problem
+	}
+	if move.Obstacle != "" {
+		return "the data is copied, but worker " + target.Spec.GetName() + " cannot take the tasks yet: " + move.Obstacle
+	}
+	return ""
+}
+
+// explainSuspension says why the instance with key, for which IsSuspended holds, gets no task.
+func (sc *Scheduler) explainSuspension(key uint64) string {
+	name, info := sc.store.Catalog.FormatInstanceName(key), sc.DescribeMove(key)
+	reason := fmt.Sprintf("volume %s is moving to worker %s", name, info.TargetWorker)
+	if info.Message != "" {
+		reason += ", but " + info.Message
+	}
+	return fmt.Sprintf("%s; 'quorate volume move %s --cancel' keeps it where it is", reason, name)
+}

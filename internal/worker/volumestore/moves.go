@@ -1,0 +1,93 @@
+package volumestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/worker/driver"
+)
+
+// incomingSuffix is appended to the directory of a copy while a move fills it. Such a directory is never the only one with its data.
+const incomingSuffix = ".incoming"
+
+// LocateData returns the directory with the files of an existing copy.
+func (s *Store) LocateData(ctx context.Context, copyID uint64) (directory string, _ error) {
+	err := s.runChecked(func() error {
+		file, err := s.readMarker(copyID)
+		if err != nil {
+			return err
+		}
+		if file == nil || file.Marker == nil {
+			return fmt.Errorf("%w: the store has no marker for it", ErrMissing)
+		}
+		if err := s.checkData(ctx, copyID, file); err != nil || !file.IsInPlace {
+			directory = s.getDataDirectory(copyID)
+			return err
+		}
+		locator, canLocate := s.config.Engine.(driver.VolumeLocator)
+		if !canLocate || !isDeletable(file.Origin) {
+			return fmt.Errorf("the files of %s are not the worker's to copy", file.Origin.Source)
+		}
+		if directory, err = locator.LocateVolume(ctx, file.Origin.Source); err != nil && !errors.Is(err, driver.ErrNoDirectory) {
+			return fmt.Errorf("%w: %w", ErrUndetermined, err)
+		}
+		return err
+	})
+	return directory, err
+}
+
+// HasMarker reports whether the copy with copyID has a marker, as a new copy does once it is complete.
+func (s *Store) HasMarker(copyID uint64) (hasMarker bool, _ error) {
+	err := s.runChecked(func() error {
+		file, err := s.readMarker(copyID)
+		hasMarker = file != nil
+		return err
+	})
+	return hasMarker, err
+}
+
+// PrepareIncoming returns the directory that receives the data of the new copy with copyID. It keeps what that has already.
+func (s *Store) PrepareIncoming(copyID uint64) (directory string, _ error) {
+	directory = filepath.Join(s.getCopyDirectory(copyID)+incomingSuffix, dataDirectoryName)
+	return directory, s.runChecked(func() error { return storage.CreateDirectory(vfs.Default, directory) })
+}
+
+// CompleteIncoming turns the directory of PrepareIncoming, whose content is durable, into the copy with marker.
+func (s *Store) CompleteIncoming(marker *statepb.CopyMarker) error {
+	return s.runChecked(func() error {
+		origin, err := s.describeOrigin(marker)
+		if err != nil {
+			return err
+		}
+		directory := s.getCopyDirectory(marker.CopyId)
+		if err := writeJSON(filepath.Join(directory+incomingSuffix, markerFileName), &markerFile{FormatVersion: formatVersion, Origin: origin, Marker: marker}); err != nil {
+			return err
+		}
+		return storage.MoveEntry(vfs.Default, directory+incomingSuffix, directory)
+	})
+}
+
+// RemoveIncoming deletes the incomplete copies for which isNeeded does not hold.
+func (s *Store) RemoveIncoming(isNeeded func(copyID uint64) bool) error {
+	entries, err := os.ReadDir(s.config.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		name, isIncoming := strings.CutSuffix(entry.Name(), incomingSuffix)
+		if copyID, parseErr := api.ParseCopyID(name); isIncoming && parseErr == nil && !isNeeded(copyID) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(s.config.Directory, entry.Name())))
+		}
+	}
+	return err
+}
