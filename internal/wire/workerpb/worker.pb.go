@@ -43,7 +43,9 @@ type Assignment struct {
 	CopyOrders []*statepb.CopyOrder `protobuf:"bytes,101,rep,name=copy_orders,json=copyOrders,proto3" json:"copy_orders,omitempty"`
 	// Not 0 from a restore until 'restore finish' has taken effect. The agent then starts no task with a local or shared volume,
 	// and changes no marker. Once no task that the assignment omits has a process, it reports its inventory: see VolumeUpdate.
-	RestoreId     uint64 `protobuf:"varint,102,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreId uint64 `protobuf:"varint,102,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The moves with data from and to the store with store_key, by ID.
+	Moves         []*statepb.MoveOrder `protobuf:"bytes,110,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Assignment) GetRestoreId() uint64 {
 		return x.RestoreId
 	}
 	return 0
+}
+
+func (x *Assignment) GetMoves() []*statepb.MoveOrder {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 // AssignedTask is a task that must run, once. IDs rise and are never reused.
@@ -1335,7 +1344,7 @@ var File_internal_wire_workerpb_worker_proto protoreflect.FileDescriptor
 const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/wire/workerpb/worker.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a!internal/wire/statepb/block.proto\x1a\"internal/wire/statepb/volume.proto\x1a&internal/wire/workerpb/directory.proto\"\x90\x02\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a!internal/wire/statepb/block.proto\x1a\"internal/wire/statepb/volume.proto\x1a&internal/wire/workerpb/directory.proto\"\xbd\x02\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1347,7 +1356,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\vcopy_orders\x18e \x03(\v2\x15.quorate.v1.CopyOrderR\n" +
 	"copyOrders\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18f \x01(\x04R\trestoreId\"\xd5\x03\n" +
+	"restore_id\x18f \x01(\x04R\trestoreId\x12+\n" +
+	"\x05moves\x18n \x03(\v2\x15.quorate.v1.MoveOrderR\x05moves\"\xd5\x03\n" +
 	"\fAssignedTask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
@@ -1485,57 +1495,59 @@ var file_internal_wire_workerpb_worker_proto_goTypes = []any{
 	(*SecretReply)(nil),              // 12: quorate.v1.SecretReply
 	(*PushedShare)(nil),              // 13: quorate.v1.PushedShare
 	(*statepb.CopyOrder)(nil),        // 14: quorate.v1.CopyOrder
-	(*api.RestartPolicy)(nil),        // 15: quorate.v1.RestartPolicy
-	(*api.MerkleProof)(nil),          // 16: quorate.v1.MerkleProof
-	(*api.CommitCertificate)(nil),    // 17: quorate.v1.CommitCertificate
-	(*api.Signature)(nil),            // 18: quorate.v1.Signature
-	(*api.RelayMessage)(nil),         // 19: quorate.v1.RelayMessage
-	(*DirectoryRequest)(nil),         // 20: quorate.v1.DirectoryRequest
-	(*api.VolumeStoreStatus)(nil),    // 21: quorate.v1.VolumeStoreStatus
-	(*statepb.VolumeUpdate)(nil),     // 22: quorate.v1.VolumeUpdate
-	(api.Runtime)(0),                 // 23: quorate.v1.Runtime
-	(*api.WorkerTunnel)(nil),         // 24: quorate.v1.WorkerTunnel
-	(*DirectoryUpdate)(nil),          // 25: quorate.v1.DirectoryUpdate
-	(*api.WorkerProblem)(nil),        // 26: quorate.v1.WorkerProblem
-	(api.TunnelKind)(0),              // 27: quorate.v1.TunnelKind
-	(*statepb.TaskStatusUpdate)(nil), // 28: quorate.v1.TaskStatusUpdate
-	(*api.SecretPayload)(nil),        // 29: quorate.v1.SecretPayload
+	(*statepb.MoveOrder)(nil),        // 15: quorate.v1.MoveOrder
+	(*api.RestartPolicy)(nil),        // 16: quorate.v1.RestartPolicy
+	(*api.MerkleProof)(nil),          // 17: quorate.v1.MerkleProof
+	(*api.CommitCertificate)(nil),    // 18: quorate.v1.CommitCertificate
+	(*api.Signature)(nil),            // 19: quorate.v1.Signature
+	(*api.RelayMessage)(nil),         // 20: quorate.v1.RelayMessage
+	(*DirectoryRequest)(nil),         // 21: quorate.v1.DirectoryRequest
+	(*api.VolumeStoreStatus)(nil),    // 22: quorate.v1.VolumeStoreStatus
+	(*statepb.VolumeUpdate)(nil),     // 23: quorate.v1.VolumeUpdate
+	(api.Runtime)(0),                 // 24: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),         // 25: quorate.v1.WorkerTunnel
+	(*DirectoryUpdate)(nil),          // 26: quorate.v1.DirectoryUpdate
+	(*api.WorkerProblem)(nil),        // 27: quorate.v1.WorkerProblem
+	(api.TunnelKind)(0),              // 28: quorate.v1.TunnelKind
+	(*statepb.TaskStatusUpdate)(nil), // 29: quorate.v1.TaskStatusUpdate
+	(*api.SecretPayload)(nil),        // 30: quorate.v1.SecretPayload
 }
 var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
 	14, // 1: quorate.v1.Assignment.copy_orders:type_name -> quorate.v1.CopyOrder
-	15, // 2: quorate.v1.AssignedTask.offline_restart:type_name -> quorate.v1.RestartPolicy
-	16, // 3: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
-	17, // 4: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
-	18, // 5: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
-	8,  // 6: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
-	10, // 7: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
-	11, // 8: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	19, // 9: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	6,  // 10: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
-	20, // 11: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
-	5,  // 12: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
-	21, // 13: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
-	22, // 14: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
-	23, // 15: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
-	24, // 16: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
-	9,  // 17: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 18: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
-	12, // 19: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	19, // 20: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 21: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 22: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
-	25, // 23: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
-	26, // 24: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
-	27, // 25: quorate.v1.Heartbeat.applied_tunnel:type_name -> quorate.v1.TunnelKind
-	28, // 26: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	29, // 27: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	29, // 28: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 2: quorate.v1.Assignment.moves:type_name -> quorate.v1.MoveOrder
+	16, // 3: quorate.v1.AssignedTask.offline_restart:type_name -> quorate.v1.RestartPolicy
+	17, // 4: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
+	18, // 5: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
+	19, // 6: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
+	8,  // 7: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
+	10, // 8: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
+	11, // 9: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
+	20, // 10: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	6,  // 11: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
+	21, // 12: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
+	5,  // 13: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
+	22, // 14: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
+	23, // 15: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
+	24, // 16: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
+	25, // 17: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
+	9,  // 18: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 19: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
+	12, // 20: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	20, // 21: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	13, // 22: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 23: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
+	26, // 24: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
+	27, // 25: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
+	28, // 26: quorate.v1.Heartbeat.applied_tunnel:type_name -> quorate.v1.TunnelKind
+	29, // 27: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	30, // 28: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	30, // 29: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_worker_proto_init() }
