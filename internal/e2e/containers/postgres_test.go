@@ -30,7 +30,7 @@ import (
 )
 
 // findPostgres returns the directory of the programs of Debian's package postgresql.
-func findPostgres(t *testing.T) string {
+func findPostgres(t testing.TB) string {
 	paths := lo.Must(filepath.Glob("/usr/lib/postgresql/*/bin/postgres"))
 	if len(paths) == 0 && os.Getenv("CI") == "" {
 		t.Skip("the package postgresql is not installed")
@@ -103,7 +103,7 @@ func formatPostgresStack(volume string) string {
 }
 
 // startDatabase deploys stackFile as the stack ledger, on two machines of n whose workers run executable.
-func startDatabase(t *testing.T, n *network, executable, stackFile string) *database {
+func startDatabase(t testing.TB, n *network, executable, stackFile string) *database {
 	d := &database{network: n, service: "ledger_db", binaryDirectory: findPostgres(t), machines: n.addMachines(2, executable)}
 	lo.Must(d.registry.PushImage("postgres:1", lo.Must(buildPostgresImage(d.binaryDirectory))))
 	d.pushImage("tool:1", "1")

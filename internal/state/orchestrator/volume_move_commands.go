@@ -40,8 +40,7 @@ func checkMoveOptions(operation *api.MoveVolume) error {
 
 // moveWithData applies an operation without without_data to instance.
 func (o objectRules) moveWithData(commandID certificate.Hash, operation *api.MoveVolume, instance *statepb.InstanceRecord, authority MoveAuthority) error {
-	c, g := &o.store.Catalog, o.store.FindGroupOf(instance.Key)
-	o.store.Block.Cost += g.ReadCount
+	c, g := &o.store.Catalog, o.findMovedGroup(instance.Key)
 	if err := o.checkMovableGroup(g, authority.Scope); err != nil {
 		return err
 	}
@@ -80,6 +79,16 @@ func (o objectRules) moveWithData(commandID certificate.Hash, operation *api.Mov
 	}
 	o.store.WriteMove(record)
 	return nil
+}
+
+// findMovedGroup returns the group of the instance with key. No instance of it may join a copy on the target, because each brings its own data.
+func (o objectRules) findMovedGroup(key uint64) *store.VolumeGroup {
+	g := o.store.FindGroupOf(key)
+	o.store.Block.Cost += g.ReadCount
+	for index := range g.Instances {
+		g.Instances[index].SharesCopies = false
+	}
+	return g
 }
 
 // changeMove cancels move, or sets its bandwidth limit. name is that of the instance that operation names.
@@ -192,7 +201,7 @@ func (o objectRules) listMovedCopies(g *store.VolumeGroup, move *statepb.MoveRec
 		}
 		marked := &statepb.MarkedVolume{Definition: instance.Volume.Definition, Numbers: []uint32{store.GetInstanceNumber(instance.Key)}}
 		copies = append(copies, &statepb.MovedCopy{
-			InstanceKey: instance.Key, SourceCopyId: instance.Copy.Id, Marker: &statepb.CopyMarker{Version: 1, Volumes: []*statepb.MarkedVolume{marked}},
+			InstanceKey: instance.Key, SourceCopyId: instance.Copy.Id, Marker: &statepb.CopyMarker{Version: 1, IsMoving: true, Volumes: []*statepb.MarkedVolume{marked}},
 		})
 	}
 	return copies, nil

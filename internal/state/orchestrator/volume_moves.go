@@ -97,8 +97,7 @@ func (o objectRules) listMovedGroups(move *statepb.MoveRecord) (groups []*store.
 	for _, moved := range move.Order.Copies {
 		instance := o.store.Catalog.GetInstance(moved.InstanceKey)
 		if o.store.Block.Cost += len(groups); !slices.ContainsFunc(groups, func(g *store.VolumeGroup) bool { return g.Includes(instance) }) {
-			groups = append(groups, o.store.FindGroupOf(moved.InstanceKey))
-			o.store.Block.Cost += groups[len(groups)-1].ReadCount
+			groups = append(groups, o.findMovedGroup(moved.InstanceKey))
 		}
 	}
 	return groups

@@ -243,7 +243,7 @@ func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
 	if known == nil {
 		o.store.WriteCopy(&statepb.CopyRecord{Id: reported.CopyId, StoreId: reported.StoreId, Source: source})
 	}
-	isActive, workerName := marker.IsActive && !reported.IsMissing, catalog.GetStore(reported.StoreId).WorkerName
+	isActive, workerName := (marker.IsActive || marker.IsMoving) && !reported.IsMissing, catalog.GetStore(reported.StoreId).WorkerName
 	for _, marked := range marker.Volumes {
 		v := o.findMarkedVolume(marked.Definition, reported.CopyId)
 		for _, number := range marked.Numbers[:len(marked.Numbers)*store.CountIf(v != nil)] {

@@ -198,8 +198,10 @@ func (st *Store) OrderMarker(id uint64, mayCreate, mayAdopt bool) {
 	marker := &statepb.CopyMarker{CopyId: id, Version: next.Version}
 	isNamed := false
 	for instance := range st.Catalog.ListNamingInstances(c) {
-		isNamed, marker.IsActive = true, marker.IsActive || instance.State == api.InstanceState_INSTANCE_STATE_READY && !st.Catalog.IsSuspended(instance.Key)
+		isNamed, marker.IsActive = true, marker.IsActive || instance.State == api.InstanceState_INSTANCE_STATE_READY
+		marker.IsMoving = marker.IsMoving || st.Catalog.IsSuspended(instance.Key)
 	}
+	marker.IsActive = marker.IsActive && !marker.IsMoving
 	for key := range c.InstanceKeys.Ascend(0) {
 		// A lost instance may have its data in any of its copies, which another restore must find.
 		instance := st.Catalog.GetInstance(key)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -48,11 +49,17 @@ func (w *world) runMoves(m *machine, p pace) {
 			continue
 		}
 		for _, moved := range order.Copies {
-			if m.copies[moved.Marker.CopyId] == nil && !m.failsCreations && w.drawEvent(p.action) {
+			if m.copies[moved.Marker.CopyId] == nil && !m.refusesCopy(moved) && w.drawEvent(p.action) {
 				w.copyDirectory(source, m, moved)
 			}
 		}
 	}
+}
+
+// refusesCopy reports whether m has a full disk, or a volume with the name of the new copy that no marker covers.
+func (m *machine) refusesCopy(moved *statepb.MovedCopy) bool {
+	name := strings.ReplaceAll(moved.Marker.Volumes[0].Definition.Source, nodePlaceholder, m.workerName)
+	return m.failsCreations || m.engineVolumes[name] != nil && !m.hasOtherCopyInPlace(moved.Marker.CopyId, name)
 }
 
 func (w *world) copyDirectory(source, target *machine, moved *statepb.MovedCopy) {
@@ -85,7 +92,7 @@ func (m *machine) listMoveUpdates() (updates []*statepb.VolumeUpdate) {
 			update.IsConverged = order.TargetPort != 0
 		}
 		lacksData := slices.ContainsFunc(order.Copies, func(moved *statepb.MovedCopy) bool { return m.findCopyDirectory(moved.SourceCopyId) == nil })
-		if isTarget && m.failsCreations || !isTarget && lacksData {
+		if isTarget && slices.ContainsFunc(order.Copies, m.refusesCopy) || !isTarget && lacksData {
 			update.Failure = "simulated fault"
 		}
 		updates = append(updates, &statepb.VolumeUpdate{Move: update})

@@ -93,7 +93,9 @@ type CopyMarker struct {
 	// The instances that name the copy or, if none does, that list it. All volumes have the same source. Empty in an order to delete.
 	Volumes []*MarkedVolume `protobuf:"bytes,3,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	// A ready instance names the copy. Only an active copy may be mounted.
-	IsActive      bool `protobuf:"varint,4,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	IsActive bool `protobuf:"varint,4,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	// The copy is inactive only because a move with data is between its stop and its commit, so it may have the newest data.
+	IsMoving      bool `protobuf:"varint,20,opt,name=is_moving,json=isMoving,proto3" json:"is_moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *CopyMarker) GetVolumes() []*MarkedVolume {
 func (x *CopyMarker) GetIsActive() bool {
 	if x != nil {
 		return x.IsActive
+	}
+	return false
+}
+
+func (x *CopyMarker) GetIsMoving() bool {
+	if x != nil {
+		return x.IsMoving
 	}
 	return false
 }
@@ -1690,13 +1699,14 @@ var File_internal_wire_statepb_volume_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/wire/statepb/volume.proto\x12\n" +
-	"quorate.v1\x1a\x0fapi/query.proto\x1a\x10api/volume.proto\"\x90\x01\n" +
+	"quorate.v1\x1a\x0fapi/query.proto\x1a\x10api/volume.proto\"\xad\x01\n" +
 	"\n" +
 	"CopyMarker\x12\x17\n" +
 	"\acopy_id\x18\x01 \x01(\x06R\x06copyId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x122\n" +
 	"\avolumes\x18\x03 \x03(\v2\x18.quorate.v1.MarkedVolumeR\avolumes\x12\x1b\n" +
-	"\tis_active\x18\x04 \x01(\bR\bisActive\"f\n" +
+	"\tis_active\x18\x04 \x01(\bR\bisActive\x12\x1b\n" +
+	"\tis_moving\x18\x14 \x01(\bR\bisMoving\"f\n" +
 	"\fMarkedVolume\x12<\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.quorate.v1.VolumeDefinitionR\n" +

@@ -29,6 +29,7 @@ func (m *CopyMarker) CloneVT() *CopyMarker {
 	r.CopyId = m.CopyId
 	r.Version = m.Version
 	r.IsActive = m.IsActive
+	r.IsMoving = m.IsMoving
 	if rhs := m.Volumes; rhs != nil {
 		tmpContainer := make([]*MarkedVolume, len(rhs))
 		for k, v := range rhs {
@@ -519,6 +520,9 @@ func (this *CopyMarker) EqualVT(that *CopyMarker) bool {
 		}
 	}
 	if this.IsActive != that.IsActive {
+		return false
+	}
+	if this.IsMoving != that.IsMoving {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1210,6 +1214,18 @@ func (m *CopyMarker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsMoving {
+		i--
+		if m.IsMoving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsActive {
 		i--
@@ -2610,6 +2626,9 @@ func (m *CopyMarker) SizeVT() (n int) {
 	if m.IsActive {
 		n += 2
 	}
+	if m.IsMoving {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3258,6 +3277,26 @@ func (m *CopyMarker) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsActive = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMoving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMoving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -166,7 +166,7 @@ func (m *Mover) receiveCopy(c *connection, mv *move, moved *statepb.MovedCopy) e
 		m.checkCompletion(mv)
 		return volumecopy.RefuseCompleteCopy(c)
 	}
-	directory, err := mv.store.PrepareIncoming(moved.Marker.CopyId)
+	directory, err := mv.store.PrepareIncoming(c.ctx, moved.Marker)
 	if err != nil {
 		return err
 	}

@@ -56,10 +56,32 @@ func (s *Store) HasMarker(copyID uint64) (hasMarker bool, _ error) {
 	return hasMarker, err
 }
 
-// PrepareIncoming returns the directory that receives the data of the new copy with copyID. It keeps what that has already.
-func (s *Store) PrepareIncoming(copyID uint64) (directory string, _ error) {
-	directory = filepath.Join(s.getCopyDirectory(copyID)+incomingSuffix, dataDirectoryName)
-	return directory, s.runChecked(func() error { return storage.CreateDirectory(vfs.Default, directory) })
+// PrepareIncoming returns the directory that receives the data of the new copy with marker. It keeps what that has already.
+func (s *Store) PrepareIncoming(ctx context.Context, marker *statepb.CopyMarker) (directory string, _ error) {
+	directory = filepath.Join(s.getCopyDirectory(marker.CopyId)+incomingSuffix, dataDirectoryName)
+	return directory, s.runChecked(func() error {
+		if err := s.checkNoForeignVolume(ctx, marker); err != nil {
+			return err
+		}
+		return storage.CreateDirectory(vfs.Default, directory)
+	})
+}
+
+// checkNoForeignVolume returns ErrForeign where the creation of the copy with marker would.
+func (s *Store) checkNoForeignVolume(ctx context.Context, marker *statepb.CopyMarker) error {
+	origin, err := s.describeOrigin(marker)
+	if err != nil {
+		return err
+	}
+	if exists, err := s.config.Engine.HasVolume(ctx, origin); err != nil {
+		return fmt.Errorf("%w: %w", ErrUndetermined, err)
+	} else if !exists {
+		return nil
+	}
+	if otherID, err := s.findOtherCopyInPlace(marker.CopyId, origin.Source); err != nil || otherID != 0 {
+		return err
+	}
+	return fmt.Errorf("%w: %s; remove it there with 'docker volume rm', or choose another worker", ErrForeign, origin.Source)
 }
 
 // CompleteIncoming turns the directory of PrepareIncoming, whose content is durable, into the copy with marker.
