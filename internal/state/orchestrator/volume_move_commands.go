@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -210,13 +211,13 @@ func (o objectRules) listMovedCopies(g *store.VolumeGroup, move *statepb.MoveRec
 // explainUncopyable says why the data of instance, which has a copy, cannot be copied from the store with storeID, or returns "".
 func (o objectRules) explainUncopyable(instance *store.GroupInstance, storeID uint32) string {
 	const manualRemedy = "; copy the data yourself, and use --without-data"
-	definition, namingCount := instance.Volume.Definition, 0
+	namingCount := 0
 	for range o.store.Catalog.ListNamingInstances(instance.Copy) {
 		namingCount++
 	}
 	o.store.Block.Cost += instance.Copy.InstanceKeys.Len()
 	switch {
-	case definition.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH || definition.External || len(definition.Options) > 0 || (&api.Mount{VolumeDriver: definition.Driver}).UsesPlugin():
+	case !scheduler.IsCopyable(instance.Volume.Definition):
 		return "a host path, an external volume, or one with a plugin or options is not the cluster's to copy" + manualRemedy
 	case instance.Record.State != api.InstanceState_INSTANCE_STATE_READY:
 		return "it is not ready, and 'quorate volume ps' says why"

@@ -50,3 +50,21 @@ func (sc *Scheduler) explainSuspension(key uint64) string {
 	}
 	return fmt.Sprintf("%s; 'quorate volume move %s --cancel' keeps it where it is", reason, name)
 }
+
+// formatMoveRemedies names the commands that take the instance with key off w, or says that it is moving.
+func (sc *Scheduler) formatMoveRemedies(key uint64, w *store.Worker) string {
+	name := sc.store.Catalog.FormatInstanceName(key)
+	switch info := sc.DescribeMove(key); {
+	case info != nil:
+		return "that is moving to worker " + info.TargetWorker + ", and 'quorate volume ps' shows the progress"
+	case w.Down || store.GetInstanceNumber(key) == 0 || !IsCopyable(sc.store.Catalog.GetVolume(store.GetVolumeID(key)).Definition):
+		return formatMoveCommand(name)
+	}
+	return "'quorate volume move " + name + "' takes the data along, and " + formatMoveCommand(name)
+}
+
+// IsCopyable is false for a host path, an external volume, and one with a plugin or options, whose data is not the cluster's.
+func IsCopyable(definition *api.VolumeDefinition) bool {
+	return definition.Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH && !definition.External && len(definition.Options) == 0 &&
+		!(&api.Mount{VolumeDriver: definition.Driver}).UsesPlugin()
+}

@@ -362,7 +362,7 @@ func (sc objectPlacement) explainPinnedTask(t *store.Task) string {
 		case mount.CopyId == 0 || instance == nil:
 		case isPinned:
 			name := sc.store.Catalog.FormatInstanceName(mount.InstanceKey)
-			return fmt.Sprintf("stays on worker %s, which has its volume %s; %s", w.Spec.GetName(), name, formatMoveCommand(name))
+			return fmt.Sprintf("stays on worker %s, which has its volume %s; %s", w.Spec.GetName(), name, sc.formatMoveRemedies(mount.InstanceKey, w))
 		case !t.Started && !t.IsStopping() && sc.ExplainInstance(instance) != "":
 			return sc.describeInstance(instance)
 		}
