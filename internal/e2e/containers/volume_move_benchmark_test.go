@@ -34,7 +34,7 @@ var (
 func BenchmarkMove(b *testing.B) {
 	b.Run("database", func(b *testing.B) {
 		d := startMovingDatabase(b)
-		runProgram(b, d.binaryDirectory+"/pgbench", "-i", "-I", "dtGp", "-s", strconv.Itoa(*moveScale), "-h", d.current.address, "-U", "postgres")
+		runProgram(b, d.binaryDirectory+"/pgbench", "-i", "-I", "dtGp", "-s", strconv.Itoa(*moveScale), "-h", d.current.address, "-U", "postgres", "postgres")
 		d.startTransactions(b)
 		d.compareMethods(b, []string{"--no-whole-file", "--whole-file"}, func(string) {})
 	})
@@ -88,7 +88,7 @@ func (d *database) startTransactions(b *testing.B) {
 	for _, m := range d.machines {
 		clients.Go(func() {
 			for wait.Sleep(ctx, 200*time.Millisecond) == nil {
-				_ = exec.CommandContext(ctx, d.binaryDirectory+"/pgbench", "-n", "-c", "8", "-R", "1000", "-T", "3600", "-h", m.address, "-U", "postgres").Run()
+				_ = exec.CommandContext(ctx, d.binaryDirectory+"/pgbench", "-n", "-c", "8", "-R", "1000", "-T", "3600", "-h", m.address, "-U", "postgres", "postgres").Run()
 			}
 		})
 	}

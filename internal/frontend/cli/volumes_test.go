@@ -34,7 +34,10 @@ func TestVolumeOfAHostPathIsListedMovedAndRemoved(t *testing.T) {
 	require.Regexp(t, `Volumes: +1\n`, run(0, "status"))
 	firstCopy := strings.TrimSpace(run(0, "volume inspect db:/disk/1 -f {{range.instances}}{{.copy_id}}{{end}}"))
 
-	run(app.ExitUsage, "volume move db:/disk/1/1 --to west")
+	run(app.ExitUsage, "service move db.1 --to west")
+	run(app.ExitUsage, "volume move db:/disk/1/1 --cancel --to west")
+	run(app.ExitUsage, "node drain east --bandwidth 1M")
+	run(app.ExitRejected, "volume move db:/disk/1/1 --to west")
 	run(app.ExitRejected, "volume move db:/disk/1/1 --to west --without-data")
 	run(0, "service update --constraint-rm node.hostname==east db")
 	run(0, "service move db.1 --to west --without-data")

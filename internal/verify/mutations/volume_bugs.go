@@ -7,6 +7,7 @@ const (
 	admissionFile  = "internal/state/orchestrator/volume_admission.go"
 	copiesFile     = "internal/state/orchestrator/volume_copies.go"
 	operationsFile = "internal/state/orchestrator/volume_operations.go"
+	movesFile      = "internal/state/orchestrator/volume_moves.go"
 	restoreFile    = "internal/state/orchestrator/volume_restore.go"
 	placementFile  = "internal/state/scheduler/volume_objects.go"
 	handoverFile   = "internal/state/store/volume_handover.go"
@@ -14,6 +15,24 @@ const (
 
 // volumeBugs remove the rules of docs/internals/volume-objects.md.
 var volumeBugs = []plantedBug{
+	{
+		name: "volumes: the last pass of a move does not wait for the exits", file: movesFile,
+		original:    "}) && len(o.listMountingTasks(move)) == 0",
+		replacement: "})",
+		test:        oracleTest,
+	},
+	{
+		name: "volumes: the old copy of a move stays active", file: "internal/state/store/volume_copies.go",
+		original:    "marker.IsActive = marker.IsActive && !marker.IsMoving",
+		replacement: "",
+		test:        oracleTest,
+	},
+	{
+		name: "volumes: a cancelled move leaves the old copy inactive", file: movesFile,
+		original:    "if move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING && instance.GetCopyId()",
+		replacement: "if move.Order.Phase == api.MovePhase_MOVE_PHASE_COPYING && instance.GetCopyId()",
+		test:        oracleTest,
+	},
 	{
 		name: "volumes: several writing replicas need no stated instance", file: admissionFile,
 		original:    "if writer < 0 || unstated < 0 {",
