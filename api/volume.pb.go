@@ -125,6 +125,59 @@ func (InstanceState) EnumDescriptor() ([]byte, []int) {
 	return file_api_volume_proto_rawDescGZIP(), []int{1}
 }
 
+// MovePhase is the stage of a move with data.
+type MovePhase int32
+
+const (
+	// The tasks run, and the old worker copies their data until little changes between two passes.
+	MovePhase_MOVE_PHASE_COPYING MovePhase = 0
+	// The tasks stop, and the old worker marks its copies as inactive.
+	MovePhase_MOVE_PHASE_STOPPING MovePhase = 1
+	// The old worker sends the last changes. Once the new one has stored them durably, the instances name its copies.
+	MovePhase_MOVE_PHASE_FINISHING MovePhase = 2
+)
+
+// Enum value maps for MovePhase.
+var (
+	MovePhase_name = map[int32]string{
+		0: "MOVE_PHASE_COPYING",
+		1: "MOVE_PHASE_STOPPING",
+		2: "MOVE_PHASE_FINISHING",
+	}
+	MovePhase_value = map[string]int32{
+		"MOVE_PHASE_COPYING":   0,
+		"MOVE_PHASE_STOPPING":  1,
+		"MOVE_PHASE_FINISHING": 2,
+	}
+)
+
+func (x MovePhase) Enum() *MovePhase {
+	p := new(MovePhase)
+	*p = x
+	return p
+}
+
+func (x MovePhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MovePhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_volume_proto_enumTypes[2].Descriptor()
+}
+
+func (MovePhase) Type() protoreflect.EnumType {
+	return &file_api_volume_proto_enumTypes[2]
+}
+
+func (x MovePhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MovePhase.Descriptor instead.
+func (MovePhase) EnumDescriptor() ([]byte, []int) {
+	return file_api_volume_proto_rawDescGZIP(), []int{2}
+}
+
 // VolumeDefinition is the immutable part of a volume. The first mount that uses the volume sets it.
 type VolumeDefinition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -388,8 +441,15 @@ type MoveVolume struct {
 	// If empty, the scheduler chooses another worker. It may be the current worker of a lost instance.
 	Worker string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The new copies are empty, unless an administrator's command adopts a volume of the worker's engine that has the
-	// source's name. It must be set, because this level copies no data.
-	WithoutData   bool `protobuf:"varint,4,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
+	// source's name. Otherwise the workers copy the data, and the tasks stop only for the last changes: see VolumeMoveInfo.
+	// Repeating a move with data that is in progress changes only its bandwidth_limit.
+	WithoutData bool `protobuf:"varint,4,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
+	// Ends the move with data that includes the instance. The instances keep their copies. No other option may be set.
+	Cancel bool `protobuf:"varint,5,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// The bytes per second that a move with data may send, from 65,536, or 0 for no limit.
+	BandwidthLimit uint64 `protobuf:"varint,6,opt,name=bandwidth_limit,json=bandwidthLimit,proto3" json:"bandwidth_limit,omitempty"`
+	// If not empty, a move with data does nothing unless the instance is on this worker.
+	FromWorker    string `protobuf:"bytes,7,opt,name=from_worker,json=fromWorker,proto3" json:"from_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +512,114 @@ func (x *MoveVolume) GetWithoutData() bool {
 	return false
 }
 
+func (x *MoveVolume) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *MoveVolume) GetBandwidthLimit() uint64 {
+	if x != nil {
+		return x.BandwidthLimit
+	}
+	return 0
+}
+
+func (x *MoveVolume) GetFromWorker() string {
+	if x != nil {
+		return x.FromWorker
+	}
+	return ""
+}
+
+// VolumeMoveInfo describes a move with data. The numbers cover all instances of the move.
+type VolumeMoveInfo struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TargetWorker string                 `protobuf:"bytes,1,opt,name=target_worker,json=targetWorker,proto3" json:"target_worker,omitempty"`
+	Phase        MovePhase              `protobuf:"varint,2,opt,name=phase,proto3,enum=quorate.v1.MovePhase" json:"phase,omitempty"`
+	// As the old worker has reported them: the size of the files that the first pass has handled, and of all files.
+	CopiedBytes    uint64 `protobuf:"varint,3,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	TotalBytes     uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	BandwidthLimit uint64 `protobuf:"varint,5,opt,name=bandwidth_limit,json=bandwidthLimit,proto3" json:"bandwidth_limit,omitempty"`
+	// What the move waits for, if that may need an operator.
+	Message       string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeMoveInfo) Reset() {
+	*x = VolumeMoveInfo{}
+	mi := &file_api_volume_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeMoveInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeMoveInfo) ProtoMessage() {}
+
+func (x *VolumeMoveInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_api_volume_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeMoveInfo.ProtoReflect.Descriptor instead.
+func (*VolumeMoveInfo) Descriptor() ([]byte, []int) {
+	return file_api_volume_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VolumeMoveInfo) GetTargetWorker() string {
+	if x != nil {
+		return x.TargetWorker
+	}
+	return ""
+}
+
+func (x *VolumeMoveInfo) GetPhase() MovePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return MovePhase_MOVE_PHASE_COPYING
+}
+
+func (x *VolumeMoveInfo) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *VolumeMoveInfo) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *VolumeMoveInfo) GetBandwidthLimit() uint64 {
+	if x != nil {
+		return x.BandwidthLimit
+	}
+	return 0
+}
+
+func (x *VolumeMoveInfo) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 // FinishRestore ends the period after a restore in which no task with volumes starts and no volume changes. It needs the
 // role admin, and is rejected while a worker that without_workers omits has not reported its markers.
 type FinishRestore struct {
@@ -467,7 +635,7 @@ type FinishRestore struct {
 
 func (x *FinishRestore) Reset() {
 	*x = FinishRestore{}
-	mi := &file_api_volume_proto_msgTypes[4]
+	mi := &file_api_volume_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +647,7 @@ func (x *FinishRestore) String() string {
 func (*FinishRestore) ProtoMessage() {}
 
 func (x *FinishRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[4]
+	mi := &file_api_volume_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +660,7 @@ func (x *FinishRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestore.ProtoReflect.Descriptor instead.
 func (*FinishRestore) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{4}
+	return file_api_volume_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FinishRestore) GetWithoutWorkers() []string {
@@ -526,7 +694,7 @@ type AddedMountKeys struct {
 
 func (x *AddedMountKeys) Reset() {
 	*x = AddedMountKeys{}
-	mi := &file_api_volume_proto_msgTypes[5]
+	mi := &file_api_volume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +706,7 @@ func (x *AddedMountKeys) String() string {
 func (*AddedMountKeys) ProtoMessage() {}
 
 func (x *AddedMountKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[5]
+	mi := &file_api_volume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +719,7 @@ func (x *AddedMountKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedMountKeys.ProtoReflect.Descriptor instead.
 func (*AddedMountKeys) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{5}
+	return file_api_volume_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddedMountKeys) GetService() string {
@@ -614,7 +782,7 @@ type RaisePlan struct {
 
 func (x *RaisePlan) Reset() {
 	*x = RaisePlan{}
-	mi := &file_api_volume_proto_msgTypes[6]
+	mi := &file_api_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +794,7 @@ func (x *RaisePlan) String() string {
 func (*RaisePlan) ProtoMessage() {}
 
 func (x *RaisePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[6]
+	mi := &file_api_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +807,7 @@ func (x *RaisePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaisePlan.ProtoReflect.Descriptor instead.
 func (*RaisePlan) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{6}
+	return file_api_volume_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaisePlan) GetAddedMountKeys() []*AddedMountKeys {
@@ -689,7 +857,7 @@ type VolumeInfo struct {
 
 func (x *VolumeInfo) Reset() {
 	*x = VolumeInfo{}
-	mi := &file_api_volume_proto_msgTypes[7]
+	mi := &file_api_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +869,7 @@ func (x *VolumeInfo) String() string {
 func (*VolumeInfo) ProtoMessage() {}
 
 func (x *VolumeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[7]
+	mi := &file_api_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +882,7 @@ func (x *VolumeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeInfo.ProtoReflect.Descriptor instead.
 func (*VolumeInfo) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{7}
+	return file_api_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VolumeInfo) GetDefinition() *VolumeDefinition {
@@ -780,14 +948,18 @@ type VolumeInstanceInfo struct {
 	// That copy first, and then the earlier ones and those that a restore has found.
 	Copies []*VolumeCopyInfo `protobuf:"bytes,6,rep,name=copies,proto3" json:"copies,omitempty"`
 	// The first 16 tasks that mount the instance, within the reader's prefix, as SERVICE.SLOT or, if global, SERVICE.WORKER.
-	Tasks         []string `protobuf:"bytes,7,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Tasks []string `protobuf:"bytes,7,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// Set while a move with data includes the instance.
+	Move *VolumeMoveInfo `protobuf:"bytes,20,opt,name=move,proto3" json:"move,omitempty"`
+	// Why its last move with data was cancelled, or empty.
+	MoveFailure   string `protobuf:"bytes,21,opt,name=move_failure,json=moveFailure,proto3" json:"move_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeInstanceInfo) Reset() {
 	*x = VolumeInstanceInfo{}
-	mi := &file_api_volume_proto_msgTypes[8]
+	mi := &file_api_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +971,7 @@ func (x *VolumeInstanceInfo) String() string {
 func (*VolumeInstanceInfo) ProtoMessage() {}
 
 func (x *VolumeInstanceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[8]
+	mi := &file_api_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +984,7 @@ func (x *VolumeInstanceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeInstanceInfo.ProtoReflect.Descriptor instead.
 func (*VolumeInstanceInfo) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{8}
+	return file_api_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VolumeInstanceInfo) GetVolume() string {
@@ -864,6 +1036,20 @@ func (x *VolumeInstanceInfo) GetTasks() []string {
 	return nil
 }
 
+func (x *VolumeInstanceInfo) GetMove() *VolumeMoveInfo {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+func (x *VolumeInstanceInfo) GetMoveFailure() string {
+	if x != nil {
+		return x.MoveFailure
+	}
+	return ""
+}
+
 // VolumeCopyInfo describes a copy.
 type VolumeCopyInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -884,7 +1070,7 @@ type VolumeCopyInfo struct {
 
 func (x *VolumeCopyInfo) Reset() {
 	*x = VolumeCopyInfo{}
-	mi := &file_api_volume_proto_msgTypes[9]
+	mi := &file_api_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1082,7 @@ func (x *VolumeCopyInfo) String() string {
 func (*VolumeCopyInfo) ProtoMessage() {}
 
 func (x *VolumeCopyInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[9]
+	mi := &file_api_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1095,7 @@ func (x *VolumeCopyInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeCopyInfo.ProtoReflect.Descriptor instead.
 func (*VolumeCopyInfo) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{9}
+	return file_api_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VolumeCopyInfo) GetId() uint64 {
@@ -967,7 +1153,7 @@ type VolumeStoreStatus struct {
 
 func (x *VolumeStoreStatus) Reset() {
 	*x = VolumeStoreStatus{}
-	mi := &file_api_volume_proto_msgTypes[10]
+	mi := &file_api_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1165,7 @@ func (x *VolumeStoreStatus) String() string {
 func (*VolumeStoreStatus) ProtoMessage() {}
 
 func (x *VolumeStoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[10]
+	mi := &file_api_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1178,7 @@ func (x *VolumeStoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStoreStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{10}
+	return file_api_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VolumeStoreStatus) GetKey() []byte {
@@ -1025,7 +1211,7 @@ type VolumeClusterInfo struct {
 
 func (x *VolumeClusterInfo) Reset() {
 	*x = VolumeClusterInfo{}
-	mi := &file_api_volume_proto_msgTypes[11]
+	mi := &file_api_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1223,7 @@ func (x *VolumeClusterInfo) String() string {
 func (*VolumeClusterInfo) ProtoMessage() {}
 
 func (x *VolumeClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_volume_proto_msgTypes[11]
+	mi := &file_api_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1236,7 @@ func (x *VolumeClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeClusterInfo.ProtoReflect.Descriptor instead.
 func (*VolumeClusterInfo) Descriptor() ([]byte, []int) {
-	return file_api_volume_proto_rawDescGZIP(), []int{11}
+	return file_api_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VolumeClusterInfo) GetIsRestoring() bool {
@@ -1106,13 +1292,25 @@ const file_api_volume_proto_rawDesc = "" +
 	"\fRemoveVolume\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\rR\binstance\x12\x17\n" +
-	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\"{\n" +
+	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\"\xdd\x01\n" +
 	"\n" +
 	"MoveVolume\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\rR\binstance\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\tR\x06worker\x12!\n" +
-	"\fwithout_data\x18\x04 \x01(\bR\vwithoutData\"l\n" +
+	"\fwithout_data\x18\x04 \x01(\bR\vwithoutData\x12\x16\n" +
+	"\x06cancel\x18\x05 \x01(\bR\x06cancel\x12'\n" +
+	"\x0fbandwidth_limit\x18\x06 \x01(\x04R\x0ebandwidthLimit\x12\x1f\n" +
+	"\vfrom_worker\x18\a \x01(\tR\n" +
+	"fromWorker\"\xe9\x01\n" +
+	"\x0eVolumeMoveInfo\x12#\n" +
+	"\rtarget_worker\x18\x01 \x01(\tR\ftargetWorker\x12+\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x15.quorate.v1.MovePhaseR\x05phase\x12!\n" +
+	"\fcopied_bytes\x18\x03 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
+	"totalBytes\x12'\n" +
+	"\x0fbandwidth_limit\x18\x05 \x01(\x04R\x0ebandwidthLimit\x12\x18\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\"l\n" +
 	"\rFinishRestore\x12'\n" +
 	"\x0fwithout_workers\x18\x01 \x03(\tR\x0ewithoutWorkers\x122\n" +
 	"\x15without_newer_workers\x18\x02 \x03(\tR\x13withoutNewerWorkers\"\xd6\x01\n" +
@@ -1140,7 +1338,7 @@ const file_api_volume_proto_rawDesc = "" +
 	"\x0ecreating_count\x18\x05 \x01(\rR\rcreatingCount\x12\x1d\n" +
 	"\n" +
 	"lost_count\x18\x06 \x01(\rR\tlostCount\x12\x18\n" +
-	"\aworkers\x18\a \x03(\tR\aworkers\"\xf2\x01\n" +
+	"\aworkers\x18\a \x03(\tR\aworkers\"\xc5\x02\n" +
 	"\x12VolumeInstanceInfo\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12/\n" +
@@ -1148,7 +1346,9 @@ const file_api_volume_proto_rawDesc = "" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x17\n" +
 	"\acopy_id\x18\x05 \x01(\x06R\x06copyId\x122\n" +
 	"\x06copies\x18\x06 \x03(\v2\x1a.quorate.v1.VolumeCopyInfoR\x06copies\x12\x14\n" +
-	"\x05tasks\x18\a \x03(\tR\x05tasks\"\xb2\x01\n" +
+	"\x05tasks\x18\a \x03(\tR\x05tasks\x12.\n" +
+	"\x04move\x18\x14 \x01(\v2\x1a.quorate.v1.VolumeMoveInfoR\x04move\x12!\n" +
+	"\fmove_failure\x18\x15 \x01(\tR\vmoveFailure\"\xb2\x01\n" +
 	"\x0eVolumeCopyInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tstore_key\x18\x02 \x01(\fR\bstoreKey\x12\x16\n" +
@@ -1174,7 +1374,11 @@ const file_api_volume_proto_rawDesc = "" +
 	"\rInstanceState\x12\x1b\n" +
 	"\x17INSTANCE_STATE_CREATING\x10\x00\x12\x18\n" +
 	"\x14INSTANCE_STATE_READY\x10\x01\x12\x17\n" +
-	"\x13INSTANCE_STATE_LOST\x10\x02B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
+	"\x13INSTANCE_STATE_LOST\x10\x02*V\n" +
+	"\tMovePhase\x12\x16\n" +
+	"\x12MOVE_PHASE_COPYING\x10\x00\x12\x17\n" +
+	"\x13MOVE_PHASE_STOPPING\x10\x01\x12\x18\n" +
+	"\x14MOVE_PHASE_FINISHING\x10\x02B Z\x1egithub.com/quorate/quorate/apib\x06proto3"
 
 var (
 	file_api_volume_proto_rawDescOnce sync.Once
@@ -1188,39 +1392,43 @@ func file_api_volume_proto_rawDescGZIP() []byte {
 	return file_api_volume_proto_rawDescData
 }
 
-var file_api_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_volume_proto_goTypes = []any{
 	(VolumeKind)(0),            // 0: quorate.v1.VolumeKind
 	(InstanceState)(0),         // 1: quorate.v1.InstanceState
-	(*VolumeDefinition)(nil),   // 2: quorate.v1.VolumeDefinition
-	(*SelectVolume)(nil),       // 3: quorate.v1.SelectVolume
-	(*RemoveVolume)(nil),       // 4: quorate.v1.RemoveVolume
-	(*MoveVolume)(nil),         // 5: quorate.v1.MoveVolume
-	(*FinishRestore)(nil),      // 6: quorate.v1.FinishRestore
-	(*AddedMountKeys)(nil),     // 7: quorate.v1.AddedMountKeys
-	(*RaisePlan)(nil),          // 8: quorate.v1.RaisePlan
-	(*VolumeInfo)(nil),         // 9: quorate.v1.VolumeInfo
-	(*VolumeInstanceInfo)(nil), // 10: quorate.v1.VolumeInstanceInfo
-	(*VolumeCopyInfo)(nil),     // 11: quorate.v1.VolumeCopyInfo
-	(*VolumeStoreStatus)(nil),  // 12: quorate.v1.VolumeStoreStatus
-	(*VolumeClusterInfo)(nil),  // 13: quorate.v1.VolumeClusterInfo
-	(*Label)(nil),              // 14: quorate.v1.Label
-	(InstanceMode)(0),          // 15: quorate.v1.InstanceMode
+	(MovePhase)(0),             // 2: quorate.v1.MovePhase
+	(*VolumeDefinition)(nil),   // 3: quorate.v1.VolumeDefinition
+	(*SelectVolume)(nil),       // 4: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),       // 5: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),         // 6: quorate.v1.MoveVolume
+	(*VolumeMoveInfo)(nil),     // 7: quorate.v1.VolumeMoveInfo
+	(*FinishRestore)(nil),      // 8: quorate.v1.FinishRestore
+	(*AddedMountKeys)(nil),     // 9: quorate.v1.AddedMountKeys
+	(*RaisePlan)(nil),          // 10: quorate.v1.RaisePlan
+	(*VolumeInfo)(nil),         // 11: quorate.v1.VolumeInfo
+	(*VolumeInstanceInfo)(nil), // 12: quorate.v1.VolumeInstanceInfo
+	(*VolumeCopyInfo)(nil),     // 13: quorate.v1.VolumeCopyInfo
+	(*VolumeStoreStatus)(nil),  // 14: quorate.v1.VolumeStoreStatus
+	(*VolumeClusterInfo)(nil),  // 15: quorate.v1.VolumeClusterInfo
+	(*Label)(nil),              // 16: quorate.v1.Label
+	(InstanceMode)(0),          // 17: quorate.v1.InstanceMode
 }
 var file_api_volume_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.VolumeDefinition.kind:type_name -> quorate.v1.VolumeKind
-	14, // 1: quorate.v1.VolumeDefinition.options:type_name -> quorate.v1.Label
-	15, // 2: quorate.v1.AddedMountKeys.instance_mode:type_name -> quorate.v1.InstanceMode
-	7,  // 3: quorate.v1.RaisePlan.added_mount_keys:type_name -> quorate.v1.AddedMountKeys
-	2,  // 4: quorate.v1.VolumeInfo.definition:type_name -> quorate.v1.VolumeDefinition
-	1,  // 5: quorate.v1.VolumeInstanceInfo.state:type_name -> quorate.v1.InstanceState
-	11, // 6: quorate.v1.VolumeInstanceInfo.copies:type_name -> quorate.v1.VolumeCopyInfo
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 1: quorate.v1.VolumeDefinition.options:type_name -> quorate.v1.Label
+	2,  // 2: quorate.v1.VolumeMoveInfo.phase:type_name -> quorate.v1.MovePhase
+	17, // 3: quorate.v1.AddedMountKeys.instance_mode:type_name -> quorate.v1.InstanceMode
+	9,  // 4: quorate.v1.RaisePlan.added_mount_keys:type_name -> quorate.v1.AddedMountKeys
+	3,  // 5: quorate.v1.VolumeInfo.definition:type_name -> quorate.v1.VolumeDefinition
+	1,  // 6: quorate.v1.VolumeInstanceInfo.state:type_name -> quorate.v1.InstanceState
+	13, // 7: quorate.v1.VolumeInstanceInfo.copies:type_name -> quorate.v1.VolumeCopyInfo
+	7,  // 8: quorate.v1.VolumeInstanceInfo.move:type_name -> quorate.v1.VolumeMoveInfo
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_volume_proto_init() }
@@ -1234,8 +1442,8 @@ func file_api_volume_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_volume_proto_rawDesc), len(file_api_volume_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   12,
+			NumEnums:      3,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
