@@ -44,6 +44,7 @@ type member struct {
 	unsignedBlocks []*peerpb.Block
 	// isDown stops the manager, and isDiskStalled its syncs.
 	isDown, isDiskStalled bool
+	isProbing             [certificate.ManagerCount]bool
 }
 
 // cluster is four cores on a network with a fixed latency, with journals in memory.
@@ -56,6 +57,8 @@ type cluster struct {
 	proposesSoleBlocks bool
 	// intercept is optional. It sees each message, and reports whether to deliver it.
 	intercept func(from, to int, message *peerpb.PeerMessage) bool
+	// getSendDelay is optional. It returns for how long a manager now holds its probes and their responses.
+	getSendDelay func(from int) time.Duration
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -111,10 +114,26 @@ func (c *cluster) exchangePings() {
 		for to, receiver := range c.members {
 			if receiver.policy.SetConnected(from, !sender.isDown); from != to && !sender.isDown && !receiver.isDown {
 				receiver.policy.RecordPing(c.GetTime(), from, true)
-				receiver.policy.RecordRoundTrip(c.GetTime(), from, 2*latency)
+				c.probeLink(to, from)
 				receiver.ReceivePing(c.GetTime(), from, ping)
 			}
 		}
+	}
+}
+
+// probeLink measures the round trip from manager self to peer, unless the previous probe is outstanding.
+func (c *cluster) probeLink(self, peer int) {
+	prober, sentAt := c.members[self], c.GetTime()
+	if c.getSendDelay == nil {
+		prober.policy.RecordRoundTrip(sentAt, peer, 2*latency)
+	} else if !prober.isProbing[peer] {
+		prober.isProbing[peer] = true
+		c.ScheduleAfter(c.getSendDelay(self)+latency, func() {
+			c.ScheduleAfter(c.getSendDelay(peer)+latency, func() {
+				prober.isProbing[peer] = false
+				prober.policy.RecordRoundTrip(c.GetTime(), peer, c.GetTime().Sub(sentAt))
+			})
+		})
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/consensus/leadership"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -199,16 +198,15 @@ func runWithStalls(
 	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
 	var stalledUntil [certificate.ManagerCount]time.Time
 	hasLastBlock := map[uint64]bool{}
+	c.getSendDelay = func(from int) time.Duration {
+		return max(0, stalledUntil[from].Sub(c.GetTime())) + lo.Ternary(from == faulty, extraDelay, 0)
+	}
 	c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
 		if message.Block != nil {
 			header := lo.Must(certificate.DecodeHeader(message.Block.Header.Header))
 			hasLastBlock[header.View] = hasLastBlock[header.View] || !header.IsOpen
 		}
-		delay := max(0, stalledUntil[from].Sub(c.GetTime()))
-		if from == faulty {
-			delay += extraDelay
-		}
-		c.sendMessage(from, message, delay, to)
+		c.sendMessage(from, message, c.getSendDelay(from), to)
 		return false
 	}
 	const step = 6 * tick
@@ -256,8 +254,7 @@ func TestHonestLeadersThatAllStallKeepTheirViews(t *testing.T) {
 	_, _, controlFraction := runWithStalls(t, stallProfile{stallProfiles[0].meanInterval, tick}, 0)
 	require.Zero(t, controlFraction, "leaders were deposed with stalls below %v", tick)
 	_, _, fraction := runWithStalls(t, stallProfiles[0], 0)
-	knownissue.ExpectFailure(t, "TEST-5", lo.Validate(fraction <= maxDeposedFraction,
-		"honest leaders lost %.0f%% of their views, expected at most %.0f%%", 100*fraction, 100*maxDeposedFraction))
+	require.LessOrEqual(t, fraction, maxDeposedFraction, "the fraction of their views that honest leaders lost")
 }
 
 func TestSlowLeaderLeadsLittleAmongLeadersThatStall(t *testing.T) {

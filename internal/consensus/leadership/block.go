@@ -64,6 +64,9 @@ func (p *Policy) RecordExecution(startedAt time.Time, block, parent *Block, exec
 func (p *Policy) Resume(now, wakeAt time.Time) {
 	if !wakeAt.IsZero() && now.Sub(wakeAt) > costFactor*deadlineMargin {
 		p.pausedAt, p.resumedAt = wakeAt, now
+		if p.self != NoPeer {
+			p.recordLinkDelay(now, p.self, now.Sub(wakeAt))
+		}
 	}
 	executed := p.executing
 	if executed == nil {

@@ -6,22 +6,6 @@ import (
 	"time"
 )
 
-// overdueAccount is the time for which work has been overdue under one leader, over all its terms. It is negative
-// after delays that the leader had no part in, so a network or a load that delays everyone deposes nobody.
-type overdueAccount struct {
-	balance   time.Duration
-	updatedAt time.Time
-	// countedUntil is the end of the last interval in balance, since several blocks are overdue at the same time.
-	countedUntil time.Time
-}
-
-// addTime lets the balance decay towards 0, and adds duration, which may be negative.
-func (a *overdueAccount) addTime(now time.Time, duration time.Duration) {
-	decay := math.Exp(-max(now.Sub(a.updatedAt), 0).Seconds() / memory.Seconds())
-	a.balance = max(time.Duration(float64(a.balance)*decay)+duration, -creditFactor*overdueLimit)
-	a.updatedAt = getLatest(a.updatedAt, now)
-}
-
 // getMargin returns the delay of the current leader that syncs and jitter explain. The leader has no part in either.
 func (p *Policy) getMargin() time.Duration {
 	var jitter time.Duration
@@ -38,13 +22,6 @@ func (p *Policy) getMargin() time.Duration {
 func (p *Policy) getBlockDelay(parentCost, commitDelay time.Duration) time.Duration {
 	wait := max(p.getBlockInterval(commitDelay), costFactor*parentCost)
 	return p.network.roundTrips[p.self][p.view.leader] + wait + p.getMargin()
-}
-
-// applyBackoff returns limit, raised for the terms that have failed recently. A single failure raises nothing. A series
-// of failures that the current leader has seconded counts as one, or a faulty manager could raise its own limits.
-func (p *Policy) applyBackoff(limit time.Duration) time.Duration {
-	ignoredCount := max(p.peers[p.view.leader].secondedCount, 1)
-	return min(doubleDuration(limit, backoffShift*(max(p.failedTermCount, ignoredCount)-ignoredCount)), p.maxTimeout)
 }
 
 // doubleDuration doubles duration count times, without an overflow.
@@ -69,32 +46,23 @@ func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.T
 	deadline := sentAt.Add(p.getBlockDelay(block.parentCost, commitDelay) + costFactor*block.cost)
 	// The timeout of a block misses this while the leader keeps the window full, or the follower busy.
 	lateness := respondedAt.Sub(deadline) - p.measurePause(deadline, respondedAt)
-	if lateness > p.applyBackoff(stallTimeout) {
+	if lateness <= 0 {
+		return
+	}
+	if lateness > p.tolerance.stall {
 		p.view.stalledAt = now
 		p.complain("a block did not arrive in time")
 	}
-	start := getLatest(deadline, record.overdue.countedUntil)
-	if !respondedAt.After(start) {
-		return
+	var overdueTime time.Duration
+	if start := getLatest(deadline, record.overdueUntil); respondedAt.After(start) {
+		overdueTime, record.overdueUntil = respondedAt.Sub(start)-p.measurePause(start, respondedAt), respondedAt
 	}
-	overdueTime := respondedAt.Sub(start) - p.measurePause(start, respondedAt)
-	record.overdue.addTime(now, overdueTime)
-	record.overdue.countedUntil = respondedAt
-	p.view.overdueTime += overdueTime
-	p.view.hasNeededBackoff = p.view.hasNeededBackoff || lateness > stallTimeout || p.view.overdueTime >= overdueLimit
-	// Raised limits are for stalls. They excuse a slow term only if that of another manager has just been slow too.
-	if p.isTermSlow(now) && (p.slowLeader == NoPeer || p.slowLeader == p.view.leader) {
-		p.complain("its blocks were overdue for half of its term")
+	p.recordLeaderDelay(now, sentAt, lateness, overdueTime)
+	if record.overdue.addDelay(now, lateness, overdueTime) >= p.tolerance.burst {
+		p.complain(fmt.Sprintf("its blocks were overdue for %v within %v", p.tolerance.burst.Round(time.Millisecond), delayPeriodLength))
+	} else if record.overdue.sumDelays(now) >= p.tolerance.total {
+		p.complain(fmt.Sprintf("its blocks were overdue for %v in all", p.tolerance.total.Round(time.Millisecond)))
 	}
-	if limit := p.applyBackoff(overdueLimit); record.overdue.balance >= limit {
-		record.overdue.balance = limit
-		p.complain(fmt.Sprintf("its blocks were overdue for %v in all", limit))
-	}
-}
-
-func (p *Policy) isTermSlow(now time.Time) bool {
-	age := now.Sub(p.view.startedAt)
-	return !p.view.startedAt.IsZero() && age >= minSlowTerm && 2*p.view.overdueTime >= age
 }
 
 func (p *Policy) complain(reason string) {

@@ -3,57 +3,22 @@ package leadership
 import (
 	"time"
 
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/certificate"
 )
 
 // LeaveView records the end of the current view. complainers says which managers have complained about it, and
 // isDeposed that their complaints sufficed to end it.
 func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]bool, isDeposed bool) {
-	isTimed := p.view.leader != p.self && !p.view.votedAt.IsZero()
-	if p.isTermSlow(now) {
-		p.slowLeader = p.view.leader
-	} else if isTimed && p.isTermEnding(now, minSlowTerm) {
-		p.slowLeader = NoPeer
-	}
 	if !isDeposed {
 		// The leader has ended its view before complaints could.
 		if now.Sub(p.view.stalledAt) <= p.network.longestRoundTrip {
 			p.excludeManager(now, p.view.leader, "its last blocks did not arrive in time")
 		}
-		if p.failedTermCount > 0 && p.isTermEnding(now, p.maxTerm) {
-			p.failedTermCount--
-			// One such term shows that the limits suffice again, however many terms have failed before.
-			if isTimed && !p.view.hasNeededBackoff {
-				p.failedTermCount = min(p.failedTermCount, 1)
-			}
-		}
 		return
 	}
-	reason := p.explainDeposition(now, complainers)
-	if reason == "" || p.view.isRefused {
-		return
-	}
-	p.view.isDeposed = true
-	p.excludeManager(now, p.view.leader, reason)
-	// A leader that is down, resigns or is proven faulty is no sign that the deadlines are too short.
-	if p.IsAvailable(now, p.view.leader) && !complainers[p.view.leader] && !p.isBanned(p.view.leader) {
-		p.failedTermCount++
-		p.failedTermCount = min(p.failedTermCount, maxFailedTerms)
-		p.recordSeconders(complainers)
-	}
-}
-
-// recordSeconders updates each secondedCount after a failed term.
-func (p *Policy) recordSeconders(complainers [certificate.ManagerCount]bool) {
-	isEachNeeded := lo.Count(complainers[:], true) == certificate.Witnesses
-	for peer := range p.peers {
-		if record := &p.peers[peer]; isEachNeeded && complainers[peer] && peer != p.self {
-			record.secondedCount = min(record.secondedCount+1, p.failedTermCount)
-		} else {
-			record.secondedCount = 0
-		}
+	if reason := p.explainDeposition(now, complainers); reason != "" && !p.view.isRefused {
+		p.view.isDeposed = true
+		p.excludeManager(now, p.view.leader, reason)
 	}
 }
 

@@ -116,6 +116,9 @@ func (p *Policy) SetConnected(peer int, isConnected bool) {
 func (p *Policy) RecordPing(now time.Time, peer int, isVoting bool) {
 	p.network.links[peer].lastSeenAt, p.network.links[peer].isVoting = now, isVoting
 	p.network.firstPingAt = cmp.Or(p.network.firstPingAt, now)
+	if p.tolerance.periodNumber != getPeriodNumber(now) {
+		p.updateTolerance(now)
+	}
 }
 
 // RecordRoundTrip records a round trip to peer, which a Probe has measured.
@@ -139,10 +142,8 @@ func (p *Policy) RecordSync(now time.Time, duration time.Duration) {
 func (p *Policy) recordSample(now time.Time, source int, sample time.Duration) {
 	p.network.links[source].addSample(sample)
 	expected := p.network.roundTrips[p.self][source] + p.getBlockInterval(0) + deadlineMargin + p.getJitter(source)
-	for leader := range p.peers {
-		if leader != source && sample > expected {
-			p.peers[leader].overdue.addTime(now, -creditFactor*min(sample-expected, stallTimeout))
-		}
+	if sample > expected {
+		p.recordLinkDelay(now, source, sample-expected)
 	}
 }
 

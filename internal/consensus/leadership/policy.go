@@ -29,10 +29,7 @@ type Policy struct {
 	view    viewRecord
 	// successor is the choice of this manager as the leader, until the next term starts, and otherwise NoPeer.
 	successor int
-	// failedTermCount rises with each deposition of an available leader, and falls with each full term.
-	failedTermCount uint64
-	// slowLeader led the last term of another manager that this manager has timed, if that was slow, or else is NoPeer.
-	slowLeader int
+	tolerance tolerance
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
@@ -46,15 +43,18 @@ type Policy struct {
 
 // peerRecord is what a Policy remembers of one manager.
 type peerRecord struct {
-	overdue overdueAccount
+	// linkDelays holds the excess of its probes, and for this manager that of its syncs and pauses. leaderDelays holds the
+	// lateness of its blocks and commits. Both raise the tolerance of other leaders.
+	linkDelays, leaderDelays delayHistory
+	// overdue holds for how long its blocks were overdue. Several are at the same time, so that counts from overdueUntil.
+	overdue      delayHistory
+	overdueUntil time.Time
 	// turnaround is the moving average of its response time as the leader.
 	turnaround time.Duration
 	// backlogBlockCount is the number of certified blocks that it had not executed at its last ping.
 	backlogBlockCount uint64
 	// starvedAt is when it last requested many blocks of one view as a follower.
 	starvedAt time.Time
-	// secondedCount is the number of the latest failed terms that would not have ended without its complaint.
-	secondedCount uint64
 
 	excludedAt      time.Time
 	exclusionReason string
@@ -85,10 +85,6 @@ type viewRecord struct {
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
 	// after it.
 	votedAt, uncommittedSince time.Time
-	// overdueTime is for how long the leader's work has been overdue. hasNeededBackoff is set once it has exceeded a limit
-	// as that is without failed terms.
-	overdueTime      time.Duration
-	hasNeededBackoff bool
 	// longestCost is this manager's longest execution in the view.
 	longestCost time.Duration
 	// fullWindowAt is the last time at which uncommitted blocks may have kept the leader from proposing.
@@ -100,7 +96,7 @@ type viewRecord struct {
 func New(self int, maxTimeout time.Duration) *Policy {
 	p := &Policy{
 		self: self, maxTimeout: maxTimeout, maxTerm: FullTerm, logger: slog.New(slog.DiscardHandler),
-		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer, slowLeader: NoPeer,
+		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer,
 	}
 	p.network.self = self
 	p.network.deriveMatrix()

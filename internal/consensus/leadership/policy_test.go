@@ -137,20 +137,19 @@ func TestOverdueTimeAddsUpAndFades(t *testing.T) {
 		f.respondLate(10 * millisecond)
 	}
 	f.advanceTime(10 * memory)
-	require.Equal(t, 13, f.countLateResponses(10*millisecond))
+	require.Equal(t, 12, f.countLateResponses(10*millisecond))
 }
 
-func TestDelaysOfOthersExcuseOverdueTimeButNoStall(t *testing.T) {
-	f := newFixture(0)
-	f.startTerm(2)
-	f.RecordRoundTrip(f.now, 2, time.Second)
-	f.RecordRoundTrip(f.now, 1, 49*millisecond)
-	require.Equal(t, 23, f.countLateResponses(10*millisecond))
-
-	f = newFixture(0)
-	f.startTerm(2)
-	f.RecordRoundTrip(f.now, 1, time.Second)
-	require.Equal(t, 1, f.countLateResponses(stallTimeout+millisecond))
+func TestOneDelayOfAnotherManagerExcusesOverdueTimeButNoStall(t *testing.T) {
+	newDelayedFixture := func(peer int) *fixture {
+		f := newFixture(0)
+		f.startTerm(2)
+		f.delayProbes(peer, 1, 100*millisecond)
+		return f
+	}
+	require.Equal(t, 6, newDelayedFixture(2).countSparseDelays(), "after a delay of the leader's own link")
+	require.Equal(t, 11, newDelayedFixture(1).countSparseDelays())
+	require.Equal(t, 1, newDelayedFixture(1).countLateResponses(stallTimeout+millisecond))
 }
 
 func TestOwnPauseIsNotChargedToTheLeader(t *testing.T) {
@@ -204,16 +203,9 @@ func TestFirstBlockGetsTheTimeToFetchABaseThatWasNotEchoed(t *testing.T) {
 	}
 }
 
-func TestLimitsRiseFromTheSecondFailedTermUntilTermsComplete(t *testing.T) {
+func TestTimeoutDoublesWithEachViewWithoutACommit(t *testing.T) {
 	f := newFixture(0)
-	for _, expectedMs := range []float64{blockTimeoutMs, blockDelayMs + 180, blockDelayMs + 720} {
-		f.deposeLeader(2, 1, 3)
-		requireMilliseconds(t, expectedMs, f.GetTimeout(0))
-	}
-	f.advanceTime(FullTerm)
-	f.leaveView()
-	f.leaveView()
-	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
+	f.startTerm(2)
 	require.InDelta(t, 4*blockTimeoutMs, f.GetTimeout(2).Seconds()*1000, 1, "after two views without a commit")
 	require.Equal(t, DefaultMaxTimeout, f.GetTimeout(1<<40))
 }

@@ -26,6 +26,7 @@ func (p *Policy) EnterView(now time.Time, leader int, isViewChange bool) {
 	p.view = viewRecord{
 		leader: leader, previousLeader: previousLeader, previousStartedAt: previousStartedAt, timedFrom: timedFrom, isRefused: isRefused,
 	}
+	p.updateTolerance(now)
 	if isRefused {
 		p.complain("it is excluded, and the successor that it chose has failed")
 	}

@@ -23,10 +23,10 @@ type Progress struct {
 	FailedViewCount uint64
 }
 
-// timeout is one wait of a manager. The leader is late at dueAt, and has failed at expiresAt.
+// timeout is one wait of a manager from startedAt. The leader is late at dueAt, and has failed at expiresAt.
 type timeout struct {
-	dueAt, expiresAt time.Time
-	reason           string
+	startedAt, dueAt, expiresAt time.Time
+	reason                      string
 }
 
 // CheckLeader reports whether this manager should complain about the current view. If not, wakeAt is when to check
@@ -55,6 +55,7 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 		}
 		if !now.Before(next) {
 			p.complain(current.reason)
+			p.recordLeaderDelay(now, current.startedAt, current.expiresAt.Sub(current.dueAt), 0)
 		} else if wakeAt.IsZero() || next.Before(wakeAt) {
 			wakeAt = next
 		}
@@ -68,7 +69,7 @@ func (p *Policy) HasLeaderFailed() bool { return p.view.complaint != "" || p.isB
 // extendDelay returns the timeout of something that is due after delay. It doubles with each failed view, so that a
 // view commits in the end, however wrong the matrix is.
 func (p *Policy) extendDelay(delay time.Duration, failedViewCount uint64) time.Duration {
-	return doubleDuration(delay+p.applyBackoff(stallTimeout), failedViewCount)
+	return doubleDuration(delay+p.tolerance.stall, failedViewCount)
 }
 
 // GetTimeout returns how long after it was sent work the current leader may take to deliver a block.
@@ -95,7 +96,7 @@ func (p *Policy) getBlockTimeout(progress *Progress) timeout {
 	}
 	delay := min(p.getBlockDelay(progress.Head.cost, 0), p.maxTimeout)
 	limit := min(p.extendDelay(delay, progress.FailedViewCount), p.maxTimeout)
-	return timeout{since.Add(delay), since.Add(limit), "a block did not arrive in time"}
+	return timeout{since, since.Add(delay), since.Add(limit), "a block did not arrive in time"}
 }
 
 // getCommitTimeout returns a long timeout, because a commit also depends on the followers. A leader that delays it
@@ -106,7 +107,7 @@ func (p *Policy) getCommitTimeout(now time.Time, progress *Progress) timeout {
 	}
 	delay, limit := p.getCommitDelay(now, progress)
 	since := getLatest(p.view.uncommittedSince, p.view.timedFrom)
-	return timeout{since.Add(delay), since.Add(limit), "its blocks did not commit"}
+	return timeout{since, since.Add(delay), since.Add(limit), "its blocks did not commit"}
 }
 
 // getDrainTimeout bounds the age of the oldest uncommitted vote, and of the oldest work that no block holds. Each commit
@@ -121,7 +122,7 @@ func (p *Policy) getDrainTimeout(now time.Time, progress *Progress) timeout {
 	}
 	_, limit := p.getCommitDelay(now, progress)
 	dueAt := getLatest(since, p.view.timedFrom).Add(drainTimeout)
-	return timeout{dueAt, dueAt.Add(limit), "its blocks committed too slowly"}
+	return timeout{since, dueAt, dueAt.Add(limit), "its blocks committed too slowly"}
 }
 
 // getCommitDelay returns after how long a commit is due, and after how long it has failed.
@@ -151,5 +152,5 @@ func (p *Policy) getTermTimeout(progress *Progress) timeout {
 	if !hasOverrun || progress.Head == nil || p.view.startedAt.IsZero() || p.view.leader == p.self {
 		return timeout{}
 	}
-	return timeout{end, end.Add(stallTimeout), "it did not end its term"}
+	return timeout{end, end, end.Add(p.tolerance.stall), "it did not end its term"}
 }

@@ -79,6 +79,8 @@ func TestNoiseDeposesNoHonestLeader(t *testing.T) {
 	for name, noise := range map[string]Noise{
 		"jitter":             {Jitter: 5 * time.Millisecond},
 		"loss":               {Jitter: 5 * time.Millisecond, LossPercent: 1},
+		"rare loss":          {LossPercent: 0.1},
+		"long pauses":        {MeanPauseInterval: 2 * time.Second, MaxPause: 100 * time.Millisecond},
 		"garbage collection": {MeanPauseInterval: 2 * time.Second, MaxPause: 20 * time.Millisecond},
 		"scheduling":         {MeanPauseInterval: 50 * time.Millisecond, MaxPause: 10 * time.Millisecond},
 		"load":               {CommandCost: 1500 * time.Microsecond},
