@@ -27,6 +27,10 @@ type syncSource struct {
 	// waitingSince is requestedAt without the repetitions. timeout is 0 until a response has been slow.
 	waitingSince time.Time
 	timeout      time.Duration
+	// responseTime is the longest time that a response has taken since the peer was last not ahead. idleSince is since
+	// when the peer could only have been asked for the same blocks as another, or zero.
+	responseTime time.Duration
+	idleSince    time.Time
 	// rangeStarts are those of the peer's requests that the fetched height has not reached.
 	rangeStarts []uint64
 	// retryAt follows a response that brought nothing.
@@ -38,6 +42,9 @@ type syncSource struct {
 }
 
 func (s *syncSource) recordHeight(now time.Time, height, committedHeight uint64) {
+	if s.claimedHeight <= committedHeight {
+		s.responseTime, s.idleSince = 0, time.Time{}
+	}
 	if s.claimedHeight <= committedHeight || height < s.claimedHeight {
 		s.claimedHeight, s.claimedAt = height, now
 	}
@@ -108,7 +115,7 @@ func (n *Node) requestSync() {
 			source.allowLateResponse()
 		}
 		source.resumableRequest = request
-		source.request, source.requestedAt = request, n.now
+		source.request, source.requestedAt, source.idleSince = request, n.now, time.Time{}
 		n.config.Environment.Send(peer, &peerpb.PeerMessage{SyncRequest: request})
 	}
 }
@@ -141,7 +148,10 @@ func (n *Node) buildSyncRequest(source *syncSource) *peerpb.SyncRequest {
 	}
 	request := &peerpb.SyncRequest{Height: height, NeedsSnapshot: n.core == nil}
 	if !request.NeedsSnapshot && !reader.isUnlimited {
-		request.RangeStart, request.RangeEnd = n.assignRange(source)
+		var isDue bool
+		if request.RangeStart, request.RangeEnd, isDue = n.assignRange(source); !isDue {
+			return nil
+		}
 	}
 	reader.rangeHeight = request.RangeStart
 	return request
@@ -172,6 +182,7 @@ func (n *Node) receiveSyncResponse(arrivedAt time.Time, peer int, response *peer
 	}
 	isUseful := false
 	source.claimedHeight = response.Height
+	source.responseTime = max(source.responseTime, arrivedAt.Sub(source.waitingSince))
 	source.timeout, source.waitingSince = 2*arrivedAt.Sub(source.waitingSince), arrivedAt
 	switch {
 	case response.SnapshotHeight != 0:

@@ -106,6 +106,8 @@ const (
 	// maxRangesAhead is how many ranges above the first missing block a peer is asked for, before it is asked for that
 	// block, whoever else has been. It bounds both the memory for such ranges and the delay that a slow peer causes.
 	maxRangesAhead = 2
+	// minDuplicateDelay is the shortest time for which a peer is not asked for the blocks that another has been asked for.
+	minDuplicateDelay = 50 * time.Millisecond
 	// A manager prefers a snapshot to blocks that weigh more than its bytes, and more than minSkippedIntervals times
 	// Tuning.SnapshotWeight.
 	minSkippedIntervals = 4

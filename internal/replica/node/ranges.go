@@ -15,20 +15,37 @@ type heightRange struct{ start, end uint64 }
 // The peers get different ranges, so that their bandwidths add up and a block crosses the link once. But after
 // maxRangesAhead ranges that wait behind a gap, a peer is asked for that gap, whoever else has been. No time is
 // measured, so a peer that withholds or trickles its range only loses it to the others.
-func (n *Node) assignRange(source *syncSource) (start, end uint64) {
+//
+// If no range is free, the request duplicates that of another peer, and is not due before that peer seems to have stalled.
+func (n *Node) assignRange(source *syncSource) (start, end uint64, isDue bool) {
 	fetchedHeight := n.getFetchedHeight()
 	source.rangeStarts = slices.DeleteFunc(source.rangeStarts, func(start uint64) bool { return start <= fetchedHeight })
 	free := findFreeRange(fetchedHeight, n.catchUp.getRangeLength(), n.listTakenRanges(source))
 	switch {
 	case free.start == fetchedHeight:
-		return 0, free.end
+		return 0, free.end, true
 	case free.end <= source.claimedHeight && len(source.rangeStarts) < maxRangesAhead:
 		source.rangeStarts = append(source.rangeStarts, free.start)
-		return free.start, free.end
+		return free.start, free.end, true
+	case len(source.rangeStarts) < maxRangesAhead && !n.isDuplicateDue(source):
+		return 0, 0, false
 	case len(n.catchUp.ahead) > 0:
-		return 0, n.catchUp.ahead[0].firstHeight - 1
+		return 0, n.catchUp.ahead[0].firstHeight - 1, true
 	}
-	return 0, 0
+	return 0, 0, true
+}
+
+// isDuplicateDue reports whether source has been idle for as long as its own responses take. An honest peer on the same
+// link has responded by then. Nothing that another peer sends restarts that wait.
+func (n *Node) isDuplicateDue(source *syncSource) bool {
+	if source.idleSince.IsZero() {
+		source.idleSince = n.now
+		// An overdue response is probably still in transit.
+		if source.request != nil {
+			source.responseTime = max(source.responseTime, n.now.Sub(source.waitingSince))
+		}
+	}
+	return n.isDue(source.idleSince.Add(min(max(source.responseTime, minDuplicateDelay), syncTimeout)))
 }
 
 // listTakenRanges returns the ranges that wait behind a gap, or that a peer other than source is being asked for.

@@ -1,26 +1,29 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// collectSyncRequests returns the open requests of a manager at height 0 to two peers that claim peerHeight.
-func collectSyncRequests(t *testing.T, peerHeight uint64) (requests []*peerpb.SyncRequest) {
+// newLaggingManager returns a manager at height 0, whose peers 1 and 2 claim peerHeight.
+func newLaggingManager(t *testing.T, peerHeight uint64) *testManager {
 	manager := newTestManager()
 	require.NoError(t, manager.openNode(newTestDisk(t)))
-	peers := []int{1, 2}
-	for _, peer := range peers {
+	for _, peer := range []int{1, 2} {
 		manager.Receive(manager.now, peer, &peerpb.PeerMessage{Ping: &peerpb.Ping{Height: peerHeight}})
 		manager.SetSyncConnected(peer, true)
 	}
 	manager.runUntilIdle()
-	for _, peer := range peers {
+	return manager
+}
+
+// collectSyncRequests returns the open requests of such a manager.
+func collectSyncRequests(t *testing.T, peerHeight uint64) (requests []*peerpb.SyncRequest) {
+	manager := newLaggingManager(t, peerHeight)
+	for _, peer := range []int{1, 2} {
 		if request := manager.peers[peer].source.request; request != nil {
 			requests = append(requests, request)
 		}
@@ -60,10 +63,13 @@ func TestShortGapIsFetchedOnce(t *testing.T) {
 		t.Logf("request with RangeStart %d and RangeEnd %d", request.RangeStart, request.RangeEnd)
 		blockCount += countServedBlocks(t, request)
 	}
-	require.Positive(t, blockCount)
-	var violation error
-	if blockCount > 1 {
-		violation = fmt.Errorf("the peers served %d blocks for a gap of 1 block", blockCount)
-	}
-	knownissue.ExpectFailure(t, "HALT-36", violation)
+	require.Equal(t, 1, blockCount)
+}
+
+func TestSecondPeerIsAskedForAShortGapOnceTheFirstHasStalled(t *testing.T) {
+	manager := newLaggingManager(t, 1)
+	require.Nil(t, manager.peers[2].source.request)
+	manager.now = manager.now.Add(minDuplicateDelay)
+	manager.runUntilIdle()
+	require.NotNil(t, manager.peers[2].source.request)
 }
