@@ -152,5 +152,5 @@ func (p *Policy) getTermTimeout(progress *Progress) timeout {
 	if !hasOverrun || progress.Head == nil || p.view.startedAt.IsZero() || p.view.leader == p.self {
 		return timeout{}
 	}
-	return timeout{end, end, end.Add(p.tolerance.stall), "it did not end its term"}
+	return timeout{end, end, end.Add(stallTimeout), "it did not end its term"}
 }
