@@ -1,14 +1,12 @@
 package leadership
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
@@ -59,9 +57,5 @@ func TestCongestionEndsAfterARiseAboveTheProbeTimeout(t *testing.T) {
 	f := newFixture(0)
 	f.measureCongestion(20 * millisecond)
 	f.measureCongestion(roundTrip)
-	var violation error
-	if congestedTime := f.measureCongestion(roundTrip); congestedTime > 0 {
-		violation = fmt.Errorf("an idle link with a round trip of %v was congested for %v of its second minute", roundTrip, congestedTime)
-	}
-	knownissue.ExpectFailure(t, "HALT-17", violation)
+	require.Zero(t, f.measureCongestion(roundTrip))
 }

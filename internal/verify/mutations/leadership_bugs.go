@@ -34,7 +34,7 @@ var leadershipBugs = []plantedBug{
 	},
 	{
 		name: "policy: a probe accepts any nonce", file: "internal/consensus/leadership/probe.go",
-		original:    " || nonce != p.nonce",
+		original:    " && nonce == sent.nonce",
 		replacement: "",
 		test:        "internal/consensus/leadership TestProbeAcceptsOnlyItsOutstandingNonce",
 	},
