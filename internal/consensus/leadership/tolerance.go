@@ -74,7 +74,7 @@ func (h *highestPair) add(duration time.Duration) {
 }
 
 // applyToleranceFactor allows for the part of a stall that precedes the probe that measures it.
-func applyToleranceFactor(delay time.Duration) time.Duration { return delay + delay/2 }
+func applyToleranceFactor(delay time.Duration) time.Duration { return 2 * delay }
 
 // updateTolerance derives the tolerance of the current leader. It ignores the worst period, so one event raises no limit on
 // stalls or bursts.
@@ -105,7 +105,7 @@ func (p *Policy) updateTolerance(now time.Time) {
 	p.tolerance = tolerance{
 		stall:        min(stall, p.maxTimeout),
 		burst:        overdueLimit + applyToleranceFactor(sum.second),
-		total:        overdueLimit + total,
+		total:        overdueLimit + total + total/2,
 		periodNumber: getPeriodNumber(now),
 	}
 }
