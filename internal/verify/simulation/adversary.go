@@ -29,8 +29,12 @@ type adversary struct {
 	schedule *schedule
 	// unservedPeers get no response to their requests.
 	unservedPeers consensus.PeerSet
+	// fixedResponse is optional, and replaces the random responses to requests for blocks.
+	fixedResponse *responseShape
 	// onVote is optional, and is called for each new honest vote.
 	onVote func(sender *machine, vote *peerpb.Vote)
+	// onViewEntry is optional, and is called when an honest manager sends the justification of view.
+	onViewEntry func(sender *machine, view uint64)
 
 	// sender and signer are set by selectSender.
 	sender *process
@@ -247,6 +251,9 @@ func (a *adversary) reactToMessage(sender *machine, message *peerpb.PeerMessage,
 	}
 	if len(message.Complaints) > 0 {
 		a.sendComplaints(message.Complaints[0].View)
+	}
+	if message.Justification != nil && a.onViewEntry != nil {
+		a.onViewEntry(sender, message.Justification.View)
 	}
 	if hasNewVote {
 		a.reactToVote(message.Vote)

@@ -16,7 +16,7 @@ import (
 // replaceProposal reports whether the adversary sends a tree of its own in the view of a block of its node.
 func (a *adversary) replaceProposal(proposal *peerpb.Block) bool {
 	header := lo.Must(certificate.DecodeHeader(proposal.Header.Header))
-	if peerpb.GetLeader(header.View) != a.signer.Index || header.Epoch != a.getEpoch() {
+	if !forge.IsOwnView(a.signer, header.View) || header.Epoch != a.getEpoch() {
 		return false
 	}
 	plan := a.getPlan(header.View)

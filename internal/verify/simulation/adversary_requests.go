@@ -75,7 +75,7 @@ func (a *adversary) buildFalseEvidence(target *archivedBlock) *api.Evidence {
 	for _, block := range a.listChain(target, 2) {
 		for _, vote := range block.votes {
 			if len(target.votes) > 0 && vote.Signer == target.votes[0].Signer {
-				statements = append(statements, describeBlockVote(vote))
+				statements = append(statements, extractStatement(vote))
 			}
 		}
 	}
@@ -94,6 +94,10 @@ func (a *adversary) respondToRequest(slot int, message *peerpb.PeerMessage) {
 		return
 	}
 	a.simulator.counts["adversary: response"]++
+	if message.BlockRequest != nil && a.fixedResponse != nil {
+		a.sendFixedResponse(slot, a.blocks[certificate.Hash(message.BlockRequest)])
+		return
+	}
 	response := &peerpb.PeerMessage{Epoch: a.getEpoch()}
 	switch {
 	case message.BlockRequest != nil:
@@ -112,6 +116,20 @@ func (a *adversary) respondToRequest(slot int, message *peerpb.PeerMessage) {
 		response = a.mutateMessage(a.signer, response)
 	}
 	a.simulator.sendMessage(a.sender.machine, slot, response, a.drawDelay())
+}
+
+// responseShape makes each response copyCount copies of the requested block and its ancestors, blockCount in all.
+type responseShape struct{ blockCount, copyCount int }
+
+// sendFixedResponse sends nothing if requested is nil.
+func (a *adversary) sendFixedResponse(slot int, requested *archivedBlock) {
+	response := &peerpb.PeerMessage{}
+	for _, block := range a.listChain(requested, a.fixedResponse.blockCount) {
+		response.FetchedBlocks = append(response.FetchedBlocks, block.message)
+	}
+	for index := 0; requested != nil && index < a.fixedResponse.copyCount; index++ {
+		a.sendEach(consensus.SelectPeer(slot), 0, func() *peerpb.PeerMessage { return response })
+	}
 }
 
 // buildFetchedBlocks returns tip with too few or too many ancestors, sometimes without their justifications or payloads.

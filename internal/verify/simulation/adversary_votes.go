@@ -49,7 +49,7 @@ func (a *adversary) reactToVote(honest *peerpb.Vote) {
 		if base := a.drawBlock(view); base != nil {
 			return &peerpb.PeerMessage{Justification: a.buildJustification(base, view+1)}
 		}
-		return &peerpb.PeerMessage{Justification: &peerpb.Justification{View: view + 1, Skips: []*peerpb.SkipCertificate{{Votes: a.drawVotes(view, nil, certificate.Quorum)}}}}
+		return forge.BuildSkip(view, a.drawVotes(view, nil, certificate.Quorum))
 	})
 }
 
@@ -61,7 +61,8 @@ func (a *adversary) sendComplaints(view uint64) {
 }
 
 func (a *adversary) buildComplaint(view uint64) *peerpb.PeerMessage {
-	return &peerpb.PeerMessage{Complaints: []*peerpb.Vote{drawElement(a.simulator, a.signer.SignComplaint, a.signer.SignComplaint, a.signer.SignSkipVote)(view)}}
+	signVote := drawElement(a.simulator, a.signer.SignComplaint, a.signer.SignComplaint, a.signer.SignSkipVote)
+	return forge.BuildComplaint(signVote(view))
 }
 
 // drawBlock returns a block of view, often a recent one, or nil, which stands for a skip.
@@ -105,7 +106,7 @@ func (a *adversary) buildCommit(target *archivedBlock) *api.CommitCertificate {
 		return nil
 	}
 	if target.commit == nil {
-		target.commit = forge.BuildCommit(target.votes[0], target.votes[1], a.signBlockVote(target))
+		target.commit = forge.CompleteCommit(a.signer, target.votes[0], target.votes[1])
 	}
 	return target.commit
 }

@@ -4,8 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/consensustest"
@@ -120,7 +118,7 @@ func (b *byzantineManager) interceptSent(sender *process, peer int, message *pee
 func (b *byzantineManager) forgeProposal(signer *consensus.Signer, message *peerpb.PeerMessage) *peerpb.PeerMessage {
 	sim, block := b.simulator, message.Block
 	header, err := certificate.DecodeHeader(block.Header.Header)
-	if err != nil || peerpb.GetLeader(header.View) != signer.Index || sim.drawChance(0.3) {
+	if err != nil || !forge.IsOwnView(signer, header.View) || sim.drawChance(0.3) {
 		return message
 	}
 	sim.counts["equivocation"]++
@@ -142,7 +140,7 @@ func (b *byzantineManager) observeReceived(receiver *process, _ int, message *pe
 	}
 	b.rememberMessage(message)
 	if len(message.Complaints) > 0 && sim.drawChance(b.support) {
-		b.sendToSome(receiver, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{signer.SignComplaint(message.Complaints[0].View)}})
+		b.sendToSome(receiver, forge.BuildComplaint(signer.SignComplaint(message.Complaints[0].View)))
 	}
 	honest := message.Vote
 	if honest == nil {
@@ -150,7 +148,7 @@ func (b *byzantineManager) observeReceived(receiver *process, _ int, message *pe
 	}
 	own := signer.SignSkipVote(honest.View + uint64(sim.random.IntN(2)))
 	if len(honest.Checkpoint) != 0 && sim.drawChance(0.8) {
-		own = signer.SignBlockVote(lo.Must(certificate.DecodeCheckpoint(honest.Checkpoint)), honest.Header)
+		own = forge.JoinBlockVote(signer, honest)
 	} else if named := drawElement(sim, honest, drawElement(sim, b.remembered...).Vote); named.GetHeader() != nil && sim.drawChance(0.5) {
 		own = signer.SignViewChange(named.View, named.Header)
 		own.Commit, own.Ancestors = named.Commit, named.Ancestors
@@ -176,8 +174,7 @@ func (b *byzantineManager) forgeCertificate(honest, own *peerpb.Vote) *peerpb.Pe
 	case 0:
 		return forge.BuildLock(honest.Header, votes[sim.random.IntN(2):][:2])
 	case 1:
-		skip := &peerpb.SkipCertificate{Votes: votes[:2+sim.random.IntN(2)]}
-		return &peerpb.PeerMessage{Justification: &peerpb.Justification{View: honest.View + 1, Skips: []*peerpb.SkipCertificate{skip}}}
+		return forge.BuildSkip(honest.View, votes[:2+sim.random.IntN(2)])
 	}
 	return &peerpb.PeerMessage{Commit: forge.BuildCommit(votes...)}
 }

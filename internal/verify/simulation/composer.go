@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -19,7 +22,10 @@ type composer struct {
 	*adversary
 	// tips are the newest blocks of its chains, which other programs may extend.
 	tips     []*archivedBlock
-	isSilent bool
+	programs []*program
+	// unsentParent is nil until a program needs it.
+	unsentParent *archivedBlock
+	isSilent     bool
 	// hasSoleProgram is set once a program with isAlone has signed its chain.
 	hasSoleProgram bool
 }
@@ -45,7 +51,8 @@ type program struct {
 	period         time.Duration
 }
 
-// programStep sends, after delay, copyCount copies of the messages that build returns for a chain, newest block first.
+// programStep sends, after delay, the messages that build returns for a chain, newest block first. If the chain is small,
+// it sends copyCount copies.
 type programStep struct {
 	build      func(chain []*archivedBlock) []*peerpb.PeerMessage
 	recipients consensus.PeerSet
@@ -59,12 +66,25 @@ type programStep struct {
 func (sim *simulator) addComposer(owner int) *composer {
 	c := &composer{adversary: sim.addAdversary(owner)}
 	c.isStrategyFixed = true
-	c.strategy = strategy{relay: 1, serve: drawElement(sim, 0.0, 1, 1)}
-	c.unservedPeers = c.drawPeers(0.5)
+	c.strategy = strategy{relay: 1}
+	c.drawServing()
 	if sim.drawChance(0.4) {
 		c.withdrawNode()
 	}
 	return c
+}
+
+// drawServing selects how the composer responds to all requests from now on.
+func (c *composer) drawServing() {
+	sim := c.simulator
+	c.strategy.serve, c.unservedPeers = drawElement(sim, 0.0, 1, 1), c.drawPeers(0.5)
+	c.fixedResponse = nil
+	if sim.drawChance(0.6) {
+		c.fixedResponse = &responseShape{
+			blockCount: drawElement(sim, 1, 1, 2, consensus.WindowBlocks, maxResponseBlocks),
+			copyCount:  drawElement(sim, 1, 40),
+		}
+	}
 }
 
 // withdrawNode keeps back all messages of the faulty manager's node but pings and requests.
@@ -83,7 +103,7 @@ func (c *composer) drawProgram() *program {
 	sim := c.simulator
 	drawn := &program{
 		selectView:   drawElement(sim, c.findClosedView, c.findClosedView, c.findLedView, c.findLedView, c.findNextView, c.findDistantView),
-		selectParent: drawElement(sim, c.findVotedBlock, c.findVotedBlock, c.drawRecentBlock, c.drawTip, c.inventParent),
+		selectParent: drawElement(sim, c.findVotedBlock, c.findVotedBlock, c.drawRecentBlock, c.drawTip, c.inventParent, c.getUnsentParent),
 		heightOffset: drawElement[uint64](sim, 0, 0, 0, 0, window/2, window, 1<<20), ancestorViewOffset: drawElement[uint64](sim, 0, 0, 0, 4, 12),
 		blockCount: drawElement(sim, 1, 2, 4, window-2, window, 2*window, 4*window), isClosed: sim.drawChance(0.6),
 		// The ledger reads zeros as commands without an effect.
@@ -100,19 +120,70 @@ func (c *composer) drawProgram() *program {
 		drawn.blockCount = 4 * consensus.WindowBytes / drawn.payloadBytes
 	}
 	for range 1 + sim.random.IntN(6) {
-		step := programStep{
-			build: drawElement(sim, c.buildProposals, c.buildProposals, c.buildResponse, c.buildResponse, c.buildLocks, c.buildLocks,
-				c.buildBlockVotes, c.buildClosingVote, c.buildViewComplaint, c.buildCertificate, c.buildRequests, c.buildOldestBlock),
-			recipients: drawElement(sim, consensus.AllManagers, c.drawPeers(0.5), c.drawPeers(0.5)),
-			delay:      drawElement(sim, 0, 5*time.Millisecond, 60*time.Millisecond, sim.drawDuration(300*time.Millisecond)),
-			copyCount:  1,
-		}
-		if drawn.blockCount*drawn.payloadBytes < consensus.WindowBytes/8 {
-			step.copyCount = drawElement(sim, 1, 1, 1, 1, 1, 40)
-		}
-		drawn.steps = append(drawn.steps, step)
+		drawn.steps = append(drawn.steps, c.drawStep())
 	}
 	return drawn
+}
+
+func (c *composer) drawStep() programStep {
+	sim := c.simulator
+	return programStep{
+		build: drawElement(sim, c.buildProposals, c.buildProposals, c.buildResponse, c.buildResponse, c.buildLocks, c.buildLocks,
+			c.buildBlockVotes, c.buildClosingVote, c.buildViewComplaint, c.buildCertificate, c.buildRequests, c.buildOldestBlock),
+		recipients: drawElement(sim, consensus.AllManagers, c.drawPeers(0.5), c.drawPeers(0.5)),
+		delay:      drawElement(sim, 0, 5*time.Millisecond, 60*time.Millisecond, sim.drawDuration(300*time.Millisecond)),
+		copyCount:  drawElement(sim, 1, 1, 1, 1, 40, 100),
+	}
+}
+
+func (c *composer) startProgram(started *program) {
+	c.programs = append(c.programs, started)
+	c.runProgram(started)
+}
+
+// mutateProgram returns original with one or two parts of a new program, and with many repetitions.
+func (c *composer) mutateProgram(original program) *program {
+	sim, drawn := c.simulator, c.drawProgram()
+	for range 1 + sim.random.IntN(2) {
+		switch sim.random.IntN(4) {
+		case 0:
+			original.selectParent, original.heightOffset = drawn.selectParent, drawn.heightOffset
+		case 1:
+			original.blockCount, original.payloadBytes = drawn.blockCount, drawn.payloadBytes
+		case 2:
+			original.steps = append(slices.Clone(original.steps), c.drawStep())
+		default:
+			original.period = drawn.period
+		}
+	}
+	// More than this fills no further limit, and only slows the run.
+	maxCount := min(16*consensus.WindowBytes/(1+original.blockCount*original.payloadBytes), 64*consensus.WindowBlocks/original.blockCount)
+	original.remainingCount = min(drawElement(sim, 4, 30, 120), maxCount)
+	return &original
+}
+
+// varyPrograms may stop the programs and change the responses. It then starts a new program, runs a mutation of an
+// earlier one, sends messages about the newest chain, or does nothing.
+func (c *composer) varyPrograms() {
+	sim := c.simulator
+	if sim.drawChance(0.4) {
+		for _, running := range c.programs {
+			running.remainingCount = 0
+		}
+	}
+	if sim.drawChance(0.4) {
+		c.drawServing()
+	}
+	switch choice := sim.random.IntN(5); {
+	case choice == 0 || len(c.tips) == 0:
+		c.startProgram(c.drawProgram())
+	case choice < 3:
+		c.startProgram(c.mutateProgram(*drawElement(sim, c.programs[0], c.programs[len(c.programs)-1], drawElement(sim, c.programs...))))
+	case choice == 3:
+		chain := c.listChain(c.tips[len(c.tips)-1], drawElement(sim, 1, consensus.WindowBlocks))
+		step := c.drawStep()
+		sim.ScheduleAfter(step.delay, func() { c.runStep(step, step.recipients, chain) })
+	}
 }
 
 // runProgram runs one repetition of running, as soon as its view and parent exist, and schedules the next.
@@ -149,6 +220,7 @@ func (c *composer) runProgram(running *program) {
 		})
 	}
 	running.remainingCount--
+	sim.recordHeldHeaders()
 	sim.ScheduleAfter(running.period, func() { c.runProgram(running) })
 }
 
@@ -157,7 +229,8 @@ func (c *composer) runStep(step programStep, recipients consensus.PeerSet, chain
 		return
 	}
 	messages := step.build(chain)
-	for range step.copyCount {
+	isLarge := len(chain)*int(chain[0].PayloadSize) >= consensus.WindowBytes/8
+	for range lo.Ternary(isLarge, 1, step.copyCount) {
 		for _, message := range messages {
 			c.sendEach(recipients, 0, func() *peerpb.PeerMessage { return message })
 		}
@@ -215,6 +288,16 @@ func (c *composer) inventParent() *archivedBlock {
 	return invented
 }
 
+// getUnsentParent returns a block of one of its next views that it sends only in response to a request, or nil.
+func (c *composer) getUnsentParent() *archivedBlock {
+	invented := c.inventParent()
+	if invented != nil && (c.unsentParent == nil || c.unsentParent.View < invented.View) {
+		first := certificate.Header{View: cmp.Or(c.findClosedView(), c.findNextView()), Height: invented.Height + 1, ParentHash: invented.hash}
+		c.unsentParent = c.recordBlock(forge.SignChain(c.signer, forge.Chain{First: first, BlockCount: 1})[0])
+	}
+	return c.unsentParent
+}
+
 // findNextView returns the first own view that is not over. Like the other choices of a view, it returns 0 for none.
 func (c *composer) findNextView() uint64 {
 	if c.lastVoted == nil {
@@ -229,7 +312,7 @@ func (c *composer) findDistantView() uint64 {
 
 // findLedView returns the current view if the faulty manager leads it.
 func (c *composer) findLedView() uint64 {
-	if c.lastVoted == nil || peerpb.GetLeader(c.lastVoted.View) != c.signer.Index {
+	if c.lastVoted == nil || !forge.IsOwnView(c.signer, c.lastVoted.View) {
 		return 0
 	}
 	return c.lastVoted.View
@@ -298,8 +381,7 @@ func (c *composer) buildViewComplaint(chain []*archivedBlock) []*peerpb.PeerMess
 func (c *composer) buildCertificate(chain []*archivedBlock) []*peerpb.PeerMessage {
 	for _, block := range chain {
 		if len(block.votes) >= certificate.Witnesses {
-			own := c.signer.SignBlockVote(decodeVotedCheckpoint(block.votes[0]), block.message.Header)
-			return []*peerpb.PeerMessage{{Commit: forge.BuildCommit(block.votes[0], block.votes[1], own)}}
+			return []*peerpb.PeerMessage{{Commit: forge.CompleteCommit(c.signer, block.votes[0], block.votes[1])}}
 		}
 	}
 	return nil

@@ -10,12 +10,7 @@ import (
 func TestComposedSchedules(t *testing.T) {
 	options := getOptions()
 	options.IsComposed = true
-	totals := Sweep(*firstSeed, *seedCount, func(seed uint64) (Report, error) { return Run(seed, options) }, func(seed uint64, err error) {
-		t.Errorf("%v\nreplay: %s", err, formatReplayCommand(t, seed))
-	})
-	for _, line := range totals.FormatLines() {
-		t.Log(line)
-	}
+	sweepSeeds(t, *seedCount, options)
 }
 
 // The measure covers the whole process, so the seeds run one after the other.
@@ -32,4 +27,11 @@ func TestWorkForEachPeerInComposedSchedules(t *testing.T) {
 	for _, line := range totals.FormatLines() {
 		t.Log(line)
 	}
+}
+
+func TestSearchOfComposedSchedules(t *testing.T) { runSearches(t, Options{IsComposed: true}) }
+
+func TestSearchOfWorkInComposedSchedules(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	runSearches(t, Options{IsComposed: true, MeasuresWork: true})
 }

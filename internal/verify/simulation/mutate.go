@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -20,10 +21,7 @@ func (b *byzantineManager) mutateMessage(signer *consensus.Signer, original *pee
 	switch {
 	case headerErr == nil && sim.drawChance(0.5):
 		b.mutateValue(drawElement(sim, listFields(reflect.ValueOf(&header), nil)...))
-		encoded := header.Encode()
-		message.Block.Header = &peerpb.SignedHeader{
-			Header: encoded, Signature: signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded),
-		}
+		message.Block.Header = forge.SignHeader(signer, header)
 	case checkpointErr == nil && sim.drawChance(0.5):
 		b.mutateValue(drawElement(sim, listFields(reflect.ValueOf(&checkpoint), nil)...))
 		message.Vote = signer.SignBlockVote(checkpoint, message.Vote.Header)

@@ -203,8 +203,8 @@ func (sim *simulator) deliverMessage(sender, receiver *process, message *peerpb.
 	if sim.transfers != nil && sender.machine.isHonest() {
 		sim.transfers.recordDelivery(sender.machine, receiver.machine, message)
 	}
-	if sim.transfers != nil && sim.measuresWork && !sender.machine.isHonest() {
-		sim.transfers.measureWork(receiver.machine, message, receive)
+	if sim.work != nil {
+		sim.work.measureMessage(sender.machine, receiver.machine, message, receive)
 	} else {
 		receive()
 	}

@@ -65,7 +65,13 @@ func (p *process) runStep() {
 		return
 	}
 	before := m.simulator.getUsage()
-	wakeAt := p.node.Step(now)
+	var wakeAt time.Time
+	step := func() { wakeAt = p.node.Step(now) }
+	if m.simulator.work != nil {
+		m.simulator.work.measureStep(m, step)
+	} else {
+		step()
+	}
 	if m.simulator.checkCall(m, before, 0); p.node.Err() != nil {
 		m.handleFailure(p.node.Err())
 	} else if wakeAt.After(now) {

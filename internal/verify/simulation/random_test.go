@@ -34,14 +34,17 @@ func formatReplayCommand(t *testing.T, seed uint64) string {
 }
 
 //test:smalllimits
-func TestRandomSchedules(t *testing.T) {
-	run := func(seed uint64) (Report, error) { return Run(seed, getOptions()) }
-	totals := Sweep(*firstSeed, *seedCount, run, func(seed uint64, err error) {
+func TestRandomSchedules(t *testing.T) { sweepSeeds(t, *seedCount, getOptions()) }
+
+func sweepSeeds(t *testing.T, count uint64, options Options) Totals {
+	run := func(seed uint64) (Report, error) { return Run(seed, options) }
+	totals := Sweep(*firstSeed, count, run, func(seed uint64, err error) {
 		t.Errorf("%v\nreplay: %s", err, formatReplayCommand(t, seed))
 	})
 	for _, line := range totals.FormatLines() {
 		t.Log(line)
 	}
+	return totals
 }
 
 func TestSeedDeterminesTheRun(t *testing.T) {

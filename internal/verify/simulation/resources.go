@@ -79,21 +79,21 @@ func (p *process) Execute(parent consensus.OpaqueState, managers *certificate.Ma
 func (sim *simulator) checkStoredBytes() {
 	for _, m := range sim.machines {
 		if m.isHonest() && m.running != nil {
-			sim.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]bool{}), maxMemoryBytes)
+			sim.checkBound(m, "bytes of memory", measureHeap(reflect.ValueOf(m.running.node), map[uintptr]reflect.Value{}), maxMemoryBytes)
 			sim.checkBound(m, "bytes on disk", m.disk.measureDirectory("/"), maxDiskBytes+diskBytesPerBlock*int(sim.checker.highest.Height))
 		}
 	}
 }
 
 // measureHeap returns the bytes that value refers to, so that no new field of a node escapes the bound. It stops at
-// interfaces, behind which are the application and the simulator.
-func measureHeap(value reflect.Value, visited map[uintptr]bool) (size int) {
+// interfaces, behind which are the application and the simulator. It adds each pointer to visited.
+func measureHeap(value reflect.Value, visited map[uintptr]reflect.Value) (size int) {
 	kind := value.Kind()
 	if kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map {
-		if value.IsNil() || visited[value.Pointer()] {
+		if value.IsNil() || visited[value.Pointer()].IsValid() {
 			return 0
 		}
-		visited[value.Pointer()] = true
+		visited[value.Pointer()] = value
 	}
 	switch kind {
 	case reflect.Pointer:

@@ -39,6 +39,12 @@ type Options struct {
 	isPaced bool
 	// MeasuresWork bounds the work for each peer's messages in that schedule. Nothing else may run in the process.
 	MeasuresWork bool
+	// IsForked selects the schedule in which the faulty leader runs several valid forks, whatever the seed.
+	IsForked bool
+	// Branches is optional. Search draws them.
+	Branches []Branch
+	// recordsStates fills Report.states.
+	recordsStates bool
 	// isNonAdaptive selects the schedule without the adversary, whatever the seed.
 	isNonAdaptive bool
 }
@@ -52,6 +58,19 @@ type Report struct {
 	Peaks map[string]int
 	// FinalBlock is the hash of the highest final block.
 	FinalBlock certificate.Hash
+	states     []reachedState
+}
+
+// addRun adds the events, the height and the counts of other, and keeps the higher of each peak.
+func (r *Report) addRun(other Report) {
+	r.Events += other.Events
+	r.Height += other.Height
+	for kind, count := range other.Counts {
+		r.Counts[kind] += count
+	}
+	for resource, peak := range other.Peaks {
+		r.Peaks[resource] = max(r.Peaks[resource], peak)
+	}
 }
 
 // Run runs the schedule of seed. The error describes the first violation.
@@ -66,12 +85,17 @@ func Run(seed uint64, options Options) (report Report, err error) {
 	switch {
 	case options.IsComposed:
 		sim.runComposedSchedule(options.isPaced)
+	case options.IsForked:
+		sim.runForkedSchedule()
 	case options.isNonAdaptive:
 		sim.runRandomSchedule(false)
 	default:
 		sim.runSchedule(seed)
 	}
-	report = Report{Events: sim.eventCount, Height: int(sim.checker.highest.Height), Epochs: len(sim.sets), Counts: sim.counts, Peaks: sim.peaks, FinalBlock: sim.checker.highest.BlockHash}
+	report = Report{
+		Events: sim.eventCount, Height: int(sim.checker.highest.Height), Epochs: len(sim.sets), Counts: sim.counts, Peaks: sim.peaks,
+		FinalBlock: sim.checker.highest.BlockHash, states: sim.states,
+	}
 	if sim.violation != nil {
 		err = fmt.Errorf("seed %d: %w", seed, sim.violation)
 	}

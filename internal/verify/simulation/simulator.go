@@ -15,6 +15,7 @@ import (
 // simulator is one simulated cluster.
 type simulator struct {
 	consensustest.Scheduler
+	source   *rand.PCG
 	random   *rand.Rand
 	entropy  io.Reader
 	trace    io.Writer
@@ -23,21 +24,31 @@ type simulator struct {
 	scheme   *consensustest.HashScheme
 
 	eventCount int
+	// branches holds those that the run has not taken yet. onBranch is optional, and gives the faults a new start at each.
+	branches []Branch
+	onBranch func()
+	// states holds the keys of knownStates in the order of their first appearance.
+	states        []reachedState
+	knownStates   map[state]bool
+	recordsStates bool
 
 	machines []*machine
 	// sets lists the owners of the four indexes in each planned epoch.
 	sets     [][certificate.ManagerCount]int
 	network  network
 	commands []Command
-	checker  checker
+	// timedCommands holds those of commands whose latency is bounded, from the oldest that is not applied everywhere.
+	timedCommands []timedCommand
+	checker       checker
 	// byzantine is nil if all managers are honest.
 	byzantine *byzantineManager
 	// adversary is nil unless it controls the faulty manager.
 	adversary *adversary
 	archive   archive
 	// transfers is nil unless the faulty manager is the only fault.
-	transfers    *transferChecker
-	measuresWork bool
+	transfers *transferChecker
+	// work is nil unless Options.MeasuresWork is set.
+	work *workChecker
 
 	// checksResources is false in the scenarios whose commands or snapshots are large.
 	checksResources           bool
@@ -51,11 +62,16 @@ type simulator struct {
 func newSimulator(seed uint64, options Options) *simulator {
 	var chachaSeed [32]byte
 	binary.LittleEndian.PutUint64(chachaSeed[:], seed)
+	source := rand.NewPCG(seed, 0x51)
 	sim := &simulator{
-		random: rand.New(rand.NewPCG(seed, 0x51)), entropy: rand.NewChaCha8(chachaSeed), trace: options.Trace, measuresWork: options.MeasuresWork,
+		source: source, branches: options.Branches, knownStates: map[state]bool{}, recordsStates: options.recordsStates,
+		random: rand.New(source), entropy: rand.NewChaCha8(chachaSeed), trace: options.Trace,
 		scheme: &consensustest.HashScheme{}, tuning: node.DefaultTuning, counts: map[string]int{}, peaks: map[string]int{},
 		archive: archive{blocks: map[certificate.Hash]*archivedBlock{}, views: map[viewKey]*archivedView{}},
 		sets:    [][certificate.ManagerCount]int{consensustest.GenesisOwners},
+	}
+	if options.MeasuresWork {
+		sim.work = &workChecker{simulator: sim}
 	}
 	sim.OnAdvance = options.SetClock
 	// Every sync of the simulated disk copies the whole file.
@@ -112,6 +128,7 @@ func (sim *simulator) runUntil(limit time.Duration, condition func() bool) bool 
 		if sim.eventCount++; sim.eventCount > maxEvents+maxEventsPerSecond*int(sim.Elapsed/time.Second) {
 			sim.reportViolation("the run has %d events", sim.eventCount)
 		}
+		sim.takeBranch()
 	}
 	return false
 }

@@ -1,23 +1,14 @@
 package simulation
 
 import (
-	"runtime"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/consensustest/forge"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-const (
-	// maxShortResponses limits the successive round trips for one chain that each bring less than a quarter of a window.
-	maxShortResponses = 2
-	// Each message pays for allocatedBytesPerMessage, and allocatedBytesPerByte for each of its bytes. A peer may cause
-	// allocatedBurstBytes more than it has paid for.
-	allocatedBytesPerMessage = 1 << 10
-	allocatedBytesPerByte    = 8
-	allocatedBurstBytes      = 64 << 10
-)
+// maxShortResponses limits the successive round trips for one chain that each bring less than a quarter of a window.
+const maxShortResponses = 2
 
 // transferChecker checks the resource rules on the messages between honest managers. It knows nothing of their budgets.
 // It needs a network without loss, and managers that do not restart.
@@ -29,8 +20,6 @@ type transferChecker struct {
 	proposedTo map[certificate.Hash]consensus.PeerSet
 	// shortResponseCounts holds, for a manager and a block, the short responses of honest peers that have led to it.
 	shortResponseCounts [certificate.ManagerCount]map[certificate.Hash]int
-	// unpaidBytes is indexed by the receiver.
-	unpaidBytes [certificate.ManagerCount]int
 }
 
 type executionKey struct {
@@ -69,6 +58,7 @@ func (c *transferChecker) checkSent(sender *machine, message *peerpb.PeerMessage
 	if c.proposedTo[requested].Contains(sender.id) && block.Height > sender.running.committed.Height {
 		sim.reportViolation("%s requests a block that its honest leader has delivered, at height %d of view %d", sender, block.Height, block.View)
 	}
+	sim.recordLevel("short responses", c.shortResponseCounts[sender.id][requested])
 	sim.checkBound(sender, "short responses for one chain", c.shortResponseCounts[sender.id][requested], maxShortResponses)
 }
 
@@ -85,21 +75,4 @@ func (c *transferChecker) recordDelivery(sender, receiver *machine, message *pee
 	}
 	counts, oldest := c.shortResponseCounts[receiver.id], c.simulator.archive.recordBlock(fetched[len(fetched)-1])
 	counts[oldest.ParentHash] = counts[forge.HashBlock(fetched[0])] + 1
-}
-
-// measureWork calls receive, which handles a message of the faulty manager, and bounds its work. The measure is the
-// memory that the process allocates meanwhile, which unlike time does not depend on the machine's load.
-func (c *transferChecker) measureWork(receiver *machine, message *peerpb.PeerMessage, receive func()) {
-	before := countAllocatedBytes()
-	receive()
-	unpaid := &c.unpaidBytes[receiver.id]
-	*unpaid += countAllocatedBytes() - before - allocatedBytesPerMessage - allocatedBytesPerByte*message.SizeVT()
-	*unpaid = max(*unpaid, 0)
-	c.simulator.checkBound(receiver, "bytes allocated for one peer above its share", *unpaid, allocatedBurstBytes)
-}
-
-func countAllocatedBytes() int {
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return int(statistics.TotalAlloc)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
+	"github.com/quorate/quorate/internal/wire/roundtrip"
 )
 
 // Command is opaque to the simulator.
@@ -61,6 +62,10 @@ func (l *ledgerWorkload) StartApplication(isLearner bool) Application {
 	started := &ledger.Ledger{
 		SnapshotPadding: l.snapshotPadding, ReplayWeight: l.replayWeight,
 		LacksGenesis: l.lacksGenesis || isLearner && l.isRestored,
+	}
+	// Certified round trips need not be true.
+	if l.snapshotPadding%4 != 0 {
+		started.RoundTrips = roundtrip.Matrix{4_000, 4_000, 4_000, 4_000, 4_000, 4_000}
 	}
 	return Application{
 		OpaqueApplication: consensus.EraseTypes(started),

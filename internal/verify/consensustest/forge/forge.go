@@ -5,6 +5,8 @@ package forge
 import (
 	"slices"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
@@ -44,10 +46,15 @@ func HashBlock(block *peerpb.Block) certificate.Hash {
 	return certificate.HashHeader(block.Header.Header)
 }
 
+// IsOwnView reports whether signer leads view.
+func IsOwnView(signer *consensus.Signer, view uint64) bool {
+	return peerpb.GetLeader(view) == signer.Index
+}
+
 // FindOwnView returns the first view from minView on that signer leads.
 func FindOwnView(signer *consensus.Signer, minView uint64) uint64 {
 	view := minView
-	for peerpb.GetLeader(view) != signer.Index {
+	for !IsOwnView(signer, view) {
 		view++
 	}
 	return view
@@ -67,4 +74,32 @@ func BuildCommit(votes ...*peerpb.Vote) *api.CommitCertificate {
 		commit.Signatures = append(commit.Signatures, &api.Signature{Signer: vote.Signer, Signature: vote.Signature})
 	}
 	return commit
+}
+
+// BuildComplaint returns a message with vote, which is a complaint or a skip vote, as a complaint.
+func BuildComplaint(vote *peerpb.Vote) *peerpb.PeerMessage {
+	return &peerpb.PeerMessage{Complaints: []*peerpb.Vote{vote}}
+}
+
+// BuildSkip returns a message that skips view with votes, which need not suffice.
+func BuildSkip(view uint64, votes []*peerpb.Vote) *peerpb.PeerMessage {
+	skips := []*peerpb.SkipCertificate{{Votes: votes}}
+	return &peerpb.PeerMessage{Justification: &peerpb.Justification{View: view + 1, Skips: skips}}
+}
+
+// SignHeader signs header as it is. Signer.SignProposal would correct its cluster, its epoch and its payload's hash.
+func SignHeader(signer *consensus.Signer, header certificate.Header) *peerpb.SignedHeader {
+	encoded := header.Encode()
+	signature := signer.Scheme.Sign(signer.Managers, uint32(signer.Index), signer.Key, certificate.DomainProposal, encoded)
+	return &peerpb.SignedHeader{Header: encoded, Signature: signature}
+}
+
+// JoinBlockVote returns the vote of signer for the block and the outcome of vote, which is a well-formed block vote.
+func JoinBlockVote(signer *consensus.Signer, vote *peerpb.Vote) *peerpb.Vote {
+	return signer.SignBlockVote(lo.Must(certificate.DecodeCheckpoint(vote.Checkpoint)), vote.Header)
+}
+
+// CompleteCommit adds the vote of signer to two honest votes for one block.
+func CompleteCommit(signer *consensus.Signer, first, second *peerpb.Vote) *api.CommitCertificate {
+	return BuildCommit(first, second, JoinBlockVote(signer, first))
 }
