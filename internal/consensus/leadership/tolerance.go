@@ -105,7 +105,7 @@ func (p *Policy) updateTolerance(now time.Time) {
 	p.tolerance = tolerance{
 		stall:        min(stall, p.maxTimeout),
 		burst:        overdueLimit + applyToleranceFactor(sum.second),
-		total:        overdueLimit + total + total/2,
+		total:        overdueLimit + total,
 		periodNumber: getPeriodNumber(now),
 	}
 }
