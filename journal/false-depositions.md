@@ -1,7 +1,7 @@
 # False depositions, and what bulk data costs an honest leader
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+**Partly ported.** This entry describes the unreleased commit `caa1d95`, to which its tests and figures belong. [HALT-23](bugs/halt-23-leader-policy-gaps.md) has the bulk window,
+the cap after a large block, the rule for full blocks and the distant manager's choice. [Another rule](leader-tolerance.md) replaces the adaptive limits. The rest is not in the product.
 
 ## Problem
 

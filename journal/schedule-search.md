@@ -1,7 +1,8 @@
 # Searching the simulator's schedules
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+**Ported.** This entry describes the unreleased commit `caa1d95`, to which its tests and figures belong. The product keeps its stricter checks of the window and of allocations, and has
+no early blocks. The count of failed terms, which failed seed 2873, [is gone](leader-tolerance.md). That seed now waits 960 ms, which is the longest of 6,000.
+With the count, their longest wait was 1,650 ms.
 
 ## Problem
 

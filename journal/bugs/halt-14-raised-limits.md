@@ -1,4 +1,4 @@
-# HALT-14: raised limits sheltered a slow leader (partly fixed)
+# HALT-14: raised limits sheltered a slow leader (inherent)
 
 **Found** in the runs of [certified round trips](../certified-round-trips.md), and listed by an independent reviewer (a model).
 
@@ -7,25 +7,16 @@
 **Cause.** The count of failed terms had no cap, and fell by only one in each full term. The raised limits applied to a leader that was late with every block
 just as to one that stalled once.
 
-**Fix.**
+**First fix.** The count was capped, a clean term reset it, a slow term was deposed anyway, and seconded complaints counted once. A faulty leader still got the raised limits, and could still second
+a false alarm after one retransmission or with large commands.
 
-- The count stops at 5, where both limits have reached 4 s. One full term within the ordinary limits ends the backoff.
-- Whatever the limits, a follower complains once a term has lasted 2 s and has been overdue for half of it. If the last term of another manager was as slow,
-  the load or the network is the likelier cause, and the rule does not apply. A leader's own slow term does not excuse its next one.
-- A faulty manager could still raise its own limits to 4 s by seconding false alarms. For a leader, consecutive failed terms that ended with only its
-  complaint and one other now count as one. Its own deposition ends that series, so under real load an honest leader loses at most one more term.
+**Fix.** There is no count any more: [a leader may be as late as the others have been](../leader-tolerance.md), and always by one retransmission. A seconded false alarm gives the faulty manager only twice
+the real delay. Bulk commands no longer fill an honest leader's window ([HALT-23](halt-23-leader-policy-gaps.md)).
 
-I did not lower the 4 s, because a slow link needs them for a large block. In the test of managers that all stall, the three profiles had 15, 26 and 27 terms
-before, and have 15, 27 and 31, where the limit is 39.
+**Tests.** `tolerance_test.go` in `internal/consensus/leadership`, and `TestNoiseDeposesNoHonestLeader` in `internal/verify/lab/virtual`.
 
-**Tests.** `backoff_test.go` in `internal/consensus/leadership`. This was not tried on real processes.
+**What is inherent.** Two complaints must end a view, or a leader could starve two followers. So the first two long delays after a quiet minute look like a crash, and the faulty manager can second the complaint.
+The test that was expected to fail asked a quiet follower to tolerate 200 ms, which contradicts the replacement of a stopped leader within 150 ms. It now has two parts: one round trip is always
+tolerated, and 200 ms once other links have had two such delays.
 
-**What remains.** Under raised limits, a leader can still stall, or be overdue for just under half of one term. A faulty manager can still second a false alarm,
-and so get an honest leader deposed at 0.1% loss, with large commands, or with a full pool quota.
-
-**Cost.** Stalls that recur less often than once in a term depose a few more leaders.
-
-**Why the depositions stay.** Two complaints must end a view, or a leader could starve two followers. So each false alarm lets the faulty manager depose the
-leader, and only a longer timeout avoids those: see [TEST-5](test-5-stalls-depose-leaders.md).
-
-**Expected failure.** `TestOneRetransmissionCausesNoComplaint` shows such a false alarm.
+**Cost.** After recurring delays, a crashed leader is replaced later, by twice their length.

@@ -31,10 +31,16 @@ of their longest outages was 8.8 s before (7 to 19 s) and 10.7 s after (5 to 21 
 
 **Tried.** Timeouts of 4 s while two links are congested helped at 12 KiB/s in virtual time, but not at 8 or 16 KiB/s, and were not kept.
 
+**A second fix.** Each probe was abandoned after 1 s, so a link with a longer round trip stayed congested for ever. Earlier probes now stay valid until one returns:
+`TestCongestionEndsAfterARiseAboveTheProbeTimeout`.
+
+**Tried again,** with three runs of 20 commands of 64 KiB at each rate in virtual time: no complaints while two links are congested, pings every 500 ms on a congested link, and a smallest fragment window of 8 KiB.
+Together they shortened the runs at 16 KiB/s from 6.3 to 8.0 minutes to 4.6 to 6.2. No combination passed a run at 8 KiB/s, or all three at 12, so none was kept. At those rates managers
+also count each other as unavailable, since the smallest windows of three streams queue for longer than the timeouts of pings and streams.
+
 **What remains.** An idle manager sends about 600 kbit/s if it can. On links that are slower, or on which a block takes longer than 4 s, commits can still
 pause for over 10 s. Nothing was tried for [30% loss](../catch-up-under-attack-and-loss.md), which has no test, or for one [gap of 3.3 s](../order-pacing.md).
-A sudden rise of the round trip by about 500 ms counts as congestion for 32 probes. Above 1 s no probe returns in time, so the link stays congested:
-`TestCongestionEndsAfterARiseAboveTheProbeTimeout` is expected to fail.
+A sudden rise of the round trip by about 500 ms counts as congestion for 32 probes.
 
 **Cost.** A large command that its client has not delivered to the leader takes one more round trip, and a faulty leader can restart its time once. After a
 partition that breaks no stream, repetitions resume up to 1 s later.

@@ -1,4 +1,4 @@
-# HALT-36: catch-up fetches a short gap from several peers (open)
+# HALT-36: catch-up fetches a short gap from several peers
 
 Found by an independent tester of catch-up (a model), on real processes.
 
@@ -18,8 +18,17 @@ the following range only if it claims all of it. Otherwise it gets an unbounded 
 
 By reading only: `SetSyncConnected` clears the open request and the record of the last served one, so each stream change can add a copy.
 
-**Test.** `TestShortGapIsFetchedOnce` in `internal/replica/node/known_issues_test.go` is expected to fail. With a fixed clock and no repeated request, two peers
-serve 2 blocks for a gap of 1 block, in 200 of 200 runs. Its control, `TestGapOfTwoRangesIsSplitBetweenPeers`, passes. The test counts blocks, and models no link.
+**Fix.** A peer for which no range is free gets the duplicate request only after it has been idle for as long as its own slowest response took, and at least 50 ms. An honest peer on the same link has responded by then.
+Nothing that another peer sends restarts that wait, so a faulty one that withholds or trickles its range costs one such wait. An overdue request counts as a slow response, and is not replaced by a duplicate either.
 
-**Not tried.** No fix was attempted. The share of each cause in the pause was not measured, so a fix of `assignRange` alone may not reach 10 s.
-Omitting the second request would not suffice: it is what keeps a faulty peer that withholds its range from delaying catch-up.
+| the gap, in the simulator at 5 Mbit/s | first commit before | after | MB before | after |
+| --- | ---: | ---: | ---: | ---: |
+| 30 or 300 commands | 9.7 to 9.9 s | 6.8 to 6.9 s | 6.1 | 4.3 |
+| 6 commands | 11.1 s | 8.7 s | 6.9 | 5.4 |
+
+The runs on real processes were not repeated.
+
+**Tests.** `ranges_test.go` in `internal/replica/node`, and `TestCommitsResumeSoonAfterAShortGapOnASlowLink` in the simulator.
+
+**Cost.** The first response is still fetched twice, because no response time is known then, and the core may fetch one large block beside it. A longer first wait would avoid that, but a withholding peer
+would add it to every restart.

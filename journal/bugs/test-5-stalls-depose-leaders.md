@@ -1,4 +1,4 @@
-# TEST-5: short stalls depose honest leaders (open)
+# TEST-5: short stalls depose honest leaders
 
 **Found by** an independent reviewer (a model), in the history.
 
@@ -11,5 +11,9 @@ end before their leader's last block.
 **Tried.** A `stallTimeout` of 100 and 160 ms, with three times that as `overdueLimit`, gives 37% and 25%. Both fail
 `TestLeaderThatOmitsACommandIsReplaced`, and the second also `TestSlowLeaderLeadsLittleAmongLeadersThatStall`. Neither was kept.
 
-**Test.** `TestHonestLeadersThatAllStallKeepTheirViews` has the original stalls, seed and bound, and is expected to fail. It omits the views without a
-proposal, because a leader chooses its successor by skipping views. Its control, with negligible stalls, loses no view.
+**Fix.** [A leader may be as late as the others have been](../leader-tolerance.md).
+
+**Test.** `TestHonestLeadersThatAllStallKeepTheirViews` has the original stalls, seed and bound of 8%, and loses no view. It omits the views without a proposal, because a leader chooses its successor by
+skipping views. Its cluster used to report a constant round trip for every probe. A stall now holds the probes too, as it does in a real manager.
+
+**What remains.** A new process knows of no stalls. Of seven other seeds, two lost no view, four lost one in the first 4 s, and one lost 18%.

@@ -73,9 +73,6 @@ func (h *highestPair) add(duration time.Duration) {
 	h.first, h.second = max(h.first, duration), max(h.second, min(h.first, duration))
 }
 
-// applyToleranceFactor allows for the part of a stall that precedes the probe that measures it.
-func applyToleranceFactor(delay time.Duration) time.Duration { return 2 * delay }
-
 // updateTolerance derives the tolerance of the current leader. It ignores the worst period, so one event raises no limit on
 // stalls or bursts.
 func (p *Policy) updateTolerance(now time.Time) {
@@ -101,10 +98,10 @@ func (p *Policy) updateTolerance(now time.Time) {
 		sum.add(worst.sum)
 	}
 	// One retransmission costs a round trip.
-	stall := max(stallTimeout, p.network.roundTrips[p.self][p.view.leader]+retransmissionMargin) + applyToleranceFactor(longest.second)
+	stall := max(stallTimeout, p.network.roundTrips[p.self][p.view.leader]+retransmissionMargin) + toleranceFactor*longest.second
 	p.tolerance = tolerance{
 		stall:        min(stall, p.maxTimeout),
-		burst:        overdueLimit + applyToleranceFactor(sum.second),
+		burst:        overdueLimit + toleranceFactor*sum.second,
 		total:        overdueLimit + total,
 		periodNumber: getPeriodNumber(now),
 	}

@@ -63,7 +63,7 @@ func TestRetransmissionTimeoutCausesNoComplaintOnceOtherLinksHaveHadTwo(t *testi
 func TestOnePauseOfThisManagerRaisesNoTimeoutButTwoDo(t *testing.T) {
 	f := newFixture(0)
 	f.startTerm(2)
-	for _, expected := range []time.Duration{0, applyToleranceFactor(100 * millisecond)} {
+	for _, expected := range []time.Duration{0, toleranceFactor * 100 * millisecond} {
 		f.Resume(f.now, f.now.Add(-100*millisecond))
 		f.advanceTime(delayPeriodLength)
 		requireMilliseconds(t, blockTimeoutMs+expected.Seconds()*1000, f.GetTimeout(0))
@@ -76,7 +76,7 @@ func TestLongDelaysSoonExcuseLittleAndNothingAfterAMinute(t *testing.T) {
 	f.delayProbes(1, 10, 3*time.Second)
 	require.Equal(t, DefaultMaxTimeout, f.GetTimeout(0))
 	f.advanceTime(18 * time.Second)
-	requireMilliseconds(t, blockTimeoutMs+applyToleranceFactor(300*millisecond).Seconds()*1000, f.GetTimeout(0))
+	requireMilliseconds(t, blockTimeoutMs+(toleranceFactor*300*millisecond).Seconds()*1000, f.GetTimeout(0))
 	f.advanceTime(memory - 18*time.Second)
 	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
 }
@@ -105,7 +105,7 @@ func TestSecondedFalseAlarmsGiveTheFaultyManagerOnlyWhatHonestLeadersNeeded(t *t
 		f.respondLate(lateness)
 		f.leaveView(0, 3)
 	}
-	require.InDelta(t, ordinaryTimeout+applyToleranceFactor(lateness), f.stallLeader(3), float64(millisecond))
+	require.InDelta(t, ordinaryTimeout+toleranceFactor*lateness, f.stallLeader(3), float64(millisecond))
 }
 
 func TestLateFirstBlocksOfItsSuccessorGiveALeaderNoTolerance(t *testing.T) {
