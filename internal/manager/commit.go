@@ -42,7 +42,7 @@ func (q *commitQueue) drain() []queuedCommit {
 func (a application) Install(root *blockState, commit *api.CommitCertificate, checkpoint certificate.Checkpoint) {
 	installed := root.state
 	a.committedLargeBytes.Store(root.largeBytes)
-	a.states.Retain(checkpoint.Height, installed, time.Now())
+	a.states.Retain(checkpoint.Height, installed, 0, time.Now())
 	a.states.Publish(&statestore.Committed{State: installed, Checkpoint: checkpoint, Certificate: commit})
 	a.commits.push(queuedCommit{state: installed})
 	a.archive.Missing.Notify()
@@ -55,10 +55,12 @@ func (a application) Install(root *blockState, commit *api.CommitCertificate, ch
 func (a application) Commit(blocks []committedBlock) {
 	now := time.Now()
 	for _, block := range blocks {
+		taskChangeCount := 0
 		if executed := block.Execution.Effects; executed != nil {
 			a.archive.Add(executed.effects.SealedSegments)
+			taskChangeCount = len(executed.effects.TaskChanges)
 		}
-		a.states.Retain(block.Checkpoint.Height, block.Execution.State.state, now)
+		a.states.Retain(block.Checkpoint.Height, block.Execution.State.state, taskChangeCount, now)
 	}
 	last := blocks[len(blocks)-1]
 	a.committedLargeBytes.Store(last.Execution.State.largeBytes)

@@ -28,8 +28,9 @@ const (
 	// parallelThreshold is the number of signatures from which they are spread over all processors.
 	parallelThreshold = 32
 
-	// snapshotWritePause follows each write of a snapshot, which is about 1 ms of encoding.
-	snapshotWritePause = time.Millisecond
+	// snapshotWritePause follows each snapshotPauseIntervalBytes of a snapshot, which take about 4 ms to encode.
+	snapshotWritePause         = time.Millisecond
+	snapshotPauseIntervalBytes = 512 << 10
 )
 
 // The charges in processing time, beside the time to decode a message.

@@ -33,9 +33,11 @@ func (c *Committed) CanServeReads() bool {
 }
 
 type retainedState struct {
-	height    uint64
-	state     *state.State
-	expiresAt time.Time
+	height      uint64
+	state       *state.State
+	committedAt time.Time
+	// taskChangeTotal is the number of task changes in the retained blocks up to this one, from an arbitrary origin.
+	taskChangeTotal int
 }
 
 // Store holds the latest committed state, and earlier ones for reads that are pinned to a height.
@@ -47,6 +49,8 @@ type Store struct {
 	mutex sync.Mutex
 	// recent is in ascending order of height.
 	recent []retainedState
+	// taskChangeTotal is that of the last element of recent.
+	taskChangeTotal int
 	// uncommitted holds every executed state above the height of latest, and so each that an undecided vote names.
 	uncommitted []retainedState
 	// changed is closed when latest changes. It is nil while nobody waits.
@@ -67,8 +71,8 @@ func (s *Store) HasRecentCommit(maxAge time.Duration) bool {
 	return publishedAt != nil && time.Since(*publishedAt) <= maxAge
 }
 
-// Retain makes committed, the state at height, available to pinned reads.
-func (s *Store) Retain(height uint64, committed *state.State, now time.Time) {
+// Retain makes committed, the state at height, available to pinned reads. Its block made taskChangeCount task changes.
+func (s *Store) Retain(height uint64, committed *state.State, taskChangeCount int, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.recent) > 0 && s.recent[len(s.recent)-1].height >= height {
@@ -77,7 +81,8 @@ func (s *Store) Retain(height uint64, committed *state.State, now time.Time) {
 	if len(s.recent) == maxRecentStates {
 		s.dropOldest()
 	}
-	s.recent = append(s.recent, retainedState{height, committed, now.Add(retentionDuration)})
+	s.taskChangeTotal += taskChangeCount
+	s.recent = append(s.recent, retainedState{height, committed, now, s.taskChangeTotal})
 }
 
 func (s *Store) dropOldest() {
@@ -122,10 +127,17 @@ func (s *Store) ListPossibleStates() []*state.State {
 func (s *Store) Prune(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A state expires retentionDuration after it was superseded, that is when its successor's time is up.
-	for len(s.recent) > 1 && now.After(s.recent[1].expiresAt) {
+	for len(s.recent) > 1 && now.Sub(s.recent[1].committedAt) > s.getRetention(s.recent[0]) {
 		s.dropOldest()
 	}
+}
+
+// getRetention returns how long retained is kept after its successor has committed.
+func (s *Store) getRetention(retained retainedState) time.Duration {
+	if s.taskChangeTotal-retained.taskChangeTotal > maxRetainedTaskChanges {
+		return minRetention
+	}
+	return maxRetention
 }
 
 // WaitUntil returns the latest state once isSatisfied accepts it.

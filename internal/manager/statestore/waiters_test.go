@@ -14,7 +14,7 @@ import (
 
 func commitHeights(store *Store, first, last uint64) {
 	for height := first; height <= last; height++ {
-		store.Retain(height, &state.State{}, time.Now())
+		store.Retain(height, &state.State{}, 0, time.Now())
 	}
 	store.Publish(&Committed{Checkpoint: certificate.Checkpoint{Height: last}})
 	synctest.Wait()
