@@ -208,6 +208,10 @@ func TestPostgresKeepsRunningAndLosesNoAcknowledgedRowInTheRaiseToLevel5(t *test
 
 	d.expectSuccess("service update --env-add REVISION=2 ledger_db", "")
 	require.Equal(t, m, d.expectOneVolume("ledger", "the first update"))
+
+	// The data is still in the engine's volume.
+	d.expectSuccess("volume move ledger_data/1", "")
+	require.NotEqual(t, m, d.expectOneVolume("ledger", "the move"))
 	d.verifyRows()
 }
 

@@ -53,6 +53,13 @@ func TestWorkerAcceptsTheLargestAssignmentWithCopies(t *testing.T) {
 	definition := &api.VolumeDefinition{Options: slices.Repeat([]*api.Label{{Key: "k", Value: "v"}}, 128)}
 	order := &statepb.CopyOrder{Marker: &statepb.CopyMarker{Volumes: []*statepb.MarkedVolume{{Definition: definition}}}}
 	assignment.CopyOrders = slices.Repeat([]*statepb.CopyOrder{order}, (store.MaxAssignedOrderBytes+maxMarkerBytes)/order.SizeVT())
+	name := strings.Repeat("n", store.MaxStoreMoveBytes/store.MaxStoreMovingCopies/4)
+	moved := &statepb.MovedCopy{InstanceKey: 1, SourceCopyId: 1, Marker: &statepb.CopyMarker{CopyId: 1, Version: 1, IsMoving: true, Volumes: []*statepb.MarkedVolume{
+		{Definition: &api.VolumeDefinition{Name: name, Source: name, Stack: name, Origin: name, Pattern: name}, Numbers: []uint32{1}},
+	}}}
+	assignment.Moves = slices.Repeat([]*statepb.MoveOrder{{
+		Id: 1, Phase: 1, SourceWorkerKey: task.SpecHash, TargetWorkerKey: task.SpecHash, TargetAddress: name, TargetPort: 1, BandwidthLimit: 1, Copies: []*statepb.MovedCopy{moved},
+	}}, store.MaxStoreMovingCopies)
 	_, err := guard.DecodeAssignmentUpdate(&workerpb.AssignmentUpdate{
 		Assignment: api.Encode(assignment), Certificate: &api.CommitCertificate{Checkpoint: new(certificate.Checkpoint).Encode()},
 	})

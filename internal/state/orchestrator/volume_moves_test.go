@@ -41,7 +41,9 @@ func makeMoveUpdate(st *store.Store, w *store.Worker, update *statepb.MoveUpdate
 
 func (s *simulation) reportMove(workerIndex uint32, update *statepb.MoveUpdate) {
 	update.MoveId = s.getMove().Order.Id
-	s.runBlock(func(o *Orchestrator) { o.ApplyVolumeUpdate(makeMoveUpdate(o.store, o.store.Workers.Get(workerIndex), update)) })
+	s.runBlock(func(o *Orchestrator) {
+		o.ApplyVolumeUpdate(makeMoveUpdate(o.store, o.store.Workers.Get(workerIndex), update))
+	})
 }
 
 // advanceMove brings the move from its start to phase.

@@ -27,7 +27,9 @@ const (
 	// indexBytesPerEntry is about what the index takes for an entry, besides its name and its blocks. A manifest may take
 	// manifestSlackBytes more than twice the index of the source, which may have shrunk since an earlier connection.
 	indexBytesPerEntry = 200
-	manifestSlackBytes = 1 << 30
+	manifestSlackBytes = 256 << 20
+	// The index of one directory may take the machine's memory divided by indexMemoryDivisor.
+	indexMemoryDivisor = 8
 
 	// timestampMargin exceeds the granularity of the change times of every file system in hasReliableTimestamps.
 	timestampMargin = 2 * time.Second

@@ -21,17 +21,23 @@ type Sender struct {
 	// trustsStamps is false if every pass reads all files.
 	trustsStamps    bool
 	timestampMargin time.Duration
+	maxIndexBytes   int64
 
 	copiedBytes, totalBytes atomic.Int64
 }
 
 // NewSender returns a sender of directory to the target that runs Receive on stream.
 func NewSender(stream Stream, directory string) (*Sender, error) {
+	var system unix.Sysinfo_t
+	if err := unix.Sysinfo(&system); err != nil {
+		return nil, err
+	}
 	r, err := openRoot(directory)
 	if err != nil {
 		return nil, err
 	}
 	s := &Sender{root: r, frames: &frameStream{stream: stream}, timestampMargin: timestampMargin}
+	s.maxIndexBytes = int64(system.Totalram) * int64(system.Unit) / indexMemoryDivisor
 	if s.trustsStamps, err = r.hasReliableTimestamps(); err != nil {
 		r.close()
 		return nil, err
@@ -65,6 +71,10 @@ func (s *Sender) runPass(ctx context.Context, lastStep workerpb.TransferStep) er
 		var indexBytes atomic.Int64
 		p.jobs.runJob(func() error { return p.measureDirectory(".", &indexBytes) })
 		err := p.jobs.waitForJobs()
+		if err == nil && indexBytes.Load() > s.maxIndexBytes {
+			err = fmt.Errorf("the index of the volume would take %d MiB, and may take only %d MiB of this worker's memory; copy the data yourself",
+				indexBytes.Load()>>20, s.maxIndexBytes>>20)
+		}
 		if err == nil {
 			s.index, err = readManifest(s.frames, 2*indexBytes.Load()+manifestSlackBytes)
 		}

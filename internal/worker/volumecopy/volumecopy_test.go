@@ -328,6 +328,14 @@ func TestTargetWritesOnlyItsDirectory(t *testing.T) {
 	}
 }
 
+func TestIndexIsBounded(t *testing.T) {
+	source := t.TempDir()
+	require.NoError(t, errors.Join(writeAt(source+"/a", 0, nil), writeAt(source+"/b", 0, nil)))
+	tr := startTransfer(t, source, t.TempDir())
+	tr.maxIndexBytes = indexBytesPerEntry + 10
+	require.ErrorContains(t, tr.Finish(t.Context()), "of this worker's memory")
+}
+
 func TestManifestIsBounded(t *testing.T) {
 	target := t.TempDir()
 	require.NoError(t, errors.Join(writeAt(target+"/a", 0, nil), writeAt(target+"/b", 0, nil)))

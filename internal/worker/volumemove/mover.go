@@ -98,7 +98,7 @@ func (m *Mover) SetOrders(store *volumestore.Store, orders []*statepb.MoveOrder)
 	m.mutex.Unlock()
 	for _, known := range ended {
 		known.markerMutex.Lock()
-		known.markerMutex.Unlock() //nolint:staticcheck,gocritic // It only waits for a write that has begun.
+		known.markerMutex.Unlock() //nolint:staticcheck // It only waits for a write that has begun.
 	}
 	if needsCleanup {
 		m.background.Go(func() { m.removeIncompleteCopies(store) })

@@ -46,12 +46,15 @@ func (s *Store) LocateData(ctx context.Context, copyID uint64) (directory string
 	return directory, err
 }
 
-// HasMarker reports whether the copy with copyID has a marker, as a new copy does once it is complete.
+// HasMarker reports whether the copy with copyID has a durable marker, as a new copy does once it is complete.
 func (s *Store) HasMarker(copyID uint64) (hasMarker bool, _ error) {
 	err := s.runChecked(func() error {
 		file, err := s.readMarker(copyID)
-		hasMarker = file != nil
-		return err
+		if hasMarker = file != nil; !hasMarker {
+			return err
+		}
+		// An earlier process may have ended between the rename and its sync.
+		return storage.SyncDirectory(vfs.Default, s.config.Directory)
 	})
 	return hasMarker, err
 }

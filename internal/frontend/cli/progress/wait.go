@@ -55,7 +55,7 @@ type observation struct {
 	isBlocked bool
 	// hasDeadline says that the cluster itself ends the wait if progress stops.
 	hasDeadline bool
-	// isJobActive says that a task of a job runs or is about to restart, which counts as progress.
+	// isJobActive says that a task of a job runs or is about to restart, or that a move copies data, which counts as progress.
 	isJobActive bool
 }
 
