@@ -177,6 +177,16 @@ func TestMoveStopsNoTaskWhileTheTargetCannotTakeIt(t *testing.T) {
 	s.requirePlacement("1@0")
 }
 
+func TestMoveSaysThatItsSourceCannotWriteAMarker(t *testing.T) {
+	s := newMoveSimulation(t)
+	s.beginMove()
+	s.advanceMove(api.MovePhase_MOVE_PHASE_STOPPING)
+	s.runBlock(func(o *Orchestrator) {
+		o.ApplyVolumeUpdate(makeVolumeUpdate(o.store, o.store.Catalog.GetCopy(s.getDataInstance().CopyId), statepb.CopyOutcome_COPY_OUTCOME_FAILED))
+	})
+	s.requirePendingReason("db", "but worker worker-0 cannot prepare its copy")
+}
+
 func TestCommandsThatWouldInterfereWithAMoveAreRejected(t *testing.T) {
 	s := newMoveSimulation(t)
 	s.beginMove()

@@ -32,6 +32,12 @@ func (sc *Scheduler) explainMove(move *statepb.MoveRecord) string {
 			return "worker " + w.Spec.GetName() + " cannot use its store: " + w.StoreStatus.GetProblem()
 		}
 	}
+	for _, moved := range move.Order.Copies {
+		// The source cannot write a marker, as on a full disk.
+		if message := sc.store.Catalog.GetInstance(moved.InstanceKey).GetMessage(); message != "" {
+			return message
+		}
+	}
 	if problem := move.Progress.GetProblem(); problem != "" {
 		return "worker " + source.Spec.GetName() + " keeps retrying: " + problem
 	}

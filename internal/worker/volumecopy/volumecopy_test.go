@@ -245,8 +245,9 @@ func TestChangesThatTimestampsDoNotShow(t *testing.T) {
 	time.Sleep(testMargin)
 	tr.sendChanges(t)
 	require.Equal(t, tr.trustsStamps, tr.index.files["unchanged"].object.stamp != stamp{}, "the last pass skips an unchanged file")
+	require.Zero(t, tr.index.files["mapped"].object.stamp)
 
-	// The page is already dirty, so this write changes no timestamp.
+	// This write changes no timestamp if the page is still dirty. That depends on whether the target's sync has covered it.
 	mapping[0]++
 	require.NoError(t, unix.Munmap(mapping))
 	status, err := os.Stat(source + "/backdated")
@@ -301,6 +302,7 @@ func TestTargetWritesOnlyItsDirectory(t *testing.T) {
 		"empty path":                  {{}},
 		"absolute path":               {makeFile(outside+"/file", true)},
 		"directory link":              {makeSymlink(outside), makeFile("link/new", true)},
+		"link within the path":        {makeSymlink(parent), makeFile("link/outside/new", true)},
 		"removal through a link":      {makeSymlink("../outside"), {Path: []byte("link/file")}},
 		"file link":                   {makeSymlink(outside + "/file"), makeFile("link", false)},
 		"metadata through a link":     {makeSymlink(outside), {Path: []byte("link"), Type: unix.S_IFDIR, Metadata: metadata}},
