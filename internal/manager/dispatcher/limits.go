@@ -60,9 +60,6 @@ const (
 	directorySlotCount = 2
 	// directoryRequestTimeout is how long a request waits for its turn. The worker has asked other managers by then.
 	directoryRequestTimeout = time.Second
-	// directoryUpdateBytes is the size from which an update gets no further proof.
-	directoryUpdateBytes   = 256 << 10
-	maxDirectoryProofBytes = 15 << 20
 )
 
 // The charges to resources.processingTime. At processingTimeLimits, a worker may send 500 messages or 4,000 status

@@ -28,6 +28,7 @@ type resources struct {
 	directoryBytes     *fairshare.Rate[certificate.PublicKey]
 	directorySlots     *fairshare.Semaphore[certificate.PublicKey]
 	directoryLinkBytes *fairshare.Rate[struct{}]
+	directoryAllowance fleetAllowance
 
 	// relayRequests and relayReplyBytes count, for each worker, what all clients have relayed to it.
 	relayRequests, relayReplyBytes *fairshare.Rate[certificate.PublicKey]

@@ -10,8 +10,9 @@ import (
 
 // ListWorkerNetworks returns the networks of the tasks of an existing worker, stopping ones included.
 func (q *Reader) ListWorkerNetworks(index uint32) map[string]bool {
-	networks := map[string]bool{}
-	for _, t := range q.store.Workers.Get(index).Tasks {
+	tasks := q.store.Workers.Get(index).Tasks
+	networks := make(map[string]bool, len(tasks))
+	for _, t := range tasks {
 		for _, network := range t.Template.Spec.GetNetworks() {
 			networks[network.GetName()] = true
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/quorate/quorate/certificate"
 )
@@ -34,17 +35,18 @@ type Query struct {
 // walker holds the rules of a query that the prover and the verifier share.
 type walker struct {
 	Query
-	// keys and paths hold the one selected key of each of the first levels.
-	keys  []string
-	paths [serviceLevel]path
+	// keys and paths hold the one selected key of each of the first keyCount levels.
+	keys     [serviceLevel]string
+	paths    [serviceLevel]path
+	keyCount int
 }
 
 func (q Query) newWalker() walker {
-	w := walker{Query: q, keys: []string{q.Scope, q.Name}}
+	w := walker{Query: q, keys: [...]string{q.Scope, q.Name}, keyCount: serviceLevel}
 	if q.Name == "" {
-		w.keys = w.keys[:nameLevel]
+		w.keyCount = nameLevel
 	}
-	for level, key := range w.keys {
+	for level, key := range w.keys[:w.keyCount] {
 		w.paths[level] = computePath(key)
 	}
 	return w
@@ -52,7 +54,7 @@ func (q Query) newWalker() walker {
 
 func (w *walker) selectsChild(branch *Node, level int, side uint8) bool {
 	switch {
-	case level < len(w.keys):
+	case level < w.keyCount:
 		return side == w.paths[level].getSide(branch.bit)
 	case level == nameLevel:
 		return !w.IsTooLarge(branch)
@@ -63,37 +65,46 @@ func (w *walker) selectsChild(branch *Node, level int, side uint8) bool {
 }
 
 func (w *walker) selectsNested(leaf *Node, level int) bool {
-	return level >= len(w.keys) || leaf.Key == w.keys[level]
+	return level >= w.keyCount || leaf.Key == w.keys[level]
 }
 
 // Prove returns the proof of q in root, which is a sealed directory or a result of Verify for q. If baseHeight is not 0, the
 // proof refers to the nodes that have not changed since then.
 func (q Query) Prove(root *Node, baseHeight uint64) []byte {
-	p := prover{walker: q.newWalker(), baseHeight: baseHeight, proof: make([]byte, 0, 1024), sentEndpoints: map[*Node]bool{}}
+	return q.appendProof(make([]byte, 0, 1024), root, baseHeight, math.MaxInt)
+}
+
+// appendProof appends the result of Prove to buffer. If the result is longer than maxLength, the proof is incomplete.
+func (q Query) appendProof(buffer []byte, root *Node, baseHeight uint64, maxLength int) []byte {
+	p := prover{walker: q.newWalker(), baseHeight: baseHeight, proof: buffer, maxLength: maxLength}
 	p.appendNode(root, scopeLevel, true)
 	return p.proof
 }
 
 type prover struct {
 	walker
-	baseHeight    uint64
-	proof         []byte
-	sentEndpoints map[*Node]bool
+	baseHeight uint64
+	proof      []byte
+	maxLength  int
+	// sentEndpoints holds the tries of endpoints in proof. All names of a service share one.
+	sentEndpoints nodeSet
 }
 
 func (p *prover) appendNode(n *Node, level int, isSelected bool) {
 	switch {
+	case len(p.proof) > p.maxLength:
 	case !isSelected:
 		p.proof = n.appendHash(p.proof)
 	case n == nil:
 		p.proof = append(p.proof, byte(kindEmpty))
-	case level >= len(p.keys) && p.baseHeight != 0 && n.height <= p.baseHeight, level == endpointLevel && p.sentEndpoints[n]:
-		p.proof = append(append(p.proof, byte(kindReference)), n.hash[:len(reference{})]...)
+	case level >= p.keyCount && p.baseHeight != 0 && n.height <= p.baseHeight:
+		p.appendReference(n)
 	case n.kind == kindLeaf:
 		p.proof = n.appendHeader(p.proof)
-		p.appendNode(n.Nested, level+1, p.selectsNested(n, level))
-		if level == serviceLevel {
-			p.sentEndpoints[n.Nested] = true
+		if level == serviceLevel && n.Nested != nil && !p.sentEndpoints.add(n.Nested) {
+			p.appendReference(n.Nested)
+		} else {
+			p.appendNode(n.Nested, level+1, p.selectsNested(n, level))
 		}
 	default:
 		p.proof = n.appendHeader(p.proof)
@@ -103,11 +114,14 @@ func (p *prover) appendNode(n *Node, level int, isSelected bool) {
 	}
 }
 
+func (p *prover) appendReference(n *Node) {
+	p.proof = append(append(p.proof, byte(kindReference)), n.hash[:len(reference{})]...)
+}
+
 // Verify returns the directory with rootHash, pruned to q. base is an earlier result for q, or nil.
 func (q Query) Verify(rootHash certificate.Hash, proof []byte, base *Node) (*Node, error) {
-	v := verifier{walker: q.newWalker(), remaining: proof, knownNodes: map[reference]*Node{}}
-	v.indexNodes(q.FindContent(base))
-	root := v.readNode(scopeLevel, 0, true)
+	v := verifier{walker: q.newWalker(), remaining: proof, references: newResolver(q.FindContent(base), len(proof))}
+	root := v.readNode(scopeLevel, 0, true, nil)
 	switch {
 	case v.err != nil:
 		return nil, v.err
@@ -121,20 +135,10 @@ func (q Query) Verify(rootHash certificate.Hash, proof []byte, base *Node) (*Nod
 
 type verifier struct {
 	walker
-	remaining []byte
-	// knownNodes holds only nodes below the selected keys, each with all of its selected descendants.
-	knownNodes map[reference]*Node
+	remaining  []byte
+	references resolver
 	nodeCount  int
 	err        error
-}
-
-func (v *verifier) indexNodes(n *Node) {
-	if n != nil && n.kind != kindPruned && v.knownNodes[reference(n.hash[:])] == nil {
-		v.knownNodes[reference(n.hash[:])] = n
-		for _, child := range [...]*Node{n.children[0], n.children[1], n.Nested} {
-			v.indexNodes(child)
-		}
-	}
 }
 
 func (v *verifier) require(condition bool, err error) bool {
@@ -168,7 +172,8 @@ func (v *verifier) readUvarint() uint64 {
 	return value
 }
 
-func (v *verifier) readNode(level, depth int, isSelected bool) *Node {
+// readNode reads one subtree. previous is the part of the base's content that probably has the subtree's unchanged nodes, or nil.
+func (v *verifier) readNode(level, depth int, isSelected bool, previous *Node) *Node {
 	if v.nodeCount++; !v.require(depth <= maxProofDepth && v.nodeCount <= maxProofNodes, errMalformedProof) {
 		return nil
 	}
@@ -181,25 +186,35 @@ func (v *verifier) readNode(level, depth int, isSelected bool) *Node {
 	switch kind := nodeKind(v.readByte()); kind {
 	case kindReference:
 		var key reference
-		v.readInto(key[:])
-		v.require(v.knownNodes[key] != nil, ErrUnknownReference)
-		return v.knownNodes[key]
+		if v.readInto(key[:]); v.err == nil {
+			n = v.references.findNode(key, previous)
+		}
+		v.require(n != nil, ErrUnknownReference)
+		return n
 	case kindLeaf:
 		n = &Node{kind: kind, leafCount: 1, Key: string(v.readBytes(v.readUvarint())), Value: bytes.Clone(v.readBytes(v.readUvarint()))}
-		n.Nested = v.readNode(level+1, depth+1, v.selectsNested(n, level))
+		if level == v.keyCount-1 {
+			previous = v.references.base
+		} else {
+			previous = findPreviousNested(previous, n.Key, level)
+		}
+		n.Nested = v.readNode(level+1, depth+1, v.selectsNested(n, level), previous)
+		if level == serviceLevel && n.Nested != nil {
+			v.references.readEndpoints.add(n.Nested)
+		}
 	case kindBranch:
 		n = &Node{kind: kind, bit: v.readByte(), leafCount: uint32(v.readUvarint())}
 		if v.require(n.bit < pathBits, errMalformedProof) {
-			for side := range n.children {
-				n.children[side] = v.readNode(level, depth+1, v.selectsChild(n, level, uint8(side)))
+			for side := range uint8(len(n.children)) {
+				n.children[side] = v.readNode(level, depth+1, v.selectsChild(n, level, side), findPreviousChild(previous, n.bit, side))
 			}
 		}
 	default:
 		v.require(kind == kindEmpty, errMalformedProof)
 		return nil
 	}
-	if n.Seal(0); level >= len(v.keys) {
-		v.knownNodes[reference(n.hash[:])] = n
+	if v.err == nil {
+		n.hash, n.isSealed = n.computeHash(), true
 	}
 	return n
 }

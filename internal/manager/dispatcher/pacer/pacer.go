@@ -104,6 +104,13 @@ func (p *Pacer) GetWindowBytes() int {
 	return p.windowBytes
 }
 
+// GetDecreaseTime returns when late probes last halved the window, or the zero time.
+func (p *Pacer) GetDecreaseTime() time.Time {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.decreasedAt
+}
+
 // Admit calls send once the window has capacity and all earlier callers of kind have returned. It returns false,
 // without the call, if ctx ends first.
 func (p *Pacer) Admit(ctx context.Context, kind Kind, send func()) bool {

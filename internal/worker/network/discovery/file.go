@@ -61,6 +61,7 @@ func (m *Mirror) Load(path string, clusterID certificate.Hash) error {
 		if held.root, err = (directory.Query{Selection: entry.Selection, WorkerKey: m.workerKey}).Verify(entry.RootHash, entry.Proof, nil); err != nil {
 			return err
 		}
+		held.content = entry.Selection.FindContent(held.root)
 		if m.subscriptions[entry.Selection] = held; stored.ClusterID == clusterID {
 			held.position = entry.Position
 		}

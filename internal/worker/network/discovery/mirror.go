@@ -2,6 +2,7 @@
 package discovery
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 
@@ -34,8 +35,8 @@ type Consumer interface {
 
 // subscription is the state of one selection.
 type subscription struct {
-	// root is the verified copy, or nil.
-	root *directory.Node
+	// root is the verified copy, or nil, and content its directory.Selection.FindContent.
+	root, content *directory.Node
 	// position is that of root or, without one, the oldest that is acceptable.
 	position guard.Position
 	// needsWholeProof is set after a proof that referred to a node outside root.
@@ -95,7 +96,7 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 		held := m.subscriptions[selection]
 		query := &workerpb.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
 		if held.root != nil {
-			if query.Digest = selection.ComputeDigest(selection.FindContent(held.root)); !held.needsWholeProof {
+			if query.Digest = selection.ComputeDigest(held.content); !held.needsWholeProof {
 				query.BaseHeight = held.position.Height
 			}
 		}
@@ -113,7 +114,7 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 }
 
 // AcceptUpdate replaces each copy for which update proves a newer one under a commit certificate of managers. It stops at
-// the first proof that fails, so hasChanged can accompany an error.
+// the first invalid proof, so hasChanged can accompany an error. A proof with an unknown reference does not affect the others.
 func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certificate.Managers) (hasChanged bool, _ error) {
 	if len(update.Root) != len(certificate.Hash{}) {
 		return false, errors.New("the directory's root is not a hash")
@@ -131,6 +132,7 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 		m.newest = position
 	}
 	taskNames := NewTaskNames(lo.Keys(m.subscriptions))
+	var referenceError error
 	for _, proof := range update.Proofs {
 		query := directory.Query{Selection: directory.Selection{Scope: proof.Scope, Name: proof.Name}, WorkerKey: m.workerKey}
 		held := m.subscriptions[query.Selection]
@@ -143,16 +145,19 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 		root, err := query.Verify(rootHash, proof.Nodes, held.root)
 		if errors.Is(err, directory.ErrUnknownReference) {
 			if held.needsWholeProof || held.root == nil {
-				err = ErrOutdatedReference
+				referenceError = cmp.Or(referenceError, ErrOutdatedReference)
+			} else {
+				referenceError = err
 			}
 			held.needsWholeProof = true
+			continue
 		}
 		if err != nil {
 			return hasChanged, err
 		}
-		*held, hasChanged = subscription{root: root, position: position}, true
+		*held, hasChanged = subscription{root: root, content: query.FindContent(root), position: position}, true
 	}
-	return hasChanged, nil
+	return hasChanged, referenceError
 }
 
 // GetView returns the content of the copies.
@@ -160,7 +165,7 @@ func (m *Mirror) GetView() View {
 	view := make(View, len(m.subscriptions))
 	for selection, held := range m.subscriptions {
 		if held.root != nil {
-			view[selection] = selection.FindContent(held.root)
+			view[selection] = held.content
 		}
 	}
 	return view

@@ -61,6 +61,6 @@ func (m *Mirror) needsRefresh(selection directory.Selection) bool {
 	if !slices.ContainsFunc(m.refreshes, func(refresh pendingRefresh) bool { return refresh.Selection.Scope == selection.Scope }) {
 		return false
 	}
-	root := m.subscriptions[selection].root
-	return selection.Name == "" || (root != nil && selection.FindContent(root) == nil)
+	held := m.subscriptions[selection]
+	return selection.Name == "" || (held.root != nil && held.content == nil)
 }

@@ -63,7 +63,7 @@ func (m *Mirror) adoptTaskOwner(
 		// The position of a copy can be far behind m.newest.
 		if held != nil && !position.IsBefore(held.position) && (held.root == nil || position == m.newest) {
 			delete(m.subscriptions, name)
-			m.subscriptions[owner.Selection], isAdopted = &subscription{root: root, position: position}, true
+			m.subscriptions[owner.Selection], isAdopted = &subscription{root: root, content: owner.FindContent(root), position: position}, true
 		}
 	}
 	return isAdopted

@@ -1,4 +1,4 @@
-package dispatcher
+package directory
 
 import (
 	"testing"
@@ -6,13 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 func TestTaskOwnerGoesOnlyToAWorkerThatNeedsIt(t *testing.T) {
-	findOwner := func(query directory.Query) (_ directory.Query, found bool) {
-		_, found = directory.ParseTaskName(query.Name)
+	findOwner := func(query Query) (_ Query, found bool) {
+		_, found = ParseTaskName(query.Name)
 		query.Name = "web"
 		return query, found
 	}
@@ -21,9 +20,10 @@ func TestTaskOwnerGoesOnlyToAWorkerThatNeedsIt(t *testing.T) {
 		for _, name := range names {
 			request.Queries = append(request.Queries, &workerpb.DirectoryQuery{Scope: scope, Name: name, BaseHeight: 5})
 		}
-		return listMissingTaskOwners(certificate.PublicKey{1}, request, map[string]bool{"own": true}, findOwner)
+		responder := Responder{WorkerKey: certificate.PublicKey{1}, Networks: map[string]bool{"own": true}, FindTaskOwner: findOwner}
+		return responder.listMissingTaskOwners(request)
 	}
-	expected := directory.Query{Selection: directory.Selection{Scope: "own", Name: "web"}, WorkerKey: certificate.PublicKey{1}}
+	expected := Query{Selection: Selection{Scope: "own", Name: "web"}, WorkerKey: certificate.PublicKey{1}}
 	require.Equal(t, []outdatedQuery{{Query: expected}}, listOwners(true, "own", "task-1", "task-2", "db"))
 	require.Empty(t, listOwners(true, "own", "web", "task-1"), "the worker queries the owner itself")
 	require.Empty(t, listOwners(true, "other", "task-1"), "the worker has no task on the network")
