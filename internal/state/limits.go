@@ -62,6 +62,8 @@ const (
 	// maxClockMs keeps arithmetic on cluster time far from overflow.
 	maxClockMs = 1 << 53
 
+	// maxRecentResults is the number of the newest results that a lookup by command ID scans. It affects no result.
+	maxRecentResults = 2048
 	// A signer is charged recordOverheadBytes for each session, and that plus the encoding for each stored result.
 	recordOverheadBytes = 256
 	// A signer's oldest results are evicted above signerEvictionBytes, or above an equal share of clusterEvictionBytes

@@ -62,12 +62,12 @@ func (s *State) PlanRaise() *api.RaisePlan {
 
 // findRaiseLoss returns what the raise from the level of s to level 4 can get wrong about service, with the remedy, or "".
 func (s *State) findRaiseLoss(service *store.Service) string {
-	hasVolumes, hasStopped := service.HasVolumes() && !service.IsGlobal(), len(service.Stopped.List()) > 0
+	hasVolumes, hasStopped := service.HasVolumes() && !service.IsGlobal(), service.Stopped.Len() > 0
 	switch level := s.membership.FeatureLevel; {
 	case level == 1 && service.PhaseCounts[store.PhaseFinished] > level1ExitCount:
 		return stable.Sprintf("has more than %d finished replicas, and level 1 has not kept which of them failed, so their outcomes can change: "+
 			"remove it before the raise", level1ExitCount)
-	case level == 2 && hasVolumes && len(service.Stopped.List()) >= store.MaxStoppedTasks:
+	case level == 2 && hasVolumes && service.Stopped.Len() >= store.MaxStoppedTasks:
 		return stable.Sprintf("has volumes, and level 2 has kept the workers of only %d of its stopped tasks, so replicas that were scaled down can start empty: "+
 			"scale it to the highest count that it has had, and check the data of its replicas", store.MaxStoppedTasks)
 	case level == 2 && hasVolumes && int(service.Slots.FindFreeIndex()) < service.Slots.Len():

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 )
 
@@ -13,12 +12,6 @@ import (
 type EvictedResult struct {
 	Session  SessionKey
 	Sequence uint64
-}
-
-// encodeAgeKey returns the key of a result in resultKeysByAge: its signer, its height and its index in the block.
-func encodeAgeKey(resultKey string, result *api.Result) string {
-	key := append(make([]byte, 0, signerEnd-signerOffset+12), resultKey[signerOffset:signerEnd]...)
-	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key, result.Height), result.Index))
 }
 
 // evictResults deletes the oldest results of the signers that hold more than their share. A client that has exited
@@ -37,9 +30,10 @@ func (s *sessionStore) evictResults() (evicted []EvictedResult) {
 			signers = append(signers, signer)
 		}
 	}
+	s.index.indexRecentResults(&s.results)
 	for _, signer := range signers {
 		// The index may lack this block's results, and still have those that the block deleted.
-		for ageKey, resultKey := range s.resultKeysByAge.Ascend(signer) {
+		for ageKey, resultKey := range s.index.keysByAge.Ascend(signer) {
 			if usage, _ := s.usage.Get(signer); !strings.HasPrefix(ageKey, signer) || !exceedsShare(usage) || len(evicted) == maxEvictedResults {
 				break
 			}

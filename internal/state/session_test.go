@@ -182,7 +182,7 @@ func checkSessionQuota(t *testing.T, c *cluster) {
 	c.jumpTime(hourMs)
 	c.advanceTime(90_000)
 	require.Zero(t, c.state.sessions.totalUsage, "charged bytes after expiry")
-	require.Zero(t, c.state.sessions.resultKeys.Len(), "indexed results after expiry")
+	require.Zero(t, c.state.sessions.index.keysByCommand.Len(), "indexed results after expiry")
 }
 
 func TestDecodeCommandNamesTheMalformedField(t *testing.T) {

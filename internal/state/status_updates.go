@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/store"
@@ -15,90 +13,6 @@ const (
 	disputedExitMessage = "the worker reported different outcomes to different managers"
 )
 
-// claim is one manager's unconfirmed knowledge about a task. The zero value is no claim.
-type claim struct {
-	prepared, started, healthy, failing, exited bool
-	// completed is part of the outcome, like exitCode and message.
-	completed bool
-	exitCode  int32
-	message   string
-}
-
-// taskClaims is indexed by manager.
-type taskClaims [certificate.ManagerCount]claim
-
-// addStatusUpdate returns c extended by statusUpdate. Flags stay set and the first outcome is kept, so a manager can
-// make the state rewrite a task's claims at most five times.
-func (c claim) addStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) claim {
-	c.started, c.healthy = c.started || statusUpdate.GetStarted(), c.healthy || statusUpdate.GetHealthy()
-	c.prepared = c.prepared || statusUpdate.GetPrepared()
-	c.failing = c.failing || statusUpdate.GetFailing()
-	if statusUpdate.GetExited() && !c.exited {
-		c.exited, c.exitCode, c.message = true, statusUpdate.ExitCode, truncateText(statusUpdate.Message, statepb.MaxStatusUpdateMessageBytes)
-		c.completed = statusUpdate.Completed
-	}
-	return c
-}
-
-// omitConfirmed returns c without what the state already knows.
-func (c claim) omitConfirmed(progress query.TaskProgress) claim {
-	c.started, c.healthy = c.started && !progress.Started, c.healthy && !progress.Healthy
-	c.prepared = c.prepared && progress.Held
-	c.failing = c.failing && !progress.Failing
-	return c
-}
-
-func (w *witnessStore) getClaims(taskID uint64) (claims taskClaims) {
-	stored, _ := w.claims.Get(taskID)
-	for index, statusUpdate := range stored.GetStatusUpdates() {
-		if statusUpdate != noClaim {
-			claims[index] = claim{}.addStatusUpdate(statusUpdate)
-		}
-	}
-	return claims
-}
-
-func (w *witnessStore) setClaims(taskID uint64, claims *taskClaims) {
-	if *claims == (taskClaims{}) {
-		w.claims.Delete(taskID)
-		return
-	}
-	stored := commonClaims[*claims]
-	if stored == nil {
-		stored = encodeClaims(*claims)
-	}
-	w.claims.Set(taskID, stored)
-}
-
-// commonClaims holds the rows that nearly all tasks have between the first and the second report of a status update.
-var commonClaims = func() map[taskClaims]*statepb.TaskClaims {
-	rows := map[taskClaims]*statepb.TaskClaims{}
-	for index := range certificate.ManagerCount {
-		for _, first := range []claim{{started: true}, {started: true, healthy: true}, {healthy: true}, {exited: true}} {
-			var claims taskClaims
-			claims[index] = first
-			rows[claims] = encodeClaims(claims)
-		}
-	}
-	return rows
-}()
-
-func encodeClaims(claims taskClaims) *statepb.TaskClaims {
-	stored := &statepb.TaskClaims{StatusUpdates: make([]*statepb.TaskStatusUpdate, len(claims))}
-	for index, claim := range claims {
-		stored.StatusUpdates[index] = noClaim
-		if claim.prepared || claim.started || claim.healthy || claim.failing || claim.exited {
-			stored.StatusUpdates[index] = &statepb.TaskStatusUpdate{
-				Prepared: claim.prepared, Started: claim.started, Healthy: claim.healthy, Failing: claim.failing,
-				Exited: claim.exited, ExitCode: claim.exitCode, Message: claim.message, Completed: claim.completed,
-			}
-		}
-	}
-	return stored
-}
-
-var noClaim = &statepb.TaskStatusUpdate{}
-
 // NeedsStatusUpdate reports whether manager signer should put statusUpdate, which it has from worker workerIndex, into
 // its next report: the task is that worker's, and the state has neither confirmed the status update nor stored the
 // manager's claim.
@@ -107,14 +21,16 @@ func (s *State) NeedsStatusUpdate(signer int, workerIndex uint32, statusUpdate *
 	if !found || progress.WorkerIndex != workerIndex || signer < 0 || signer >= certificate.ManagerCount {
 		return false
 	}
+	addedFlags := parseClaim(statusUpdate).flags &^ getConfirmedFlags(progress)
 	if progress.Held {
 		// The state ignores what a held task's worker says about its run, so no number of reports would settle that.
-		statusUpdate = &statepb.TaskStatusUpdate{
-			TaskId: statusUpdate.TaskId, Prepared: statusUpdate.Prepared, Exited: statusUpdate.Exited,
-		}
+		addedFlags &= claimPrepared | claimExited
 	}
-	stored := s.witnesses.getClaims(statusUpdate.GetTaskId())[signer]
-	return stored.addStatusUpdate(statusUpdate).omitConfirmed(progress) != stored.omitConfirmed(progress)
+	if addedFlags == 0 {
+		return false
+	}
+	stored := s.witnesses.getClaims(statusUpdate.GetTaskId())
+	return addedFlags&^stored[signer].flags != 0
 }
 
 // applyStatusUpdates adds the status updates of reports to the claims, and applies those that two managers now agree
@@ -124,17 +40,11 @@ func (c witnessController) applyStatusUpdates(reports []Report, timeAdvanced boo
 	defer groupedUpdatesPool.Put(grouped)
 	grouped.groupByTask(reports)
 	rowsBefore := c.witnesses.claims.Len()
-	for taskIDs := range slices.Chunk(grouped.taskIDs, store.PrefetchBatchSize) {
-		c.getStore().PrefetchTasks(taskIDs)
-		for _, taskID := range taskIDs {
-			stored := c.witnesses.getClaims(taskID)
-			claims := stored
-			for update := range grouped.listUpdates(taskID) {
-				signer := reports[update.reportIndex].Signer
-				claims[signer] = claims[signer].addStatusUpdate(reports[update.reportIndex].Body.StatusUpdates[update.index])
-			}
-			c.settleClaims(taskID, &stored, &claims)
+	for index, taskID := range grouped.taskIDs {
+		if index%store.PrefetchBatchSize == 0 {
+			c.getStore().PrefetchStatusUpdates(grouped.taskIDs[index:min(index+store.PrefetchBatchSize, len(grouped.taskIDs))])
 		}
+		c.settleClaims(taskID, &grouped.claims[index])
 	}
 
 	// The sweep drops claims about tasks that ended without a confirmed exit, and settles those about tasks that
@@ -146,59 +56,47 @@ func (c witnessController) applyStatusUpdates(reports []Report, timeAdvanced boo
 	var taskIDs []uint64
 	taskIDs, c.header.ClaimCursor = listKeysFrom(&c.witnesses.claims, c.header.ClaimCursor, sweepRows)
 	for _, taskID := range taskIDs {
-		stored := c.witnesses.getClaims(taskID)
-		c.settleClaims(taskID, &stored, new(stored))
+		c.settleClaims(taskID, &taskClaims{})
 	}
 }
 
-// settleClaims applies what claims confirm, and stores the rest. Claims about an unknown task are dropped, so a
-// manager holds at most one claim for each task.
-func (c witnessController) settleClaims(taskID uint64, stored, claims *taskClaims) {
+// settleClaims applies what the stored and the added claims about a task confirm, and stores the rest. Claims about an
+// unknown task are dropped, so a manager holds at most one claim for each task.
+func (c witnessController) settleClaims(taskID uint64, added *taskClaims) {
 	progress, found := c.Fleet().GetTaskProgress(taskID)
 	if !found {
 		c.witnesses.claims.Delete(taskID)
 		return
 	}
-	var preparedCount, startedCount, healthyCount, failingCount int
-	for _, claim := range claims {
-		if claim.prepared {
-			preparedCount++
-		}
-		if claim.started {
-			startedCount++
-		}
-		if claim.healthy {
-			healthyCount++
-		}
-		if claim.failing {
-			failingCount++
-		}
+	stored := c.witnesses.getClaims(taskID)
+	claims := stored
+	for index := range claims {
+		claims[index] = claims[index].merge(added[index])
 	}
-	confirmed := progress
-	confirmed.Held = progress.Held && preparedCount < certificate.Witnesses
-	confirmed.Started = progress.Started || startedCount >= certificate.Witnesses
-	confirmed.Healthy = progress.Healthy || healthyCount >= certificate.Witnesses
-	confirmed.Failing = progress.Failing || failingCount >= certificate.Witnesses
+	witnessed := claims.getWitnessedFlags()
 	if progress.IgnoresStart {
 		// The claims stay stored, so that managers do not repeat them in every report.
-		confirmed.Started, confirmed.Healthy, confirmed.Failing = progress.Started, progress.Healthy, progress.Failing
+		witnessed &^= claimStarted | claimHealthy | claimFailing
 	}
-	comparesStart := !confirmed.Started && !progress.IgnoresStart && !c.IsBelowLevel4()
-	exit := confirmExit(claims, progress, comparesStart)
-	if confirmed != progress || exit.exited {
-		c.orchestrator.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
-			TaskId: taskID, Prepared: !confirmed.Held, Started: confirmed.Started, Healthy: confirmed.Healthy,
-			Failing: confirmed.Failing, Exited: exit.exited, ExitCode: exit.exitCode, Message: exit.message, Completed: exit.completed,
-		})
+	previousFlags := getConfirmedFlags(progress)
+	confirmed := claim{flags: previousFlags | witnessed&^claimExited}
+	if witnessed&claimExited != 0 {
+		comparesStart := !confirmed.has(claimStarted) && !progress.IgnoresStart && !c.IsBelowLevel4()
+		confirmed = confirmed.merge(confirmExit(&claims, progress, comparesStart))
+	}
+	if confirmed.flags != previousFlags {
+		statusUpdate := statepb.TaskStatusUpdate{TaskId: taskID}
+		confirmed.fillStatusUpdate(&statusUpdate)
+		c.orchestrator.ApplyStatusUpdate(&statusUpdate)
 	}
 	for index := range claims {
-		claims[index] = claims[index].omitConfirmed(confirmed)
+		claims[index].flags &^= confirmed.flags
 	}
-	if exit.exited {
-		*claims = taskClaims{}
+	if confirmed.has(claimExited) {
+		claims = taskClaims{}
 	}
-	if *claims != *stored {
-		c.witnesses.setClaims(taskID, claims)
+	if claims != stored {
+		c.witnesses.setClaims(taskID, &claims)
 	}
 }
 
@@ -209,24 +107,24 @@ func (c witnessController) settleClaims(taskID uint64, stored, claims *taskClaim
 func confirmExit(claims *taskClaims, progress query.TaskProgress, comparesStart bool) claim {
 	exitCount := 0
 	for index, first := range claims {
-		if !first.exited {
+		if !first.has(claimExited) {
 			continue
 		}
 		exitCount++
 		for _, second := range claims[index+1:] {
-			isStartDisputed := comparesStart && (first.exitCode < 0 || progress.IsJob) && second.started != first.started
-			if second.exited && second.exitCode == first.exitCode && second.message == first.message && second.completed == first.completed && !isStartDisputed {
-				return first
+			isStartDisputed := comparesStart && (first.getOutcome().exitCode < 0 || progress.IsJob) && second.has(claimStarted) != first.has(claimStarted)
+			if second.has(claimExited) && second.getOutcome() == first.getOutcome() && !isStartDisputed {
+				return claim{flags: claimExited, outcome: first.outcome}
 			}
 		}
 	}
 	switch {
 	case progress.Stopping && !progress.IsJob && exitCount >= certificate.Witnesses:
 		// The outcome of a task that was told to stop decides nothing.
-		return claim{exited: true}
+		return claim{flags: claimExited}
 	case exitCount >= certificate.Quorum:
 		// Two of these managers are honest and disagree, so waiting might never end.
-		return claim{exited: true, exitCode: disputedExitCode, message: disputedExitMessage}
+		return claim{flags: claimExited, outcome: &exitOutcome{exitCode: disputedExitCode, message: disputedExitMessage}}
 	}
 	return claim{}
 }

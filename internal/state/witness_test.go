@@ -131,7 +131,7 @@ func TestUnconfirmedClaimsAreBounded(t *testing.T) {
 	}
 	c.executeReports(flood, 3)
 	require.Equal(t, 1, c.state.witnesses.claims.Len(), "stored claims")
-	require.Equal(t, strings.Repeat("€", 85), c.state.witnesses.getClaims(taskID)[3].message, "stored message")
+	require.Equal(t, strings.Repeat("€", 85), c.state.witnesses.getClaims(taskID)[3].outcome.message, "stored message")
 	require.False(t, c.state.NeedsStatusUpdate(3, 0, flood.StatusUpdates[0]), "need of the truncated status update")
 	c.applyOperations(buildRemoveWorker("w0"))
 	c.advanceTime(500)

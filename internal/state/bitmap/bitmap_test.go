@@ -117,3 +117,28 @@ func TestSelectAtLeastAgreesWithComparisons(t *testing.T) {
 		}
 	}
 }
+
+func TestArenaRemembersOnlyResultsOfTheSameOperands(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 3))
+	var stableSets []Set
+	for len(stableSets) < 4 {
+		if set, _ := makeRandomSet(random); len(set) > minRememberedWords {
+			// A prefix has the same address.
+			stableSets = append(stableSets, set, set[:len(set)-1])
+		}
+	}
+	var arena Arena
+	for range 300 {
+		arena.Trim()
+		// Results become operands, and their addresses return after a reset.
+		x := stableSets[random.IntN(len(stableSets))]
+		for range 3 {
+			y := stableSets[random.IntN(len(stableSets))]
+			intersection, difference := arena.Intersect(x, y), arena.Subtract(x, y)
+			if !slices.Equal(intersection, AppendIntersection(nil, x, y)) || !slices.Equal(difference, AppendDifference(nil, x, y)) {
+				t.Fatalf("the arena combines %v and %v wrongly", x, y)
+			}
+			x = [...]Set{intersection, difference}[random.IntN(2)]
+		}
+	}
+}

@@ -3,6 +3,8 @@ package bitmap
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/quorate/quorate/internal/state/prefetch"
 )
 
 // Planes holds WordSize counters in bit-sliced form: bit i of Planes[p] is bit p of counter i.
@@ -55,13 +57,15 @@ func (p Planes) SelectAtLeast(mask uint64, minimum uint32) uint64 {
 type Counters struct {
 	// rows holds, for each word that has a counter above zero, the word's index and then width planes.
 	rows  []uint64
-	width int
+	width uint8
 	// owned is false while rows is shared with another version.
 	owned bool
 }
 
 // Fork returns a copy that shares its memory until the first write. c must not be written while the copy is in use.
 func (c *Counters) Fork() Counters { return Counters{rows: c.rows, width: c.width} }
+
+func (c *Counters) getStride() int { return int(c.width) + 1 }
 
 // Cursor reads the words of Counters in ascending order.
 type Cursor struct {
@@ -70,7 +74,7 @@ type Cursor struct {
 }
 
 // NewCursor returns a cursor before the first word. A write to c invalidates it.
-func (c *Counters) NewCursor() Cursor { return Cursor{rows: c.rows, stride: c.width + 1} }
+func (c *Counters) NewCursor() Cursor { return Cursor{rows: c.rows, stride: c.getStride()} }
 
 // Seek returns the planes of the word at index, which must be at least the previous one. They are empty if all
 // its counters are zero.
@@ -103,7 +107,7 @@ func (c *Counters) Add(member uint32, delta int) {
 	cursor := c.NewCursor()
 	planes := cursor.Seek(member / WordSize)
 	value := uint32(int(planes.Get(member%WordSize)) + delta)
-	if width := bits.Len32(value); width > c.width {
+	if width := bits.Len32(value); width > int(c.width) {
 		c.widen(width)
 		c.Add(member, delta)
 		return
@@ -125,31 +129,32 @@ func (c *Counters) Add(member uint32, delta int) {
 }
 
 func (c *Counters) widen(width int) {
-	rows := make([]uint64, len(c.rows)/(c.width+1)*(width+1))
-	for row := range len(c.rows) / (c.width + 1) {
-		copy(rows[row*(width+1):], c.rows[row*(c.width+1):(row+1)*(c.width+1)])
+	rows := make([]uint64, len(c.rows)/c.getStride()*(width+1))
+	for row := range len(c.rows) / c.getStride() {
+		copy(rows[row*(width+1):], c.rows[row*c.getStride():(row+1)*c.getStride()])
 	}
-	*c = Counters{rows: rows, width: width, owned: true}
+	*c = Counters{rows: rows, width: uint8(width), owned: true}
 }
 
 // Sum returns the sum of the counters of members.
 func (c *Counters) Sum(members Set) (sum uint32) {
-	cursor := c.NewCursor()
-	for len(members) > 0 {
-		for plane, word := range cursor.Seek(members[0].Index) {
-			sum += uint32(bits.OnesCount64(word&members[0].Bits)) << plane
-		}
-		if len(cursor.rows) == 0 {
+	for cursor := c.NewCursor(); len(cursor.rows) > 0; {
+		if members = members.skipTo(uint32(cursor.rows[0])); len(members) == 0 {
 			break
 		}
-		members = members[1:].skipTo(uint32(cursor.rows[0]))
+		if planes := cursor.Seek(members[0].Index); planes != nil {
+			for plane, word := range planes {
+				sum += uint32(bits.OnesCount64(word&members[0].Bits)) << plane
+			}
+			cursor.rows = cursor.rows[cursor.stride:]
+		}
 	}
 	return sum
 }
 
 // AppendMembers appends to output the words of the members whose counter is above zero.
 func (c *Counters) AppendMembers(output Set) Set {
-	for row := range slices.Chunk(c.rows, c.width+1) {
+	for row := range slices.Chunk(c.rows, c.getStride()) {
 		output = append(output, Word{Index: uint32(row[0]), Bits: mergePlanes(row[1:])})
 	}
 	return output
@@ -161,3 +166,6 @@ func mergePlanes(planes Planes) (merged uint64) {
 	}
 	return merged
 }
+
+// Prefetch prepares reads of the counters.
+func (c *Counters) Prefetch() { prefetch.Slice(c.rows) }

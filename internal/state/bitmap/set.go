@@ -25,13 +25,17 @@ type Set []Word
 
 // skipTo returns the words whose index is at least index.
 func (s Set) skipTo(index uint32) Set {
-	for range 2 {
-		if len(s) == 0 || s[0].Index >= index {
-			return s
-		}
+	if len(s) > 0 && s[0].Index < index {
 		s = s[1:]
 	}
-	low, high := 0, len(s)
+	if len(s) == 0 || s[0].Index >= index {
+		return s
+	}
+	// The indexes rise by at least 1, so the word is no further away than in a set without gaps, which most are.
+	low, high := 0, min(int(index-s[0].Index), len(s))
+	if s[high-1].Index < index {
+		return s[high:]
+	}
 	for low < high {
 		if middle := (low + high) / 2; s[middle].Index < index {
 			low = middle + 1

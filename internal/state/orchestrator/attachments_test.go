@@ -12,7 +12,7 @@ import (
 func (s *simulation) listServingAddresses(image string) map[uint64]uint32 {
 	addresses := map[uint64]uint32{}
 	for w := range s.fleet.store.ListContainerWorkers() {
-		for _, task := range w.Tasks {
+		for task := range w.Tasks.All() {
 			if task.IsServing() && task.Template.Spec.GetImage() == image {
 				addresses[task.ID] = task.Address
 			}
@@ -55,7 +55,7 @@ func TestStoppingTaskKeepsItsNamesAfterTheUpdateHasCompleted(t *testing.T) {
 	s.runUntilSettled()
 	s.deployService(second)
 	o := s.fleet.Fork()
-	service := o.store.EditServiceOf(o.store.Workers.Get(0).Tasks[0])
+	service := o.store.EditServiceOf(o.store.Workers.Get(0).Tasks.Collect()[0])
 	completed := *service.Config
 	completed.Retained, completed.Fallback = nil, nil
 	o.store.SetConfig(service, &completed)

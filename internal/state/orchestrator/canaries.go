@@ -171,7 +171,7 @@ func (c *rolloutController) awaitPromotion(s *store.Service) {
 
 // selectCanaryStageRemoval returns the slot that a scale-down removes first: a canary other than excluded if there are too many for
 // the new replica count, and otherwise unavailable, which may be 0.
-func (c *replicaController) selectCanaryStageRemoval(s *store.Service, unavailable uint32, excluded *store.Slot) uint32 {
+func (c *replicaController) selectCanaryStageRemoval(s *store.Service, unavailable, excludedNumber uint32) uint32 {
 	if s.Rollout.Canaries == 0 {
 		return unavailable
 	}
@@ -181,7 +181,7 @@ func (c *replicaController) selectCanaryStageRemoval(s *store.Service, unavailab
 		return unavailable
 	}
 	for key := range s.RevisedSlots.Descend(^uint64(0)) {
-		if number := store.GetSlotNumber(key); key >= s.GetFirstCurrentKey() && s.GetSlot(number) != excluded {
+		if number := store.GetSlotNumber(key); key >= s.GetFirstCurrentKey() && number != excludedNumber {
 			return number
 		} else if key < s.GetFirstCurrentKey() {
 			break
@@ -190,16 +190,16 @@ func (c *replicaController) selectCanaryStageRemoval(s *store.Service, unavailab
 	return unavailable
 }
 
-// hideCanaries keeps the selector of a scale-down from counting the tasks of the canaries other than excluded, until the returned
+// hideCanaries keeps the selector of a scale-down from counting the tasks of the canaries other than slot excludedNumber, until the returned
 // function is called.
-func (c *replicaController) hideCanaries(s *store.Service, excluded *store.Slot) (restore func()) {
+func (c *replicaController) hideCanaries(s *store.Service, excludedNumber uint32) (restore func()) {
 	var workerIndexes []uint32
 	for key := range s.RevisedSlots.Ascend(s.GetFirstCurrentKey()) {
 		if len(workerIndexes) >= int(min(s.Rollout.Canaries, max(s.Replicas, 1)-1)) {
 			break
 		}
 		c.store.Block.SearchCost += slotReadCost
-		if sl := s.GetSlot(store.GetSlotNumber(key)); sl.TaskID != 0 && sl != excluded {
+		if sl := s.GetSlot(store.GetSlotNumber(key)); sl.TaskID != 0 && store.GetSlotNumber(key) != excludedNumber {
 			workerIndexes = append(workerIndexes, store.GetWorkerIndex(sl.TaskID))
 			s.TaskCounts.Add(store.GetWorkerIndex(sl.TaskID), -1)
 		}

@@ -108,7 +108,7 @@ func TestAddressIsReusedOnlyAfterAllOthers(t *testing.T) {
 	s := newContainerSimulation(t, 1)
 	s.deployService(makeNetworkedSpec("web", "v1", 1, 0))
 	o, counts := s.fleet.Fork(), map[uint32]int{}
-	running := o.store.Workers.Get(0).Tasks[0]
+	running := o.store.Workers.Get(0).Tasks.Collect()[0]
 	for range 2 * (store.HostNumberCount - 1) {
 		counts[o.store.AllocateAddress(0, running.Template.Spec)]++
 	}

@@ -53,9 +53,8 @@ func (c *workerController) evictWorkers() {
 	c.work.limit = c.store.Block.Cost + c.work.budget.eviction
 	for w := c.findEvictableWorker(); w != nil && c.work.hasBudget(); w = c.findEvictableWorker() {
 		c.store.EvictionCredit -= creditPerEviction
-		c.store.EvictionQueue.Delete(w.GetEvictionKey())
 		w = c.store.EditWorker(w.Index)
-		w.Evicted = true
+		c.store.MarkEvicted(w)
 		if !c.store.IsLevel1() {
 			c.effects.emitEvent("worker.evicted", w.Spec.GetName(), fmt.Sprintf("assigned tasks: %d", w.AssignedCount))
 		}

@@ -16,11 +16,11 @@ func searchExclusion(entries []*statepb.Exclusion, serviceID uint64) (index int,
 
 // updateExclusions returns w.Exclusions after the command with cause, which gives w the spec next.
 func updateExclusions(st *store.Store, w *store.Worker, next *api.WorkerSpec, cause *api.Cause) *statepb.ExclusionList {
-	if next == w.Spec || len(w.Tasks) == 0 {
+	if next == w.Spec || w.Tasks.Len() == 0 {
 		return w.Exclusions
 	}
 	terms, entries := spec.ListWorkerTerms(next), slices.Clone(w.Exclusions.GetEntries())
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		placement := &st.FindService(t.Template.ServiceID).Config.Placement
 		index, found := searchExclusion(entries, t.Template.ServiceID)
 		switch isAdmitted := placement.Admits(terms); {

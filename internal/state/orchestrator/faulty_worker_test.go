@@ -30,9 +30,9 @@ func drawFaultyWorkerOperation(t *rapid.T, workerCount int) func(*Orchestrator) 
 	position, flags := rapid.IntRange(0, 30).Draw(t, "task"), rapid.IntRange(0, 15).Draw(t, "flags")
 	exitCode := drawOne[int32](t, "exit code", 0, 1, math.MinInt32)
 	return func(o *Orchestrator) {
-		if w := o.store.Workers.Get(uint32(number)); w != nil && len(w.Tasks) > 0 {
+		if w := o.store.Workers.Get(uint32(number)); w != nil && w.Tasks.Len() > 0 {
 			o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{
-				TaskId: w.Tasks[position%len(w.Tasks)].ID, Prepared: flags&1 != 0, Started: flags&2 != 0, Healthy: flags&4 != 0, Exited: flags&8 != 0, ExitCode: exitCode,
+				TaskId: w.Tasks.Collect()[position%w.Tasks.Len()].ID, Prepared: flags&1 != 0, Started: flags&2 != 0, Healthy: flags&4 != 0, Exited: flags&8 != 0, ExitCode: exitCode,
 			})
 		}
 	}

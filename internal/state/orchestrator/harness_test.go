@@ -274,7 +274,7 @@ func (s *simulation) applyStatusUpdates(statusUpdates ...*statepb.TaskStatusUpda
 // image "hang" starts but never passes its health check. The image "missing" cannot be pulled.
 func (s *simulation) listStatusUpdates() (statusUpdates []*statepb.TaskStatusUpdate) {
 	for _, w := range s.fleet.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			switch image := t.Template.Spec.GetImage(); {
 			case w.Down:
 			case t.IsStopping():

@@ -108,7 +108,7 @@ func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID u
 	}
 	w := c.store.GetWorkerOf(predecessorID)
 	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) ||
-		len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
+		w.Tasks.Len() >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
 		return nil
 	}
 	return w

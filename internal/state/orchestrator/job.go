@@ -103,7 +103,7 @@ func (c *taskController) reconcileJob(w *store.Worker, t *store.Task, cause *api
 // checkJobDeadlines is the periodic check of the jobs on w. It also applies changes of their specs.
 func (c *workerController) checkJobDeadlines(w *store.Worker) {
 	var jobs []*store.Task
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.DrainDeadlineClockMs != 0 && !t.IsStopping() || c.tasks.isRunningJob(t) {
 			jobs = append(jobs, t)
 		}

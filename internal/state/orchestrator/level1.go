@@ -22,7 +22,7 @@ func (o *Orchestrator) migrateLevel1() {
 		o.store.RemovedServiceVersion = level1MaxVersion
 	}
 	for index := range o.store.WorkerSets.All.All() {
-		if w := o.store.Workers.Get(index); slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return t.Lost != w.Down }) {
+		if w := o.store.Workers.Get(index); w.Tasks.ContainsFunc(func(t *store.Task) bool { return t.Lost != w.Down }) {
 			next := w.WorkerStatus
 			next.ReconcileCause = cmp.Or(w.ReconcileCause, &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()})
 			o.store.SetWorkerStatus(o.store.EditWorker(index), next)

@@ -89,7 +89,7 @@ func (o *Orchestrator) migrateLevel2() {
 func (o *Orchestrator) migrateLevel2RemovedSlots(s *store.Service) {
 	highestSlot := findHighestSlot(s)
 	// Later calls replace the locations of earlier ones, so the tasks come in the order of their IDs.
-	tasks := slices.Clone(s.Stopped.List())
+	tasks := s.Stopped.List()
 	for _, exit := range s.Exits {
 		if exit.GetExitCode() >= 0 {
 			tasks = append(tasks, store.StoppedTask{ID: exit.GetId(), Slot: exit.GetSlot()})
@@ -115,7 +115,7 @@ func (o *Orchestrator) RestoreLevel2Locations(events []*api.Event) {
 	lastCommandIDs, revisionsBeforeMounts := map[uint64]string{}, map[uint64][]uint64{}
 	for _, event := range slices.Backward(events) {
 		s, number := o.store.LookUpService(event.GetTarget()), event.GetTask().GetSlot()
-		if s == nil || s.IsGlobal() || !s.Config.Template.Data.IsPinned() || len(s.Stopped.List()) < store.MaxStoppedTasks ||
+		if s == nil || s.IsGlobal() || !s.Config.Template.Data.IsPinned() || s.Stopped.Len() < store.MaxStoppedTasks ||
 			event.GetTimeMs() < s.CreatedAtMs || event.GetTask().GetReason() != api.EndReason_END_REASON_SCALED_DOWN {
 			continue
 		}

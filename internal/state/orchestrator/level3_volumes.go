@@ -13,7 +13,7 @@ func (o *Orchestrator) migrateLevel3Volumes() {
 	o.store.MigrateLevel3Locations()
 	var tasks []*store.Task
 	for _, w := range o.store.Workers.Ascend(0) {
-		tasks = append(tasks, w.Tasks...)
+		tasks = slices.AppendSeq(tasks, w.Tasks.All())
 	}
 	// An assigned task precedes the stopping ones of its slot.
 	slices.SortStableFunc(tasks, func(left, right *store.Task) int {
@@ -82,7 +82,7 @@ func (o *Orchestrator) migrateLevel3EmptySlot(s *store.Service, number uint32, s
 		}
 	}
 	// The claim on a shared volume keeps the slot's number, and needs only the name of a worker, which may have been removed.
-	last := &store.Worker{WorkerStatus: store.WorkerStatus{Spec: &api.WorkerSpec{Name: lastWorker}}}
+	last := store.NewDetachedWorker(store.WorkerStatus{Spec: &api.WorkerSpec{Name: lastWorker}})
 	for index := range template.Data.Mounts {
 		mount := &template.Data.Mounts[index]
 		if !mount.IsShared || lastWorker == "" {

@@ -133,7 +133,7 @@ func (h *dataHistory) runDataBlock(apply func(*Orchestrator)) {
 	h.timeMs += pickOne[int64](h.random, 0, 400, 1000, 1000)
 	h.logf("\n%d", h.height+1)
 	for _, w := range h.fleet.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			h.checker.isExempt[t.ID] = h.checker.isExempt[t.ID] || !w.CanAct()
 		}
 	}
@@ -183,7 +183,7 @@ func (h *dataHistory) advanceContainer(c *container) {
 
 // collectStatusUpdates returns the status of each task of a worker that has just received its assignment.
 func (h *dataHistory) collectStatusUpdates(index uint32) (statusUpdates []*statepb.TaskStatusUpdate) {
-	for _, t := range h.fleet.store.Workers.Get(index).Tasks {
+	for t := range h.fleet.store.Workers.Get(index).Tasks.All() {
 		statusUpdate := &statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true}
 		if position := slices.IndexFunc(h.checker.containers,
 			func(c *container) bool { return c.id == t.ID }); position >= 0 {

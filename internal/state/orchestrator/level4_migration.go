@@ -207,7 +207,7 @@ func (m *migration) convertSlot(s *store.Service, number uint32) {
 
 // convertTasks gives the tasks of w their mounts, and reports whether it has finished.
 func (m *migration) convertTasks(w *store.Worker) (isFinished bool) {
-	for _, t := range slices.Clone(w.Tasks) {
+	for _, t := range w.Tasks.Collect() {
 		if t.Volumes != nil || !m.store.ClassifyData(t.Template).HasVolumes {
 			m.cost++
 			continue

@@ -46,7 +46,7 @@ func (s *simulation) raiseWithoutChanges() {
 	s.require(len(changes) == 0, "the raise has changed the tasks %+v", changes)
 	s.require(formatAddedKeys(planned) == s.formatStatedKeys(), "the plan has the keys %q, and the raise has added %q", formatAddedKeys(planned), s.formatStatedKeys())
 	for _, w := range s.fleet.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			s.requireLevel4Directories(t)
 		}
 	}
@@ -277,10 +277,10 @@ func TestWorkerThatHasNotReportedItsStoreGetsNoTaskWithACopy(t *testing.T) {
 	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.getSlotTask("db", 1).ID, Exited: true, ExitCode: 1})
 	require.NoError(t, s.tryDeploy(makeMountingSpec("other", 1, perSlotText)))
 	s.runFor(10)
-	require.Empty(t, s.fleet.store.Workers.Get(0).Tasks)
+	require.Empty(t, s.fleet.store.Workers.Get(0).Tasks.Collect())
 	s.reportStores()
 	s.runUntilSettled()
-	require.Len(t, s.fleet.store.Workers.Get(0).Tasks, 2)
+	require.Len(t, s.fleet.store.Workers.Get(0).Tasks.Collect(), 2)
 }
 
 func TestOnlyAVolumeThatLevel4WouldCreateMayBeCreatedByTheRaise(t *testing.T) {

@@ -50,7 +50,7 @@ func listTaskBindings(s *store.Service, template *store.Template) []store.Bindin
 func (o *Orchestrator) describeEarlierTasks() map[uint64]string {
 	obstacles, isChecked := map[uint64]string{}, map[*store.Template]bool{}
 	for _, w := range o.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if t.IsStopping() || isChecked[t.Template] || !o.store.ClassifyData(t.Template).HasVolumes {
 				continue
 			}

@@ -97,7 +97,7 @@ func (s *volumeTeam) scaleMembers(count int, replicas uint32) {
 
 func (s *volumeTeam) requireTaskCount(expected int) {
 	s.t.Helper()
-	actual := len(s.fleet.store.Workers.Get(1).Tasks)
+	actual := len(s.fleet.store.Workers.Get(1).Tasks.Collect())
 	s.require(actual == expected, "worker-1 has %d tasks, expected %d", actual, expected)
 }
 

@@ -15,10 +15,10 @@ func (c *rolloutController) breakRolloutDeadlock(s *store.Service) {
 		return
 	}
 	t := cycle[len(cycle)-1]
-	previous := s.GetSlot(t.Slot)
+	writeCount := c.store.Log.Len()
 	c.updateSlot(s, t.Slot)
 	c.stopUnreplacedPredecessor(c.store.FindTask(t.ID))
-	if s.GetSlot(t.Slot) != previous {
+	if c.store.Log.HasSlotWrite(writeCount, s.ID, t.Slot) {
 		c.store.Queues.Enqueue(s)
 	}
 }

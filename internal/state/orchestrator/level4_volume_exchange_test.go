@@ -194,7 +194,7 @@ func (s *simulation) runWithExclusiveVolumes(seconds int) {
 		s.runFor(min(second, 1))
 		writers := map[string]string{}
 		for _, w := range s.fleet.store.Workers.Ascend(0) {
-			for _, task := range w.Tasks {
+			for task := range w.Tasks.All() {
 				if volume, name := task.Template.Data.Mounts[0].GetName(task.Slot), task.Template.ServiceName; !task.Held {
 					s.require(writers[volume] == "" || writers[volume] == name, "%s and %s both write volume %s", writers[volume], name, volume)
 					writers[volume] = name

@@ -16,7 +16,7 @@ func TestGlobalTaskWaitsForEveryWriterOnAnExcludedWorker(t *testing.T) {
 		},
 		"update": func(s *simulation) {
 			s.deployService(addArgument(makeGlobalSpec("db", "worker-0", sharedMount)))
-			s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.fleet.store.Workers.Get(0).Tasks[1].ID, Prepared: true})
+			s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.fleet.store.Workers.Get(0).Tasks.Collect()[1].ID, Prepared: true})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -24,7 +24,7 @@ func TestGlobalTaskWaitsForEveryWriterOnAnExcludedWorker(t *testing.T) {
 			s.deployAndSettle(makeGlobalSpec("db", "worker-0", sharedMount))
 			replaceTask(s)
 			s.deployService(makeGlobalSpec("db", "worker-1", sharedMount))
-			for _, task := range s.fleet.store.Workers.Get(1).Tasks {
+			for _, task := range s.fleet.store.Workers.Get(1).Tasks.Collect() {
 				s.require(task.Held, "db has the tasks %v, expected none that may start on worker-1", s.listTasks("db"))
 			}
 			s.runUntilSettled()

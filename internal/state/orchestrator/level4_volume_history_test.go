@@ -212,7 +212,7 @@ func (h *volumeHistory) advanceProcess(p *volumeProcess) {
 
 // collectStatusUpdates returns what the managers report of w. For a stopping task that is only its exit.
 func (h *volumeHistory) collectStatusUpdates(w *store.Worker) (statusUpdates []*statepb.TaskStatusUpdate) {
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		statusUpdate := &statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true}
 		if index := slices.IndexFunc(h.oracle.processes, func(p *volumeProcess) bool { return p.id == t.ID }); index >= 0 {
 			if p := h.oracle.processes[index]; !t.IsStopping() || p.isRunning() || (p.hasExited && h.awaitsRaise(h.fleet)) {

@@ -102,7 +102,7 @@ func (o level4Rules) removeWorkerTasks(w *store.Worker, isForced bool, cause *ap
 		o.scheduleFenceExpiry(o.store.ListIndefiniteFences(w.Spec.GetName()))
 	}
 	var writers []*store.Task
-	for _, t := range slices.Clone(w.Tasks) {
+	for _, t := range w.Tasks.Collect() {
 		switch {
 		case o.store.IsBelowLevel4():
 			// The task may have run without a confirmed start.
@@ -234,7 +234,7 @@ func (o level4Rules) advance() {
 func (o level4Rules) retainProvisionalClaims() {
 	var unstarted []*store.Task
 	for _, w := range o.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if len(t.Template.Data.Mounts) > 0 && !t.Started && !t.IsStopping() {
 				unstarted = append(unstarted, t)
 			}
@@ -257,7 +257,7 @@ func (o level4Rules) retainProvisionalClaims() {
 func (o level4Rules) stopUnstartedWriters() {
 	var writers []*store.Task
 	for _, w := range o.store.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if t.Template.Data.WritesShared && !t.Started && !t.Held && !t.IsStopping() {
 				writers = append(writers, t)
 			}

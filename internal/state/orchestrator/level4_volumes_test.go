@@ -350,7 +350,7 @@ func TestEveryWaitForASilentWorkerEnds(t *testing.T) {
 				s.runUntilSettled()
 				s.setAvailability("worker-1", drain)
 			}
-			s.require(len(s.fleet.store.Workers.Get(1).Tasks) == 1, "worker-1 has no task to be silent about")
+			s.require(len(s.fleet.store.Workers.Get(1).Tasks.Collect()) == 1, "worker-1 has no task to be silent about")
 			for range 1500 {
 				s.timeMs += 1000
 				s.applyStatusUpdates(slices.DeleteFunc(s.listStatusUpdates(),

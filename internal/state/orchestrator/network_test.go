@@ -215,7 +215,7 @@ func TestFullSubnetLeavesTasksPending(t *testing.T) {
 	service.Task.CpuMillis, service.Task.MemoryMib = 0, 0
 	s.deployService(service)
 	s.runSteps(5)
-	tasks := s.fleet.store.Workers.Get(0).Tasks
+	tasks := s.fleet.store.Workers.Get(0).Tasks.Collect()
 	hasNoAddress := func(t *store.Task) bool { return t.Address == 0 }
 	s.require(
 		len(tasks) == store.HostNumberCount && !slices.ContainsFunc(tasks, hasNoAddress),

@@ -167,8 +167,8 @@ func (s *simulation) drawOperation(t *rapid.T, workerCount int) func(*Orchestrat
 	case "exit":
 		exitCode := drawOne[int32](t, "exit code", 1, 0)
 		return func(o *Orchestrator) {
-			if w := o.store.Workers.Get(uint32(number)); w != nil && len(w.Tasks) > 0 {
-				o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: w.Tasks[len(w.Tasks)-1].ID, Exited: true, ExitCode: exitCode})
+			if w := o.store.Workers.Get(uint32(number)); w != nil && w.Tasks.Len() > 0 {
+				o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: w.Tasks.Collect()[w.Tasks.Len()-1].ID, Exited: true, ExitCode: exitCode})
 			}
 		}
 	}
@@ -294,7 +294,7 @@ func (s *simulation) checkConverged(current *store.Service) {
 		if isPinned(s.fleet.store, s.fleet.store.FindTask(assigned.GetId())) {
 			continue
 		}
-		awaitsOthers := current.IsGlobal() && slices.ContainsFunc(s.fleet.store.Workers.Get(w.GetIndex()).Tasks, func(t *store.Task) bool { return !t.Template.Global })
+		awaitsOthers := current.IsGlobal() && slices.ContainsFunc(s.fleet.store.Workers.Get(w.GetIndex()).Tasks.Collect(), func(t *store.Task) bool { return !t.Template.Global })
 		s.require((w.GetAvailability() != drain || awaitsOthers) && satisfiesConstraints(w.GetSpec(), info.GetSpec()), "task %v must not stay on %v", assigned, w)
 		s.require(limit == 0 || s.fleet.store.Workers.Get(w.GetIndex()).CountAssignedTasks(current.ID) <= limit, "%v has too many replicas", w)
 	}
@@ -381,7 +381,7 @@ func TestSelectorAgreesWithNaiveScheduler(t *testing.T) {
 			crowded := o.scheduler.NewRemovalSelector(current)
 			for range rapid.IntRange(1, 100).Draw(t, "stops") {
 				if w := requireAgreement(crowded); w != nil {
-					o.tasks.removeSlot(current, o.scheduler.SelectSlotOnWorker(current, w, nil), nil, reasonOfWorker)
+					o.tasks.removeSlot(current, o.scheduler.SelectSlotOnWorker(current, w, 0), nil, reasonOfWorker)
 				}
 			}
 		}

@@ -56,7 +56,10 @@ func (o *Orchestrator) reconcileForeground(limit int) {
 	remaining := o.orderByPriority(o.volumes.orderForeground(o.work.foregroundServices))
 	for quantum := o.work.budget.firstQuantum; len(remaining) > 0; quantum *= 2 {
 		unfinished := remaining[:0]
-		for _, changed := range remaining {
+		for position, changed := range remaining {
+			if position%store.PrefetchBatchSize == 0 && o.store.Block.Cost < limit {
+				o.prefetchForeground(remaining[position:])
+			}
 			if s := o.store.EditService(changed.index); o.store.Block.Cost >= limit || changed.isBehind && quantum > o.work.budget.backlogQuantum {
 				o.store.Queues.Enqueue(s)
 			} else if !o.reconcileService(s, min(o.store.Block.Cost+quantum, limit)) {
@@ -71,7 +74,10 @@ func (o *Orchestrator) reconcileForeground(limit int) {
 func (o *Orchestrator) reconcileBacklog(limit, roundCount int) {
 	for o.workers.wakeWaiters(); o.store.Queues.Backlog.Len() > 0 && o.store.Block.Cost < limit && roundCount > 0; o.workers.wakeWaiters() {
 		roundCount--
-		for count := o.store.Queues.Backlog.Len(); count > 0 && o.store.Block.Cost < limit; count-- {
+		for turn, count := 0, o.store.Queues.Backlog.Len(); turn < count && o.store.Block.Cost < limit; turn++ {
+			if turn%store.PrefetchBatchSize == 0 {
+				o.prefetchBacklog()
+			}
 			_, index, _ := o.store.Queues.Backlog.Min()
 			o.reconcileQueuedService(index)
 		}

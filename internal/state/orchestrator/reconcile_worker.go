@@ -1,8 +1,6 @@
 package orchestrator
 
 import (
-	"slices"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/store"
@@ -27,7 +25,7 @@ func (c *workerController) recordCommandCause(w *store.Worker, next *store.Worke
 	// An eviction that waits for its reconciliation keeps its cause: a later command does not undo it.
 	keepsCause := w.Evicted && w.ReconcileCause != nil
 	if !c.store.IsBelowLevel4() {
-		keepsCause = keepsCause || w.Relabeled && store.IsDirect(w.ReconcileCause) && slices.ContainsFunc(w.Tasks, func(t *store.Task) bool {
+		keepsCause = keepsCause || w.Relabeled && store.IsDirect(w.ReconcileCause) && w.Tasks.ContainsFunc(func(t *store.Task) bool {
 			return !t.IsStopping() && !c.store.FindService(t.Template.ServiceID).Config.Placement.Admits(w.Terms)
 		})
 		if keepsCause && !w.Evicted {
@@ -59,10 +57,11 @@ func (c *workerController) reconcileChangedWorkers() {
 // reconcileWorker brings the slots of a worker's tasks in line with its status. It depends only on that status,
 // so one reconciliation covers any number of changes.
 func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
-	c.store.Block.Cost += store.SlotWriteCost + len(w.Tasks)*slotReadCost
+	c.store.Block.Cost += store.SlotWriteCost + w.Tasks.Len()*slotReadCost
+	c.store.PrefetchWorkerTasks(w)
 	c.replicas.volumes.reconcileWorker(w)
 	c.replicas.reconcileGlobalSlots(w, cause)
-	for _, t := range slices.Clone(w.Tasks) {
+	for _, t := range w.Tasks.Collect() {
 		t = c.updateLostFlag(w, t)
 		switch s := c.store.FindService(t.Template.ServiceID); {
 		case t.IsStopping():
@@ -85,7 +84,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 		c.store.MatchWaitGroups(w)
 	}
 	// Labels decide whether a slot inherits a volume on w. A task with discarded data restricts only while w can act.
-	if w.Relabeled || slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return t.DataDiscarded }) {
+	if w.Relabeled || w.Tasks.ContainsFunc(func(t *store.Task) bool { return t.DataDiscarded }) {
 		c.store.Block.HasAffinityChange = true
 	}
 	next := w.WorkerStatus

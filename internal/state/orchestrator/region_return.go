@@ -158,9 +158,9 @@ func (c *replicaController) findMovableTask(s *store.Service, region scheduler.R
 		if !found {
 			break
 		}
-		tasks := c.store.Workers.Get(index).Tasks
-		c.store.Block.Cost += store.SlotWriteCost + len(tasks)*slotReadCost
-		for _, t := range slices.Backward(tasks) {
+		tasks := &c.store.Workers.Get(index).Tasks
+		c.store.Block.Cost += store.SlotWriteCost + tasks.Len()*slotReadCost
+		for t := range tasks.Backward() {
 			if t.Template.ServiceID != s.ID || t.IsStopping() || !t.IsReady() || !t.Template.RunsLike(s.Config.Template) {
 				continue
 			}

@@ -17,30 +17,30 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 			finishResizeStep(s)
 			continue
 		}
-		number, canary := c.findUnavailableSlot(s)
-		if canary != nil && number == 0 && s.Slots.Len() == int(s.Replicas)+1 {
+		number, canaryNumber := c.findUnavailableSlot(s)
+		if canaryNumber != 0 && number == 0 && s.Slots.Len() == int(s.Replicas)+1 {
 			// The batch must not take ready slots in place of the unready ones that were removed.
 			s.Rollout.BatchRemaining = 0
 			deferResizes(s)
 			return
 		}
-		if number = c.selectCanaryStageRemoval(s, number, canary); number == 0 {
-			number = findPreferredRemoval(s, canary)
+		if number = c.selectCanaryStageRemoval(s, number, canaryNumber); number == 0 {
+			number = findPreferredRemoval(s, canaryNumber)
 		}
 		if number == 0 {
 			if crowded == nil {
-				if canary != nil && canary.TaskID != 0 {
+				if canary := s.GetSlot(canaryNumber); canary != nil && canary.TaskID != 0 {
 					s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), -1)
 					defer s.TaskCounts.Add(store.GetWorkerIndex(canary.TaskID), 1)
 				}
 				if s.Rollout.Canaries != 0 && s.Rollout.IsActive() {
-					defer c.hideCanaries(s, canary)()
+					defer c.hideCanaries(s, canaryNumber)()
 				}
 				crowded = c.scheduler.NewRemovalSelector(s)
 			}
 			workerIndex, _ := crowded.Peek()
 			crowded.Advance()
-			number = c.scheduler.SelectSlotOnWorker(s, c.store.Workers.Get(workerIndex), canary)
+			number = c.scheduler.SelectSlotOnWorker(s, c.store.Workers.Get(workerIndex), canaryNumber)
 		}
 		c.tasks.removeSlot(s, number, s.Resizes[0].Cause, getScaleDownReason(s))
 		finishResizeStep(s)
@@ -52,25 +52,25 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 // It passes over the canary: the last slot of a batch whose revision has not had a ready task yet. Without that slot
 // the rollout would stop a ready task to try the same revision again. The canary stays, in addition to the replica
 // count, until its task is ready or has failed.
-func (c *replicaController) findUnavailableSlot(s *store.Service) (number uint32, canary *store.Slot) {
+func (c *replicaController) findUnavailableSlot(s *store.Service) (number, canaryNumber uint32) {
 	if c.store.IsLevel1() {
-		return 0, nil
+		return 0, 0
 	}
 	r := &s.Rollout
 	needsCanary := r.IsActive() && !r.HasReadyTask && r.Stage != store.StageMonitoring && r.Batch.Total == 1 && s.Replicas > 0
 	for number := range s.ListUnavailableSlots() {
 		sl := s.GetSlot(number)
 		if !needsCanary || !r.WaitsFor(sl) || sl.Exempt {
-			return number, canary
+			return number, canaryNumber
 		}
-		canary = sl
+		canaryNumber = number
 	}
-	return 0, canary
+	return 0, canaryNumber
 }
 
 // findPreferredRemoval returns the number of a slot that a scale-down removes regardless of its worker, or 0. It passes
-// over excluded, which may be nil.
-func findPreferredRemoval(s *store.Service, excluded *store.Slot) uint32 {
+// over the slot with excludedNumber, which may be 0.
+func findPreferredRemoval(s *store.Service, excludedNumber uint32) uint32 {
 	if s.Rollout.State == api.RolloutState_ROLLOUT_STATE_PAUSED {
 		if key, found := s.RevisedSlots.Seek(store.MakeIndexKey(store.ReadinessReady, s.Config.GetLowestNumber(s.Config.ParsedRevision), 0)); found {
 			return store.GetSlotNumber(key)
@@ -80,7 +80,7 @@ func findPreferredRemoval(s *store.Service, excluded *store.Slot) uint32 {
 		return store.GetSlotNumber(key)
 	}
 	for key := range s.UnsteadySlots.Ascend(0) {
-		if s.GetSlot(store.GetSlotNumber(key)) != excluded {
+		if store.GetSlotNumber(key) != excludedNumber {
 			return store.GetSlotNumber(key)
 		}
 	}

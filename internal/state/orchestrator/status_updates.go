@@ -37,8 +37,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		if !t.HasBeenReady() {
 			next.RunningClockMs = o.store.ClockMs
 		}
-		o.store.WriteTask(t, &next)
-		o.rollouts.stopUnreplacedPredecessor(&next)
+		o.rollouts.stopUnreplacedPredecessor(o.store.WriteTask(t, &next))
 		o.store.Queues.Enqueue(o.store.EditServiceOf(t))
 	case statusUpdate.GetStarted() && !t.Started || statusUpdate.GetHealthy() && !t.Healthy:
 		next := *t
@@ -47,9 +46,9 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		if becameReady {
 			next.RunningClockMs = o.store.ClockMs
 		}
-		o.store.WriteTask(t, &next)
+		stored := o.store.WriteTask(t, &next)
 		if becameReady && !t.IsStopping() {
-			o.tasks.completeSlot(o.store.EditServiceOf(t), &next)
+			o.tasks.completeSlot(o.store.EditServiceOf(t), stored)
 		}
 	}
 }

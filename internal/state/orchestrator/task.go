@@ -95,7 +95,7 @@ func (c *taskController) findStoppingTask(w *store.Worker, s *store.Service, num
 	if c.store.IsEvictedOrBypassed(w) || c.store.IsLevel1() {
 		return 0
 	}
-	for _, earlier := range w.Tasks {
+	for earlier := range w.Tasks.All() {
 		if earlier.IsStopping() && earlier.Slot == number && earlier.Template.ServiceID == s.ID && !c.isOverdue(earlier) {
 			id = earlier.ID
 		}
@@ -130,7 +130,7 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 		t.GPUMask = c.store.AllocateGPUs(t)
 	}
 	c.volumes.prepareTask(t, r)
-	c.store.WriteTask(nil, t)
+	t = c.store.WriteTask(nil, t)
 	c.effects.recordStart(t, c.store.LocateNewestTask(s.GetSlot(number)))
 	next.TaskID, next.Revision, next.Exempt = t.ID, r.Number, false
 	c.store.WriteSlot(s, number, next.Settle())
@@ -294,6 +294,5 @@ func (c *taskController) completeSlot(s *store.Service, t *store.Task) {
 func (c *taskController) setLostFlag(t *store.Task, lost bool) *store.Task {
 	next := *t
 	next.Lost = lost
-	c.store.WriteTask(t, &next)
-	return &next
+	return c.store.WriteTask(t, &next)
 }

@@ -74,7 +74,7 @@ func (e *effectRecorder) recordChange(t *store.Task, cause *api.Cause) *TaskChan
 		*changes = *e.changeBuffer
 	}
 	*changes = append(*changes, TaskChange{
-		TaskID: t.ID, Service: t.Template.ServiceName, Worker: e.store.GetWorkerOf(t.ID).Spec.GetName(), Cause: cause, origin: cause, task: t,
+		TaskID: t.ID, Service: t.Template.ServiceName, Worker: e.store.GetWorkerOf(t.ID).Name, Cause: cause, origin: cause, task: t,
 		deployer: getDeployer(e.store.FindService(t.Template.ServiceID)),
 	})
 	return &(*changes)[len(*changes)-1]

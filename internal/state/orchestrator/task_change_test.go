@@ -101,7 +101,7 @@ func TestEveryEndedTaskHasOneReasonAndAtMostOneReplacement(t *testing.T) {
 		runRandomBlocks(t, rapid.IntRange(1, 8).Draw(t, "worker count"), func(s *simulation, operations []func(*Orchestrator)) {
 			s.checked = false
 			for _, w := range s.fleet.store.Workers.Ascend(0) {
-				for _, current := range w.Tasks {
+				for current := range w.Tasks.All() {
 					started[current.ID] = TaskChange{Worker: w.Spec.GetName(), task: current}
 				}
 			}

@@ -22,7 +22,7 @@ func TestProofOfATaskOwnerHasTheTask(t *testing.T) {
 	reader, owners := newReader(s.fleet), map[string]bool{}
 	root, _ := reader.GetDirectory()
 	for w := range s.fleet.store.ListContainerWorkers() {
-		for _, task := range w.Tasks {
+		for task := range w.Tasks.All() {
 			a := task.Address
 			for _, name := range []string{fmt.Sprint("task-", task.ID), fmt.Sprintf("%d.%d.%d.%d.in-addr.arpa", byte(a), byte(a>>8), byte(a>>16), a>>24)} {
 				owner, found := reader.FindTaskOwner(directory.Query{Selection: directory.Selection{Scope: "backend", Name: name}})

@@ -49,7 +49,7 @@ func (c *workerController) checkTimeoutsOf(w *store.Worker) {
 		return
 	}
 	var waitingIDs []uint64
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.IsStopping() || !t.IsReady() {
 			waitingIDs = append(waitingIDs, t.ID)
 		}

@@ -3,7 +3,6 @@ package orchestrator
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -76,7 +75,7 @@ func (h *updateHistory) submitCommand(o *Orchestrator) {
 // completeJobTask lets the ready task of the job on one worker exit with code 0.
 func (h *updateHistory) completeJobTask(o *Orchestrator) {
 	w := o.store.Workers.Get(h.random.Uint32N(updateHistoryWorkerCount))
-	for _, t := range slices.Clone(w.Tasks) {
+	for _, t := range w.Tasks.Collect() {
 		if t.Template.Global && t.IsReady() && !t.IsStopping() && t.Template.RunsLike(o.store.LookUpService("job").Config.Template) {
 			o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true})
 			h.completedSlots[t.Slot] = t.Template.Spec.GetImage()

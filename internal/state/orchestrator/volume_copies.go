@@ -86,7 +86,7 @@ func (o objectRules) stopTasksOfCopy(c *store.VolumeCopy, key uint64, cause *api
 		}
 	}
 	if w != nil {
-		o.store.Block.Cost += len(w.Tasks) / store.RowsPerScanCost
+		o.store.Block.Cost += w.Tasks.Len() / store.RowsPerScanCost
 	}
 	o.stopTasks(ids, cause)
 }
@@ -278,7 +278,7 @@ func (o objectRules) detachStore(w *store.Worker) {
 	o.cancelMovesOf(vs)
 	o.failCreations(vs.Id)
 	var ids []uint64
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.Volumes != nil && o.store.ClassifyData(t.Template).IsPinned {
 			ids = append(ids, t.ID)
 		}
@@ -312,7 +312,7 @@ func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *ap
 	if vs := o.store.Catalog.GetStore(w.StoreID); vs != nil {
 		fence.StoreKey = vs.Key
 	}
-	for _, t := range slices.Clone(w.Tasks) {
+	for _, t := range w.Tasks.Collect() {
 		o.scanCost += len(t.Volumes.ListMounts())
 		for _, mount := range t.Volumes.ListMounts() {
 			isReachable := mount.CopyId == 0 || store.MayReachDataOfOtherStores(t.Template.Spec.GetContainer().GetMounts()[mount.Index])

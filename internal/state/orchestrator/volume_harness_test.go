@@ -85,7 +85,7 @@ func (s *simulation) awaitsCopy(t *store.Task) bool {
 // checkMounts checks that each assigned task of w mounts, on the store of w, the copies that its instances name.
 func (s *simulation) checkMounts(w *store.Worker) {
 	c := &s.fleet.store.Catalog
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.IsStopping() || s.fleet.store.IsBelowLevel5() || c.IsMigrating {
 			continue
 		}

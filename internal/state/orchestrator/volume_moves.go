@@ -162,7 +162,7 @@ func (o objectRules) suspendInstances(move *statepb.MoveRecord) {
 func (o objectRules) listMountingTasks(move *statepb.MoveRecord) (ids []uint64) {
 	source, _ := o.store.GetMoveWorkers(move)
 	for _, moved := range move.Order.Copies {
-		o.store.Block.Cost += len(source.Tasks) / store.RowsPerScanCost
+		o.store.Block.Cost += source.Tasks.Len() / store.RowsPerScanCost
 		for t := range source.ListMountsOf(moved.SourceCopyId) {
 			ids = append(ids, t.ID)
 		}

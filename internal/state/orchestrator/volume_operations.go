@@ -326,7 +326,7 @@ func (o objectRules) checkUnmounted(v *store.VolumeObject, id, key uint64) error
 	mounted := o.store.Catalog.GetCopy(id)
 	w := o.store.GetCopyWorker(mounted)
 	if w != nil {
-		o.store.Block.Cost += len(w.Tasks) / store.RowsPerScanCost
+		o.store.Block.Cost += w.Tasks.Len() / store.RowsPerScanCost
 	}
 	for t, mount := range w.ListMountsOf(id) {
 		if mounted.InstanceKeys.Len() == 1 || mount.InstanceKey == key || key == 0 && store.GetVolumeID(mount.InstanceKey) == v.Id {

@@ -34,10 +34,10 @@ func (c *workerController) wakeWaiters() {
 
 // wakeHolds queues the blocked services whose next task fits on w in place of its predecessor, which WakeGroups ignores.
 func (c *workerController) wakeHolds(w *store.Worker) {
-	if c.store.IsBelowLevel3() || c.store.WaitGroups.Len() == 0 {
+	if c.store.IsBelowLevel3() || c.store.WaitGroups.Len() == 0 || c.store.VacantPredecessors.Get(w.Index) == 0 {
 		return
 	}
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		s := c.store.FindService(t.Template.ServiceID)
 		if !s.Blocked || t.IsStopping() {
 			continue

@@ -108,11 +108,11 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 		return 0, err
 	}
 	// A removal stops all tasks at once, whatever their disruption budgets.
-	if !operation.GetForce() && !w.Down && len(w.Tasks) > 0 {
+	if !operation.GetForce() && !w.Down && w.Tasks.Len() > 0 {
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
-			"worker %q is up and has %d tasks; drain it and wait for them to stop, or force the removal", w.Spec.GetName(), len(w.Tasks))
+			"worker %q is up and has %d tasks; drain it and wait for them to stop, or force the removal", w.Spec.GetName(), w.Tasks.Len())
 	}
-	if o.store.Catalog.IsMigrating && len(w.Tasks) > 0 {
+	if o.store.Catalog.IsMigrating && w.Tasks.Len() > 0 {
 		// The fences follow from the mounts of the tasks, which the raise has yet to set.
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "%s; repeat the command", o.store.Catalog.ExplainFreeze())
 	}

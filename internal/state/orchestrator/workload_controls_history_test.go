@@ -83,7 +83,7 @@ func listClaimsOn(st *store.Store, w *store.Worker) []*statepb.PreemptionClaim {
 func hasGPUsNaively(st *store.Store, w *store.Worker, count uint32) bool {
 	var used uint64
 	required := count
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		used |= t.GPUMask
 	}
 	for _, reservation := range w.Reservations {
@@ -96,10 +96,10 @@ func hasGPUsNaively(st *store.Store, w *store.Worker, count uint32) bool {
 }
 
 func (s *simulation) checkGPUs(w *store.Worker) {
-	for index, t := range w.Tasks {
+	for index, t := range w.Tasks.Collect() {
 		s.require(bits.OnesCount64(t.GPUMask) == int(t.Template.Spec.GetGpus()) && bits.Len64(t.GPUMask) <= int(w.Spec.GetGpus()),
 			"task %d has the GPUs %b of %d, expected %d", t.ID, t.GPUMask, w.Spec.GetGpus(), t.Template.Spec.GetGpus())
-		for _, earlier := range w.Tasks[:index] {
+		for _, earlier := range w.Tasks.Collect()[:index] {
 			isOrdered := earlier.Slot == t.Slot && earlier.Template.ServiceID == t.Template.ServiceID && (earlier.IsStopping() || t.Held)
 			s.require(earlier.GPUMask&t.GPUMask == 0 || isOrdered, "tasks %d and %d share a GPU", earlier.ID, t.ID)
 		}

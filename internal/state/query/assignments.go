@@ -46,7 +46,7 @@ func (q *Reader) ListTaskSpecs(index uint32, hashes []certificate.Hash) [][]byte
 	}
 	specs, missingCount := make([][]byte, len(hashes)), len(hashes)
 	// The specs that a worker lacks are those of its newest tasks.
-	for _, t := range slices.Backward(w.Tasks) {
+	for t := range w.Tasks.Backward() {
 		position, found := slices.BinarySearchFunc(hashes, t.Template.Hash, func(a, b certificate.Hash) int {
 			return slices.Compare(a[:], b[:])
 		})

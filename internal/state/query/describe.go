@@ -121,7 +121,7 @@ func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
 	}
 	// The tasks that are being moved hold the disruption budget, so they explain more than those that wait for it.
 	var example *store.Task
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if q.scheduler.IsPinnedTask(t) {
 			continue
 		}

@@ -240,6 +240,9 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 }
 
 func (p *pageBuilder) addSlotTasks(s *store.Service, number uint32, pendingReason string) {
+	if number%store.PrefetchBatchSize == 1 {
+		p.store.PrefetchSlotTasks(s, number)
+	}
 	sl := s.GetSlot(number)
 	switch {
 	case sl.TaskID != 0:
@@ -271,8 +274,9 @@ func (p *pageBuilder) addEndpoints(s *store.Service, start pagePosition) bool {
 
 // addWorkerTasks lists the assigned and stopping tasks of one worker, in ID order.
 func (p *pageBuilder) addWorkerTasks(w *store.Worker) {
-	first, _ := w.SeekTask(p.start.key)
-	for _, t := range w.Tasks[first:] {
+	first, _ := w.Tasks.Seek(p.start.key)
+	for index := first; index < w.Tasks.Len(); index++ {
+		t := w.Tasks.Get(index)
 		if !p.selects(p.store.FindService(t.Template.ServiceID)) {
 			continue
 		}
@@ -298,7 +302,7 @@ func (p *pageBuilder) addNamedWorkers(names []string) error {
 		}
 		w := p.store.Workers.Get(index)
 		info := p.describeWorker(w, p.scope)
-		info.StoppingTaskCount = new(uint32(len(w.Tasks)) - w.AssignedCount)
+		info.StoppingTaskCount = new(uint32(w.Tasks.Len()) - w.AssignedCount)
 		addItem(p, &p.result.Workers, info)
 	}
 	return nil
@@ -320,7 +324,7 @@ func (p *pageBuilder) addWorkers(selected *store.Worker) {
 
 // addStoppedTask omits a task whose worker is down or has been removed, because its log cannot be read.
 func (p *pageBuilder) addStoppedTask(s *store.Service, position uint64) {
-	task := s.Stopped.List()[position]
+	task := s.Stopped.Get(int(position))
 	if w := p.store.GetWorkerOf(task.ID); w != nil && !w.Down {
 		addItem(p, &p.result.Tasks, &api.TaskInfo{
 			Id: task.ID, Service: s.GetName(), Slot: task.Slot, Worker: w.Spec.GetName(), State: api.TaskState_TASK_STATE_SHUTDOWN,
@@ -329,5 +333,5 @@ func (p *pageBuilder) addStoppedTask(s *store.Service, position uint64) {
 }
 
 func (p *pageBuilder) hasStoppedTask(s *store.Service, position uint64) bool {
-	return p.query.GetIncludeStoppedTasks() && position < uint64(len(s.Stopped.List()))
+	return p.query.GetIncludeStoppedTasks() && position < uint64(s.Stopped.Len())
 }

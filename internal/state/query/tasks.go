@@ -36,7 +36,7 @@ func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bo
 // WorkerUsesSecret reports whether a task in the worker's assignment refers to this version of the secret.
 func (q *Reader) WorkerUsesSecret(index uint32, name string, version uint64) bool {
 	w := q.store.Workers.Get(index)
-	return w != nil && slices.ContainsFunc(w.Tasks, func(t *store.Task) bool {
+	return w != nil && w.Tasks.ContainsFunc(func(t *store.Task) bool {
 		return !t.IsStopping() && slices.ContainsFunc(t.Template.Spec.ListSecretVersions(), func(secret *api.SecretReference) bool {
 			return secret.GetName() == name && secret.GetVersion() == version
 		})
@@ -47,7 +47,7 @@ func (q *Reader) WorkerUsesSecret(index uint32, name string, version uint64) boo
 // They may repeat, and must not be modified.
 func (q *Reader) ListSecretsOfNewTasks(index uint32, lastTaskID uint64) (references []*api.SecretReference) {
 	if w := q.store.Workers.Get(index); w != nil {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if t.ID > lastTaskID && !t.IsStopping() {
 				references = append(references, t.Template.Spec.ListSecretVersions()...)
 			}
@@ -61,10 +61,10 @@ func (q *Reader) ListSecretsOfNewTasks(index uint32, lastTaskID uint64) (referen
 func (q *Reader) ListStoppingTasks(index uint32) iter.Seq2[uint64, uint64] {
 	return func(yield func(taskID, removedAtChangeCounter uint64) bool) {
 		w := q.store.Workers.Get(index)
-		if w == nil || int(w.AssignedCount) == len(w.Tasks) {
+		if w == nil || int(w.AssignedCount) == w.Tasks.Len() {
 			return
 		}
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if t.IsStopping() && !yield(t.ID, t.RemovedAt) {
 				return
 			}
@@ -74,7 +74,7 @@ func (q *Reader) ListStoppingTasks(index uint32) iter.Seq2[uint64, uint64] {
 
 // ListStartedTasks returns, in order, the IDs above afterID of the assigned tasks of a worker whose start is confirmed.
 func (q *Reader) ListStartedTasks(index uint32, afterID uint64) (ids []uint64) {
-	for _, t := range q.store.Workers.Get(index).Tasks {
+	for t := range q.store.Workers.Get(index).Tasks.All() {
 		if t.ID > afterID && t.Started && !t.IsStopping() {
 			ids = append(ids, t.ID)
 		}

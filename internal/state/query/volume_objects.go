@@ -151,7 +151,7 @@ func (p *pageBuilder) describeInstance(v *store.VolumeObject, instance *statepb.
 			Id: id, StoreKey: vs.Key, Worker: vs.WorkerName, IsDetached: vs.IsDetached, IsActive: listed.IsActive, IsMissing: listed.IsMissing,
 		})
 		if w := p.store.GetStoreWorker(vs); w != nil && id == instance.CopyId {
-			p.readCount += len(w.Tasks)
+			p.readCount += w.Tasks.Len()
 		}
 	}
 	for t := range p.store.ListTasksOf(instance) {

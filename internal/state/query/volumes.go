@@ -42,7 +42,7 @@ func (q *Reader) explainPinnedTasks(w *store.Worker, scope spec.Scope) string {
 		return ""
 	}
 	summary := fmt.Sprintf("tasks that stay because of their volumes: %d", count)
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if q.scheduler.IsPinnedTask(t) && scope.Covers(t.Template.ServiceName) {
 			return fmt.Sprintf("%s; %s.%d: %s", summary, t.Template.ServiceName, t.Slot,
 				q.scheduler.ExplainPinnedTask(t))

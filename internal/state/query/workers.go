@@ -10,9 +10,9 @@ import (
 
 // ListWorkerNetworks returns the networks of the tasks of an existing worker, stopping ones included.
 func (q *Reader) ListWorkerNetworks(index uint32) map[string]bool {
-	tasks := q.store.Workers.Get(index).Tasks
-	networks := make(map[string]bool, len(tasks))
-	for _, t := range tasks {
+	tasks := &q.store.Workers.Get(index).Tasks
+	networks := make(map[string]bool, tasks.Len())
+	for t := range tasks.All() {
 		for _, network := range t.Template.Spec.GetNetworks() {
 			networks[network.GetName()] = true
 		}

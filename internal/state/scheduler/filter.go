@@ -1,8 +1,6 @@
 package scheduler
 
 import (
-	"slices"
-
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -40,9 +38,9 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 		return ShortagePort
 	case limit != 0 && sc.countReplicasOn(w, requested.ServiceID, slotNumber) >= limit:
 		return ShortageReplicaLimit
-	case len(w.Tasks) >= store.MaxWorkerTasks || w.Free.SpecKiB < requested.Demand.SpecKiB:
+	case w.Tasks.Len() >= store.MaxWorkerTasks || w.Free.SpecKiB < requested.Demand.SpecKiB:
 		return ShortageTaskLimit
-	case len(w.Tasks) >= store.HostNumberCount && store.NeedsAddress(requested.Spec) && !sc.store.IsBelowLevel3():
+	case w.Tasks.Len() >= store.HostNumberCount && store.NeedsAddress(requested.Spec) && !sc.store.IsBelowLevel3():
 		return ShortageAddress
 	case w.IsBlockedByProblem(requested) || sc.store.AwaitsRuntimeApproval(w):
 		return ShortageProblem
@@ -58,7 +56,7 @@ func (sc *Scheduler) FindShortage(w *store.Worker, r *store.ParsedRevision, slot
 // replacedSlot. A held task counts once with its predecessor, and so does a task that waits for its predecessor's exit.
 func (sc *Scheduler) countReplicasOn(w *store.Worker, serviceID uint64, replacedSlot uint32) (count uint32) {
 	hasStopping, hasHeld := false, false
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.Template.ServiceID == serviceID {
 			count, hasStopping, hasHeld = count+1, hasStopping || t.IsStopping(), hasHeld || t.Held
 		}
@@ -67,12 +65,12 @@ func (sc *Scheduler) countReplicasOn(w *store.Worker, serviceID uint64, replaced
 		return count
 	}
 	hasUnheldContainer, hasWaitingSuccessor := map[uint32]bool{}, map[uint32]bool{}
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if hasHeld && t.Template.ServiceID == serviceID && !t.Held && !t.IsStopping() && t.Template.IsContainer {
 			hasUnheldContainer[t.Slot] = true
 		}
 	}
-	for _, t := range slices.Backward(w.Tasks) {
+	for t := range w.Tasks.Backward() {
 		if t.Template.ServiceID == serviceID {
 			count -= uint32(store.CountIf(t.Held && hasUnheldContainer[t.Slot] ||
 				t.IsStopping() && (t.Slot == replacedSlot || sc.store.IsLevel1() || hasWaitingSuccessor[t.Slot])))
@@ -104,5 +102,5 @@ func (sc *Scheduler) AcceptsInSlot(w *store.Worker, r *store.ParsedRevision, slo
 // ReleasesGlobalSlots reports whether the global tasks of w must stop. On a draining worker they serve the other tasks,
 // as a log shipper does, until the last of those has exited.
 func (sc *Scheduler) ReleasesGlobalSlots(w *store.Worker) bool {
-	return w.Evicted || w.IsDraining() && (sc.store.IsLevel1() || !slices.ContainsFunc(w.Tasks, func(t *store.Task) bool { return !t.Template.Global }))
+	return w.Evicted || w.IsDraining() && (sc.store.IsLevel1() || !w.Tasks.ContainsFunc(func(t *store.Task) bool { return !t.Template.Global }))
 }

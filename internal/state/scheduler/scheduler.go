@@ -53,13 +53,14 @@ func (sc *Scheduler) FindWorker(s *store.Service, r *store.ParsedRevision, numbe
 }
 
 // SelectSlotOnWorker returns the slot to remove among a service's tasks on one worker: one that is not ready, or else
-// an outdated one, and among equals the highest. It passes over excluded, which may be nil.
-func (sc *Scheduler) SelectSlotOnWorker(s *store.Service, w *store.Worker, excluded *store.Slot) uint32 {
+// an outdated one, and among equals the highest. It passes over the slot with excludedNumber, which may be 0.
+func (sc *Scheduler) SelectSlotOnWorker(s *store.Service, w *store.Worker, excludedNumber uint32) uint32 {
 	const tasksPerCostUnit = 16
-	sc.store.Block.SearchCost += len(w.Tasks) / tasksPerCostUnit
+	sc.store.Block.SearchCost += w.Tasks.Len() / tasksPerCostUnit
+	w.PrefetchTasks()
 	var best uint64
-	for _, t := range w.Tasks {
-		if t.Template.ServiceID == s.ID && !t.IsStopping() && (excluded == nil || s.GetSlot(t.Slot) != excluded) {
+	for t := range w.Tasks.All() {
+		if t.BelongsTo(s.ID) && !t.IsStopping() && t.Slot != excludedNumber {
 			preference := 2*store.CountIf(!t.IsReady()) + store.CountIf(!t.Template.RunsLike(s.Config.Template))
 			best = max(best, uint64(preference)<<store.SlotNumberBits|uint64(t.Slot))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/prefetch"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -77,6 +78,7 @@ var selectorPool = sync.Pool{New: func() any { return new(Selector) }}
 func (sc *Scheduler) ReleaseMemory() {
 	if sc.selector != nil {
 		sc.selector.scheduler, sc.selector.service = nil, nil
+		sc.selector.arena.Reset()
 		selectorPool.Put(sc.selector)
 		sc.selector = nil
 	}
@@ -91,7 +93,7 @@ func (sc *Scheduler) resetSelector(s *store.Service, r *store.ParsedRevision) *S
 	}
 	p := sc.selector
 	*p = Selector{scheduler: sc, service: s, revision: r, arena: p.arena, groups: p.groups[:0]}
-	p.arena.Reset()
+	p.arena.Trim()
 	return p
 }
 
@@ -226,7 +228,9 @@ func (p *Selector) rankLeaf(g *group) {
 			}
 		}
 		index := g.ties[0].First()
-		if p.Removing || p.hasRoom(p.scheduler.store.Workers.Get(index)) {
+		w := p.scheduler.store.Workers.Get(index)
+		prefetch.Object(w)
+		if p.Removing || p.hasRoom(w) {
 			g.best = g.best>>rankFieldBits<<rankFieldBits | rank(index)
 			return
 		}

@@ -101,7 +101,7 @@ func GetStopTimeoutMs(t *store.Task) int64 { return spec.GetMaxStopMs(t.Template
 // PlanPreemption returns victims on w whose resources let the replica fit, and none of which is unnecessary. It takes those of the
 // lowest priority first, and among them the largest. found is false if no victims help, or if none are needed.
 func (sc *Scheduler) PlanPreemption(request *PreemptionRequest, w *store.Worker) (plan PreemptionPlan, found bool) {
-	sc.store.Block.Cost += victimReadCost * (1 + len(w.Tasks) + len(w.Reservations))
+	sc.store.Block.Cost += victimReadCost * (1 + w.Tasks.Len() + len(w.Reservations))
 	deficit := measureDeficit(request, w)
 	if !deficit.HasPositivePart() || !w.HasCapacity(request.GetDemand()) || !sc.acceptsRequest(request, w.CopyWithFreed(store.ParseAmount(deficit.MakeRecord()))) {
 		return plan, false
@@ -184,7 +184,7 @@ func (p *PreemptionPlan) takesLastReadyTask(candidate Victim) bool {
 // listCandidates returns all on w that the replica may preempt, in no particular order.
 func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker) (candidates []Victim) {
 	taskCounts := countTasksBySlot(w)
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		// The tasks of one slot on one worker share their resources, so the stop of one may free none.
 		if t.Held || !t.Template.GetAmount().HasPositivePart() || taskCounts[slotKey{t.Template.ServiceID, t.Slot}] > 1 {
 			continue
@@ -218,11 +218,11 @@ type slotKey struct {
 
 // countTasksBySlot counts the tasks on w of each slot. It returns nil if no task is stopping.
 func countTasksBySlot(w *store.Worker) map[slotKey]int {
-	if int(w.AssignedCount) == len(w.Tasks) {
+	if int(w.AssignedCount) == w.Tasks.Len() {
 		return nil
 	}
-	counts := make(map[slotKey]int, len(w.Tasks))
-	for _, t := range w.Tasks {
+	counts := make(map[slotKey]int, w.Tasks.Len())
+	for t := range w.Tasks.All() {
 		counts[slotKey{t.Template.ServiceID, t.Slot}]++
 	}
 	return counts

@@ -60,8 +60,8 @@ func Write(st *store.Store, writer *table.Writer) {
 	writer.WriteUint(uint64(st.Workers.Len()))
 	for _, w := range st.Workers.Ascend(0) {
 		writer.WriteMessage(store.MakeWorkerRecord(w))
-		writer.WriteUint(uint64(len(w.Tasks)))
-		for _, t := range w.Tasks {
+		writer.WriteUint(uint64(w.Tasks.Len()))
+		for t := range w.Tasks.All() {
 			store.FillTaskRecord(&records.task, t)
 			if key := (templateKey{t.Template.ServiceID, t.Template.Hash}); !written[key] {
 				written[key] = true
@@ -83,6 +83,7 @@ type loader struct {
 	templates    map[templateKey]*store.Template
 	causes       map[string]*api.Cause
 	encodedCause []byte
+	taskRecords  [store.PrefetchBatchSize]statepb.TaskRecord
 }
 
 // Read reads what Write wrote, checks the references between its records, and rebuilds the indexes.
@@ -170,20 +171,50 @@ func (l *loader) readWorker() error {
 	w := l.store.InsertWorker(record.GetIndex(), store.ParseWorkerRecord(&record))
 	w.ChangeCounter, w.AddressCursor = record.GetChangeCounter(), record.GetAddressCursor()
 
-	var taskRecord statepb.TaskRecord
+	batch := l.taskRecords[:0]
 	for range l.reader.Records() {
-		taskRecord = statepb.TaskRecord{}
-		l.reader.ReadMessage(&taskRecord)
-		if err := l.loadTask(w, &taskRecord); err != nil {
-			return stable.Errorf("task %d on worker %q: %w", taskRecord.GetId(), w.Spec.GetName(), err)
+		batch = batch[:len(batch)+1]
+		taskRecord := &batch[len(batch)-1]
+		*taskRecord = statepb.TaskRecord{SpecHash: taskRecord.SpecHash[:0]}
+		l.reader.ReadMessage(taskRecord)
+		if len(batch) < cap(batch) {
+			continue
+		}
+		if err := l.loadTasks(w, batch); err != nil {
+			return err
+		}
+		batch = batch[:0]
+	}
+	return l.loadTasks(w, batch)
+}
+
+// loadTasks loads at most store.PrefetchBatchSize tasks of w. Their services are scattered, so it overlaps the cache misses.
+func (l *loader) loadTasks(w *store.Worker, records []statepb.TaskRecord) error {
+	slots := make([]store.SlotReference, 0, store.PrefetchBatchSize)
+	for index := range records {
+		slots = append(slots, store.SlotReference{ServiceIndex: store.GetServiceIndex(records[index].ServiceId), Number: records[index].Slot})
+	}
+	l.store.PrefetchSlots(slots)
+	for index := range records {
+		if err := l.loadTask(w, &records[index]); err != nil {
+			return stable.Errorf("task %d on worker %q: %w", records[index].GetId(), w.Spec.GetName(), err)
 		}
 	}
 	return nil
 }
 
+// findTemplate returns the template with key, or nil. s may be nil.
+func (l *loader) findTemplate(s *store.Service, key templateKey) *store.Template {
+	if s != nil && s.Config.Template.Hash == key.hash {
+		return s.Config.Template
+	}
+	return l.templates[key]
+}
+
 func (l *loader) loadTask(w *store.Worker, record *statepb.TaskRecord) error {
 	t, key := store.ParseTaskRecord(record), templateKey{serviceID: record.GetServiceId()}
 	copy(key.hash[:], record.GetSpecHash())
+	s := l.store.FindService(key.serviceID)
 	if stored := record.GetTemplate(); stored != nil && l.templates[key] == nil {
 		taskSpec := new(api.TaskSpec)
 		if err := taskSpec.UnmarshalVT(stored.GetSpec()); err != nil {
@@ -191,14 +222,13 @@ func (l *loader) loadTask(w *store.Worker, record *statepb.TaskRecord) error {
 		}
 		l.templates[key] = store.NewTemplate(key.serviceID, stored.GetServiceName(), stored.GetGlobal(), taskSpec)
 	}
-	if t.Template = l.templates[key]; t.Template == nil {
+	if t.Template = l.findTemplate(s, key); t.Template == nil {
 		return errors.New("its template is missing")
 	}
-	if count := len(w.Tasks); store.GetWorkerIndex(t.ID) != w.Index || store.GetTaskSequence(t.ID) > l.store.TaskSequence ||
-		count >= store.MaxWorkerTasks || count > 0 && w.Tasks[count-1].ID >= t.ID {
+	if count := w.Tasks.Len(); store.GetWorkerIndex(t.ID) != w.Index || store.GetTaskSequence(t.ID) > l.store.TaskSequence ||
+		count >= store.MaxWorkerTasks || count > 0 && w.Tasks.Get(count-1).ID >= t.ID {
 		return errors.New("its ID is out of order or belongs to another worker")
 	}
-	s := l.store.FindService(key.serviceID)
 	if s == nil {
 		return errors.New("its service is missing")
 	}
@@ -237,10 +267,15 @@ func (l *loader) checkAllSlots() error {
 
 // checkSlots checks that every task and worker that a slot refers to exists.
 func (l *loader) checkSlots(s *store.Service) error {
+	prefetchedEnd := uint32(0)
 	for index, sl := range s.Slots.Ascend(0) {
+		if index >= prefetchedEnd {
+			l.store.PrefetchSlotTasks(s, index+1)
+			prefetchedEnd = index + store.PrefetchBatchSize
+		}
 		dangling := slices.ContainsFunc([]uint64{sl.TaskID, sl.PredecessorID}, func(id uint64) bool {
 			t := l.store.FindTask(id)
-			return id != 0 && (t == nil || t.Template.ServiceID != s.ID || t.Slot != index+1 || t.IsStopping() != (sl.Phase == store.PhaseAwaitingExit))
+			return id != 0 && (t == nil || !t.BelongsTo(s.ID) || t.Slot != index+1 || t.IsStopping() != (sl.Phase == store.PhaseAwaitingExit))
 		})
 		if id := sl.AwaitedTaskID; id != 0 {
 			awaited := l.store.FindTask(id)

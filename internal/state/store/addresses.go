@@ -28,7 +28,7 @@ func (st *Store) FindTaskByAddress(address uint32) *Task {
 		if !found || index >= MaxWorkers || st.Workers.Get(index) == nil {
 			continue
 		}
-		for _, t := range st.Workers.Get(index).Tasks {
+		for t := range st.Workers.Get(index).Tasks.All() {
 			if t.Address == address {
 				return t
 			}
@@ -50,7 +50,7 @@ func (st *Store) AllocateAddress(workerIndex uint32, taskSpec *api.TaskSpec) uin
 	}
 	w := st.EditWorker(workerIndex)
 	var isUsed [directory.SubnetSize]bool
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		isUsed[t.Address%directory.SubnetSize] = true
 	}
 	for range HostNumberCount {
@@ -95,7 +95,7 @@ func (st *Store) ListContainerWorkers() iter.Seq[*Worker] {
 
 // findTaskInPreviousRange returns a task of w outside its current subnet, or nil.
 func (st *Store) findTaskInPreviousRange(w *Worker) *Task {
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if st.isInPreviousRange(t) {
 			return t
 		}

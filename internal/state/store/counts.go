@@ -100,7 +100,7 @@ func (s *Service) GetCompletedCount() uint32 { return s.PhaseCounts[PhaseFinishe
 // GetUpdatedCount returns the number of running tasks that have the current task spec.
 func (s *Service) GetUpdatedCount() (count uint32) {
 	for _, use := range s.Uses {
-		count += uint32(use.running * CountIf(use.Template.RunsLike(s.Config.Template)))
+		count += uint32(int(use.running) * CountIf(use.Template.RunsLike(s.Config.Template)))
 	}
 	return count
 }

@@ -197,7 +197,7 @@ func (st *Store) checkHostPorts(existing *Service, next *api.ServiceSpec) error 
 func (st *Store) findHostPortOwner(port spec.Term, exceptID uint64) string {
 	workers, _ := st.WorkerSets.ByTerm.Get(port)
 	for index := range workers.All() {
-		for _, t := range st.Workers.Get(index).Tasks {
+		for t := range st.Workers.Get(index).Tasks.All() {
 			if t.Template.ServiceID != exceptID && !t.IsStopping() && slices.Contains(t.Template.Ports, port) {
 				return t.Template.ServiceName
 			}

@@ -16,7 +16,7 @@ func (w *Worker) updateGPUMask(t *Task) {
 		return
 	}
 	w.usedGPUMask = 0
-	for _, other := range w.Tasks {
+	for other := range w.Tasks.All() {
 		w.usedGPUMask |= other.GPUMask
 	}
 }
@@ -27,7 +27,7 @@ func (w *Worker) listGPUs(serviceID uint64, slotNumber uint32, isHeld bool) (use
 	if slotNumber == 0 || w.usedGPUMask == 0 {
 		return w.usedGPUMask, 0
 	}
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.GPUMask != 0 && t.Slot == slotNumber && t.Template.ServiceID == serviceID && (t.IsStopping() || isHeld) {
 			inherited |= t.GPUMask
 		} else {
@@ -52,7 +52,7 @@ func (w *Worker) CountFreeGPUs(serviceID uint64, slotNumber uint32) int {
 func (st *Store) AllocateGPUs(t *Task) (mask uint64) {
 	w := st.GetWorkerOf(t.ID)
 	used, inherited := w.listGPUs(t.Template.ServiceID, t.Slot, t.Held)
-	st.Block.SearchCost += len(w.Tasks) / RowsPerScanCost
+	st.Block.SearchCost += w.Tasks.Len() / RowsPerScanCost
 	existing := uint64(1)<<w.Spec.GetGpus() - 1
 	for _, candidates := range [...]uint64{inherited, existing &^ used &^ inherited} {
 		for ; candidates != 0 && bits.OnesCount64(mask) < int(t.Template.GPUCount); candidates &= candidates - 1 {

@@ -58,7 +58,7 @@ func (ws *workerSets) FilterByHostPorts(arena *bitmap.Arena, workers bitmap.Set,
 
 // listSlotPorts returns the sorted host ports of the selected tasks on w in one slot of a service.
 func (w *Worker) listSlotPorts(serviceID uint64, slotNumber uint32, selects func(*Task) bool) (ports []spec.Term) {
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		if t.Slot == slotNumber && t.Template.ServiceID == serviceID && selects(t) {
 			ports = append(ports, t.Template.Ports...)
 		}

@@ -27,7 +27,7 @@ func (st *Store) MigrateLevel2Directory() {
 		st.SetNetwork(&api.NetworkSettings{})
 	}
 	for w := range st.ListContainerWorkers() {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			st.publishEndpoint(st.EditServiceOf(t), t, t)
 		}
 	}

@@ -29,7 +29,7 @@ func (st *Store) RepublishDirectory() {
 	}
 	nextGroup := uint32(0)
 	for _, w := range st.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if t.Template.hasEndpoint {
 				st.publishEndpoint(st.EditServiceOf(t), t, t)
 			}
@@ -74,7 +74,7 @@ func (st *Store) MatchLevel3Directory(expectedRoot certificate.Hash) *Store {
 func (st *Store) listSkippedTaskSets() iter.Seq[[]*Task] {
 	var stranded, stopping []*Task
 	for _, w := range st.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			switch {
 			case !t.Template.hasEndpoint || t.Address == 0:
 			case !runsContainers(w.Spec):

@@ -93,7 +93,7 @@ func (st *Store) migrateLevel3Creations() {
 			// An update may yet make the environments equal.
 			s.PredecessorServiceID = s.findLevel3Predecessor(newestServiceIDs, anyEnvironment)
 		}
-		if s.PredecessorServiceID != 0 && s.Replicas == 0 && !s.IsGlobal() && len(s.Stopped.List()) > 0 {
+		if s.PredecessorServiceID != 0 && s.Replicas == 0 && !s.IsGlobal() && s.Stopped.Len() > 0 {
 			// A service of its own deploy may have taken over, which no claim shows.
 			s.CreationCommandID = nil
 		}

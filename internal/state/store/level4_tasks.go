@@ -41,15 +41,16 @@ func (st *Store) releasesRestartReservation(s *Service, previous, next *Slot) bo
 func (st *Store) MigrateLevel4Reservations() {
 	for index := range st.WorkerSets.All.All() {
 		w := st.Workers.Get(index)
-		if len(w.Tasks) == int(w.AssignedCount) || !st.reservesForStoppingTasks() {
+		if w.Tasks.Len() == int(w.AssignedCount) || !st.reservesForStoppingTasks() {
 			continue
 		}
 		var total Resources
-		for position, t := range w.Tasks {
+		tasks := w.Tasks.Collect()
+		for position, t := range tasks {
 			isOfSlot := func(other *Task) bool {
 				return other.Slot == t.Slot && other.Template.ServiceID == t.Template.ServiceID
 			}
-			if !slices.ContainsFunc(w.Tasks[:position], isOfSlot) {
+			if !slices.ContainsFunc(tasks[:position], isOfSlot) {
 				total.subtract(w.getStoppingDemand(t.Template.ServiceID, t.Slot), -1)
 			}
 		}

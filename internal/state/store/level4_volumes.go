@@ -32,11 +32,11 @@ func (st level4Model) noteTaskWrite(s *Service, w *Worker, previous, next *Task)
 	}
 }
 
-func (st level4Model) noteSlotWrite(s *Service, number uint32, previous, next *Slot) {
-	if (previous == nil) != (next == nil) || (next != nil && (previous.Phase == PhaseFinished) != (next.Phase == PhaseFinished)) {
+func (st level4Model) noteSlotWrite(s *Service, number uint32, previous, next slotSummary) {
+	if previous.exists != next.exists || previous.isFinished != next.isFinished {
 		st.noteUseChange(s)
 	}
-	if next == nil && st.CountClaims() > 0 {
+	if !next.exists && st.CountClaims() > 0 {
 		st.ReleaseClaims(s, number, nil)
 	}
 }

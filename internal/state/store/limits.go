@@ -42,8 +42,11 @@ const (
 const (
 	pathCostUs       = 3
 	hashedTasksPerUs = 12
-	logRecordsPerUs  = 6
+	logRecordsPerUs  = 3
 	maxTreeJobCostUs = 40
+	// A job encodes logChunkEntryCount records. Its buffer is reused unless large specs have grown it beyond maxReusedLogBytes.
+	logChunkEntryCount = 128
+	maxReusedLogBytes  = 1 << 20
 )
 
 // PrefetchBatchSize is the number of tasks or services whose records are loaded together. They fit in the first-level cache.
@@ -52,8 +55,13 @@ const PrefetchBatchSize = 32
 // nameHintCount is the number of hints for the lookup of services by name.
 const nameHintCount = 1 << 16
 
-// maxFingerprintedTasks is the number of tasks of a worker above which a lookup is a binary search.
-const maxFingerprintedTasks = 32
+// The layout of a TaskList. It affects no result.
+const (
+	// inlineTaskCount is the number of entries that fit in the worker's own record.
+	inlineTaskCount = 21
+	// maxScannedTasks is the number of tasks above which a lookup is a binary search.
+	maxScannedTasks = 256
+)
 
 // Bit widths of the fields that are packed into IDs and index keys.
 const (

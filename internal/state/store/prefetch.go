@@ -1,65 +1,187 @@
 package store
 
 import (
-	"bytes"
 	"slices"
+
+	"github.com/quorate/quorate/internal/state/prefetch"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/table"
 )
 
 // Most of the time of a decision is spent waiting for memory: a task leads to its worker, template, service and slot, and
-// each is a cache miss that the next one depends on. When a block names many tasks or services, these functions read one
-// link of all their chains at a time, so that the processor overlaps the misses. They affect no result.
-//
-// Go has no prefetch instruction. The values that are read go into a sum, so that the compiler keeps the reads.
+// each is a cache miss that the next one depends on. When a block names many tasks or services, these functions prefetch
+// one link of all their chains at a time, so that the processor overlaps the misses. They affect no result.
 
-// PrefetchTasks loads what a change of each task with one of at most PrefetchBatchSize ids reads. They may be unknown.
-func (st *Store) PrefetchTasks(ids []uint64) {
-	var sum uint64
-	var workers [PrefetchBatchSize]*Worker
+// PrefetchStatusUpdates loads what a status update reads of each task with one of at most PrefetchBatchSize ids. They
+// may be unknown.
+func (st *Store) PrefetchStatusUpdates(ids []uint64) {
+	// The last two reports of a start find a task that no longer changes.
+	st.prefetchTasks(ids, func(t *Task) bool { return !t.Healthy || t.IsStopping() })
+}
+
+// PrefetchTasks prepares a scan of the tasks of w, and a write of one.
+func (w *Worker) PrefetchTasks() {
+	w.Tasks.records.PrefetchAll()
+	w.Tasks.records.PrefetchAppend()
+	prefetch.Object(w.workerDetails)
+}
+
+// PrefetchWorkerTasks loads what a change of each of the first tasks of w reads.
+func (st *Store) PrefetchWorkerTasks(w *Worker) {
+	w.PrefetchTasks()
+	ids := make([]uint64, 0, PrefetchBatchSize)
+	for index := range min(w.Tasks.Len(), PrefetchBatchSize) {
+		ids = append(ids, w.Tasks.Get(index).ID)
+	}
+	st.prefetchTasks(ids, func(*Task) bool { return true })
+}
+
+// PrefetchTurns loads what the reconciliation of each service with one of at most PrefetchBatchSize indexes reads, as far
+// as that does not depend on the scheduler.
+func (st *Store) PrefetchTurns(indexes []uint32) {
+	services := st.prefetchServices(indexes, make([]*Service, 0, PrefetchBatchSize))
+	for _, s := range services {
+		first, _ := s.predictSlots()
+		s.Slots.PrefetchPage(first)
+		prefetch.Object(s.GetRolloutPolicy())
+		prefetch.Object(s.Config.Spec.GetPlacement())
+		prefetch.Slice(s.Config.Placement.Constraints)
+		prefetch.Slice(s.Config.Placement.Spread)
+		prefetch.Slice(s.Config.Retained)
+		prefetch.Object(s.Config.Template.Spec)
+	}
+	for _, s := range services {
+		first, count := s.predictSlots()
+		for index := range count {
+			s.Slots.PrefetchEntry(first + index)
+		}
+		for _, earlier := range s.Config.Retained {
+			prefetch.Object(earlier)
+		}
+	}
+	ids := make([]uint64, 0, 4*PrefetchBatchSize)
+	for _, s := range services {
+		first, count := s.predictSlots()
+		for index := range count {
+			if sl := s.Slots.Get(first + index); sl != nil && s.Rollout.IsActive() {
+				ids = append(ids, sl.TaskID)
+			}
+		}
+	}
+	// With slices.Chunk, ids would escape to the heap.
+	for start := 0; start < len(ids); start += PrefetchBatchSize {
+		st.prefetchTasks(ids[start:min(start+PrefetchBatchSize, len(ids))], func(*Task) bool { return true })
+	}
+	for _, id := range ids {
+		if w := st.GetWorkerOf(id); w != nil {
+			prefetch.Slice(w.Terms)
+		}
+	}
+}
+
+// predictSlots returns the indexes of the slots that the next turn of s probably reads first.
+func (s *Service) predictSlots() (first, count uint32) {
+	const maxCount = 8
+	r := &s.Rollout
+	if !r.IsActive() || r.Stage == StageMonitoring {
+		return uint32(s.Slots.Len()), uint32(CountIf(s.GetMissingCount() > 0))
+	}
+	if r.Stage == StageScanning {
+		first = uint32(r.Cursor)
+	}
+	if s.IsBatchUnfinished() {
+		return first, 1
+	}
+	// A rollout also reads the slot after its batch.
+	return first, min(spec.GetBatchSize(s.GetRolloutPolicy()), maxCount) + 1
+}
+
+// prefetchTaskRecords loads the worker and the probable record of each of at most PrefetchBatchSize ids. Both may be nil.
+func (st *Store) prefetchTaskRecords(ids []uint64) (workers [PrefetchBatchSize]*Worker, tasks [PrefetchBatchSize]*Task) {
+	for _, id := range ids {
+		st.Workers.Prefetch(GetWorkerIndex(id))
+	}
 	for index, id := range ids {
-		workers[index] = st.Workers.Get(GetWorkerIndex(id))
+		workers[index] = st.GetWorkerOf(id)
+		prefetch.Object(workers[index])
 	}
-	for _, w := range workers[:len(ids)] {
-		if w != nil {
-			sum += uint64(w.Index) + uint64(len(w.Tasks)) + uint64(w.fingerprints[0]) + w.owner
-		}
-	}
-	for _, w := range workers[:len(ids)] {
-		if w != nil && len(w.Tasks) > 0 {
-			sum += uint64(CountIf(w.Tasks[0] == w.Tasks[len(w.Tasks)-1]))
-		}
-	}
-	tasks := make([]*Task, 0, PrefetchBatchSize)
 	for index, w := range workers[:len(ids)] {
-		if w == nil || len(w.Tasks) > len(w.fingerprints) {
+		if w == nil || w.Tasks.Len() > maxScannedTasks {
 			continue
 		}
-		if position := bytes.LastIndexByte(w.fingerprints[:len(w.Tasks)], getFingerprint(ids[index])); position >= 0 {
-			tasks = append(tasks, w.Tasks[position])
+		if candidate := w.Tasks.findCandidate(ids[index], w.Tasks.Len()); candidate >= 0 {
+			tasks[index] = w.Tasks.Get(candidate)
+			prefetch.Object(tasks[index])
 		}
 	}
-	for _, t := range tasks {
-		sum += t.ID + uint64(t.Address)
+	return workers, tasks
+}
+
+// prefetchTasks loads the tasks with ids, and what a write reads of those for which mayChange is true.
+func (st *Store) prefetchTasks(ids []uint64, mayChange func(*Task) bool) {
+	workers, tasks := st.prefetchTaskRecords(ids)
+	changing := tasks[:0]
+	for index, t := range tasks[:len(ids)] {
+		if t != nil && mayChange(t) {
+			changing = append(changing, t)
+			prefetch.Object(t.Template)
+			prefetch.Object(workers[index].workerDetails)
+			workers[index].Tasks.records.PrefetchAppend()
+			st.Services.Prefetch(t.serviceIndex)
+		}
 	}
-	// The last two reports of a start find a task that no longer changes.
-	tasks = slices.DeleteFunc(tasks, func(t *Task) bool { return t.Healthy && !t.IsStopping() })
-	for _, t := range tasks {
-		sum += t.Template.ServiceID + uint64(len(t.Template.Ports))
+	var services [PrefetchBatchSize]*Service
+	for index, t := range changing {
+		services[index] = st.Services.Get(t.serviceIndex)
+		prefetch.Object(services[index])
 	}
-	services := make([]*Service, 0, PrefetchBatchSize)
-	for _, t := range tasks {
-		services = append(services, st.Services.Get(GetServiceIndex(t.Template.ServiceID)))
+	for index, t := range changing {
+		services[index].prefetchLinks()
+		if t.IsStopping() {
+			services[index].Stopped.PrefetchAppend()
+		}
 	}
-	st.prefetchServiceBatch(services)
-	slots := make([]*Slot, 0, PrefetchBatchSize)
+	for index, t := range changing {
+		services[index].Slots.PrefetchPage(t.Slot - 1)
+		prefetch.Object(services[index].Config.ParsedRevision)
+	}
+	for index, t := range changing {
+		services[index].Slots.PrefetchEntry(t.Slot - 1)
+	}
+}
+
+// PrefetchSlotTasks loads what DescribeTask reads for the PrefetchBatchSize slots of s from firstNumber on.
+func (st *Store) PrefetchSlotTasks(s *Service, firstNumber uint32) {
+	ids := make([]uint64, 0, PrefetchBatchSize)
+	for offset := range uint32(PrefetchBatchSize) {
+		if sl := s.GetSlot(firstNumber + offset); sl != nil && sl.TaskID != 0 {
+			ids = append(ids, sl.TaskID)
+		}
+	}
+	workers, _ := st.prefetchTaskRecords(ids)
+	for _, w := range workers[:len(ids)] {
+		if w != nil {
+			prefetch.Object(&w.Name)
+		}
+	}
+}
+
+// PrefetchSlots loads at most PrefetchBatchSize slots with their services. They may be unknown.
+func (st *Store) PrefetchSlots(slots []SlotReference) {
+	indexes := make([]uint32, 0, PrefetchBatchSize)
+	for _, slot := range slots {
+		indexes = append(indexes, slot.ServiceIndex)
+	}
+	services := st.prefetchServices(indexes, make([]*Service, 0, PrefetchBatchSize))
+	if len(services) < len(slots) {
+		return
+	}
 	for index, s := range services {
-		slots = append(slots, s.GetSlot(tasks[index].Slot))
+		s.Slots.PrefetchPage(slots[index].Number - 1)
 	}
-	for _, sl := range slots {
-		if sl != nil {
-			sum += sl.TaskID + uint64(sl.Phase)
-		}
+	for index, s := range services {
+		s.Slots.PrefetchEntry(slots[index].Number - 1)
 	}
-	st.Block.prefetchSum += sum
 }
 
 // PrefetchServices loads what a command reads of each service with one of at most PrefetchBatchSize names.
@@ -69,46 +191,86 @@ func (st *Store) PrefetchServices(names []string) {
 	for _, name := range names {
 		indexes = append(indexes, st.nameHints.getHint(name).Load())
 	}
-	services := make([]*Service, 0, PrefetchBatchSize)
+	st.prefetchServices(indexes, make([]*Service, 0, PrefetchBatchSize))
+}
+
+// prefetchServices loads the services with indexes and their current revisions, and appends those that exist to services.
+func (st *Store) prefetchServices(indexes []uint32, services []*Service) []*Service {
+	for _, index := range indexes {
+		st.Services.Prefetch(index)
+	}
 	for _, index := range indexes {
 		if s := st.Services.Get(index); s != nil {
 			services = append(services, s)
+			prefetch.Object(s)
 		}
 	}
-	st.prefetchServiceBatch(services)
-	var sum uint64
 	for _, s := range services {
-		sum += uint64(readFirstByte(s.name)) + s.Config.Number + uint64(s.Slots.Len()) + uint64(s.TaskCounts.Get(0))
+		s.prefetchLinks()
+		prefetch.String(s.name)
+		s.TaskCounts.Prefetch()
 	}
 	for _, s := range services {
-		r := s.Config.ParsedRevision
-		sum += r.Template.ServiceID + uint64(len(r.Template.Ports)) + uint64(r.Spec.GetMaxDisruptions())
-		sum += uint64(CountIf(r.Spec.GetPlacement() == nil))
+		prefetch.Object(s.Config.ParsedRevision)
 	}
-	st.Block.prefetchSum += sum
+	for _, s := range services {
+		prefetch.Object(s.Config.Template)
+		prefetch.Object(s.Config.Spec)
+	}
+	return services
 }
 
-// prefetchServiceBatch reads a field in each cache line of the services, which EditService copies, and then what they
-// point to.
-func (st *Store) prefetchServiceBatch(services []*Service) {
-	var sum uint64
-	for _, s := range services {
-		sum += s.ID + uint64(len(s.Resizes)) + s.Rollout.Cursor + uint64(s.Rollout.Batch.Total) + s.QueuePosition
-		sum += uint64(len(s.LastFailure)) + uint64(s.UnsteadySlots.Len()) + uint64(s.RevisedSlots.Len()) + uint64(len(s.Uses))
-		sum += uint64(s.FailedCount) + uint64(s.footprint.replicas) + s.owner
+// prefetchLinks prefetches what s points to, and most changes read.
+func (s *Service) prefetchLinks() {
+	prefetch.Object(s.Config)
+	s.RevisedSlots.Prefetch()
+	s.Slots.PrefetchRoot()
+}
+
+// prefetchAssignments loads what the assignments of the workers with at most PrefetchBatchSize indexes consist of.
+func prefetchAssignments(all *table.Array[Worker], indexes []uint32) {
+	for _, index := range indexes {
+		all.Prefetch(index)
 	}
-	for _, s := range services {
-		sum += uint64(len(s.Config.Retained))
-		if len(s.Uses) > 0 {
-			sum += uint64(s.Uses[0].assigned)
+	workers := make([]*Worker, 0, PrefetchBatchSize)
+	for _, index := range indexes {
+		if w := all.Get(index); w != nil {
+			workers = append(workers, w)
+			prefetch.Object(w)
 		}
 	}
-	st.Block.prefetchSum += sum
+	// The caches would not hold the templates of dense workers.
+	workers = slices.DeleteFunc(workers, func(w *Worker) bool { return w.Tasks.Len() > maxScannedTasks })
+	for _, w := range workers {
+		w.Tasks.records.PrefetchAll()
+		prefetch.Object(w.workerDetails)
+	}
+	for _, w := range workers {
+		prefetch.Object(w.Spec)
+		for t := range w.Tasks.All() {
+			prefetch.Object(&t.Template.ServiceName)
+			prefetch.Object(&t.Template.Hash)
+		}
+	}
+	for _, w := range workers {
+		prefetch.Slice(w.Spec.GetKey())
+		for t := range w.Tasks.All() {
+			prefetch.String(t.Template.ServiceName)
+		}
+	}
 }
 
-func readFirstByte(text string) byte {
-	if text == "" {
-		return 0
+// prefetchPaths loads the paths from t, a subtree of height, to the leaves at no more than PrefetchBatchSize indexes.
+func (t *merkleTree) prefetchPaths(height uint32, indexes []uint32) {
+	var nodes [PrefetchBatchSize]*merkleTree
+	for position := range indexes {
+		nodes[position] = t
 	}
-	return text[0]
+	for ; height > 0; height-- {
+		for position, index := range indexes {
+			children := nodes[position].getChildren()
+			prefetch.Object(children)
+			nodes[position] = &children[index>>(height-1)&1]
+		}
+	}
 }

@@ -68,15 +68,6 @@ func (st *Store) getUnreadyKey(number uint32, sl *Slot) uint64 {
 	return 0
 }
 
-func (s *Service) replaceUnreadyKey(previous, next uint64) {
-	if previous != next && previous != 0 {
-		s.UnreadySlots.Delete(previous)
-	}
-	if previous != next && next != 0 {
-		s.UnreadySlots.Add(next)
-	}
-}
-
 // FindUnreadySlot returns the number of the first slot that has class and revision r, or 0.
 func (s *Service) FindUnreadySlot(class Readiness, r *ParsedRevision) uint32 {
 	key, found := s.UnreadySlots.Seek(MakeIndexKey(class, s.Config.GetLowestNumber(r), 0))

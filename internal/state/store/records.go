@@ -129,9 +129,10 @@ func ParseSlotRecord(record *statepb.SlotRecord) *Slot {
 // MakeHistoryRecord returns the revisions and the ended tasks of s.
 func MakeHistoryRecord(s *Service) *statepb.ServiceHistoryRecord {
 	record := &statepb.ServiceHistoryRecord{Revisions: s.Config.Revisions, Fallback: s.Config.Fallback, Exits: s.Exits}
-	for _, task := range s.Stopped.List() {
-		record.StoppedTaskIds = append(record.StoppedTaskIds, task.ID)
-		record.StoppedTaskSlots = append(record.StoppedTaskSlots, task.Slot)
+	record.StoppedTaskIds, record.StoppedTaskSlots = make([]uint64, s.Stopped.Len()), make([]uint32, s.Stopped.Len())
+	for index := range s.Stopped.Len() {
+		task := s.Stopped.Get(index)
+		record.StoppedTaskIds[index], record.StoppedTaskSlots[index] = task.ID, task.Slot
 	}
 	for _, r := range s.Config.Retained {
 		record.Retained = append(record.Retained, &api.Revision{Revision: r.Number, Spec: r.Spec, ChecksImageVolumes: r.ChecksImageVolumes})

@@ -214,7 +214,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	previous := s.Config
 	s.Config = next
 	if next != nil {
-		s.name = next.Template.ServiceName
+		s.name, s.isGlobal = next.Template.ServiceName, next.Template.Global
 		st.Log.logConfig(s)
 	}
 	st.getVolumeModel().noteConfigWrite(s, previous)

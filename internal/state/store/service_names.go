@@ -17,10 +17,11 @@ import (
 // only the search.
 type nameHints [nameHintCount]atomic.Uint32
 
+// getHint takes constant time also for a name that is too long to be valid.
 func (h *nameHints) getHint(name string) *atomic.Uint32 {
 	const fnvOffset, fnvPrime = 0x811c9dc5, 0x01000193
 	hash := uint32(fnvOffset)
-	for position := range len(name) {
+	for position := range min(len(name), spec.MaxNameLength) {
 		hash = (hash ^ uint32(name[position])) * fnvPrime
 	}
 	return &h[(hash^hash>>16)%nameHintCount]

@@ -60,9 +60,12 @@ func (sl Slot) Demote(cause *api.Cause) *Slot {
 	return sl.Vacate(cause)
 }
 
-// makeSlotKey returns the key of a slot in Service.UnsteadySlots. Within a phase, delayed slots are sorted by
-// their timer, and otherwise the direct effects of commands come first.
-func makeSlotKey(number uint32, sl *Slot) uint64 {
+// getUnsteadyKey returns the key of sl in Service.UnsteadySlots, or 0 if sl is nil or steady. Within a phase, delayed slots
+// are sorted by their timer, and otherwise the direct effects of commands come first.
+func getUnsteadyKey(number uint32, sl *Slot) uint64 {
+	if sl == nil || sl.Phase == PhaseSteady {
+		return 0
+	}
 	order := uint64(CountIf(!IsDirect(sl.Cause)))
 	if sl.Phase == PhaseDelayed {
 		order = uint64(sl.Restart.DueClockMs)
@@ -77,7 +80,7 @@ func MakePhaseKey(p Phase) uint64 { return uint64(p) << (slotOrderBits + SlotNum
 func GetSlotNumber(key uint64) uint32 { return uint32(key % (1 << SlotNumberBits)) }
 
 // GetSlot returns the slot with number, or nil.
-func (s *Service) GetSlot(number uint32) *Slot { return s.Slots.Get(number - 1) }
+func (s *Service) GetSlot(number uint32) *Slot { return s.Slots.load(number-1, new(Slot)) }
 
 // FindFirstSlot returns the first slot in a phase other than PhaseSteady, or a nil slot.
 func (s *Service) FindFirstSlot(p Phase) (number uint32, first *Slot) {
@@ -85,55 +88,86 @@ func (s *Service) FindFirstSlot(p Phase) (number uint32, first *Slot) {
 		return 0, nil
 	}
 	key, _ := s.UnsteadySlots.Seek(MakePhaseKey(p))
-	return GetSlotNumber(key), s.GetSlot(GetSlotNumber(key))
+	entry, _ := s.Slots.SplitArray.Get(GetSlotNumber(key) - 1)
+	return GetSlotNumber(key), entry.Full
 }
 
-// WriteSlot stores a slot, or deletes it if next is nil, and updates everything derived from slots.
+// WriteSlot stores a copy of next, or deletes the slot if next is nil, and updates everything derived from slots.
 func (st *Store) WriteSlot(s *Service, number uint32, next *Slot) {
 	var before, after Slot
-	if next != nil && st.IsLevel1() {
-		next.Revision, next.Exempt = 0, false
-	}
 	previous := s.GetSlot(number)
-	s.replaceUnreadyKey(st.getUnreadyKey(number, previous), st.getUnreadyKey(number, next))
+	if next != nil {
+		st.normalizeSlot(s, previous, next)
+	}
+	s.UnreadySlots.Replace(st.getUnreadyKey(number, previous), st.getUnreadyKey(number, next))
+	s.UnsteadySlots.Replace(getUnsteadyKey(number, previous), getUnsteadyKey(number, next))
+	s.RevisedSlots.Replace(s.getRevisedKey(number, previous), s.getRevisedKey(number, next))
 	if previous != nil {
 		before = *previous
-		s.indexSlot(number, previous, -1)
-		st.Volumes.indexWaiter(s, number, previous, -1)
+		st.countSlot(s, number, previous, -1)
 	}
 	if next != nil {
-		if next.TaskID != 0 || st.IsLevel1() {
-			next.lastTask = nil
-		} else if last := st.LocateNewestTask(previous); last.ID != 0 {
-			next.lastTask = new(last)
-		}
-		if next.Phase != PhaseUnplaced {
-			next.AwaitedWorker = 0
-		}
-		if next.TaskID != 0 || next.PredecessorID != 0 || next.Phase == PhaseFinished || st.releasesRestartReservation(s, previous, next) {
-			next.Reservation = nil
-		}
 		after = *next
-		s.indexSlot(number, next, 1)
-		st.Volumes.indexWaiter(s, number, next, 1)
+		st.countSlot(s, number, next, 1)
 	}
-	if before.TaskID != after.TaskID && before.TaskID != 0 {
-		s.TaskCounts.Add(GetWorkerIndex(before.TaskID), -1)
-	}
-	if before.TaskID != after.TaskID && after.TaskID != 0 {
-		s.TaskCounts.Add(GetWorkerIndex(after.TaskID), 1)
-	}
+	s.moveTaskCount(before.TaskID, after.TaskID)
 	if before.Reservation != after.Reservation {
 		st.indexReservation(SlotReservation{before.Reservation, s.ID, number}, false)
 		st.indexReservation(SlotReservation{after.Reservation, s.ID, number}, true)
 	}
-	s.Slots.Set(number-1, next)
-	st.getVolumeModel().noteSlotWrite(s, number, previous, next)
+	var entry slotEntry
+	if next == nil {
+		s.Slots.Delete(number - 1)
+	} else {
+		entry = packSlot(next)
+		s.Slots.Set(number-1, entry)
+	}
+	st.getVolumeModel().noteSlotWrite(s, number, summarizeSlot(previous), summarizeSlot(next))
 	st.Block.Cost += SlotWriteCost
-	st.Log.logSlot(s.ID, number, next)
+	if next == nil {
+		st.Log.logSlotDeletion(s.ID, number)
+	} else {
+		st.Log.logSlot(s.ID, number, entry)
+	}
 }
 
-func (s *Service) indexSlot(number uint32, sl *Slot, delta int) {
+// slotSummary is what a volumeModel reads of a slot. A pointer that is passed to an interface method escapes to the heap.
+type slotSummary struct {
+	exists, isFinished bool
+	revision           uint64
+}
+
+// summarizeSlot accepts nil.
+func summarizeSlot(sl *Slot) slotSummary {
+	if sl == nil {
+		return slotSummary{}
+	}
+	return slotSummary{exists: true, isFinished: sl.Phase == PhaseFinished, revision: sl.Revision}
+}
+
+// normalizeSlot sets the fields of next that follow from its others, and from previous, which may be nil.
+func (st *Store) normalizeSlot(s *Service, previous, next *Slot) {
+	if next.TaskID != 0 {
+		next.lastTask = nil
+	} else if last := st.LocateNewestTask(previous); last.ID != 0 {
+		next.lastTask = new(last)
+	}
+	if next.Phase != PhaseUnplaced {
+		next.AwaitedWorker = 0
+	}
+	if next.TaskID != 0 || next.PredecessorID != 0 || next.Phase == PhaseFinished || st.releasesRestartReservation(s, previous, next) {
+		next.Reservation = nil
+	}
+	if st.IsLevel1() {
+		next.Revision, next.Exempt, next.lastTask = 0, false, nil
+	}
+}
+
+func (st *Store) countSlot(s *Service, number uint32, sl *Slot, delta int) {
+	st.Volumes.indexWaiter(s, number, sl, delta)
+	if sl.Phase == PhaseVacant && sl.PredecessorID != 0 {
+		st.VacantPredecessors.Add(GetWorkerIndex(sl.PredecessorID), delta)
+	}
 	s.PhaseCounts[sl.Phase] += uint32(delta)
 	s.MovingCount += uint32(delta * CountIf(sl.Moving))
 	s.EvictedSlotCount += uint32(delta * CountIf(sl.IsEvicted()))
@@ -141,12 +175,27 @@ func (s *Service) indexSlot(number uint32, sl *Slot, delta int) {
 	if s.Rollout.WaitsFor(sl) {
 		s.Rollout.Batch.add(sl, delta)
 	}
-	if sl.Phase != PhaseSteady {
-		indexKey(&s.UnsteadySlots, makeSlotKey(number, sl), delta)
+}
+
+// moveTaskCount updates s.TaskCounts for a slot whose task changes. Either ID may be 0.
+func (s *Service) moveTaskCount(previousTaskID, nextTaskID uint64) {
+	if previousTaskID != 0 && nextTaskID != 0 && GetWorkerIndex(previousTaskID) == GetWorkerIndex(nextTaskID) {
+		return
 	}
-	if s.IsRevised(sl) {
-		indexKey(&s.RevisedSlots, MakeIndexKey(ReadinessReady, sl.Revision, number), delta)
+	if previousTaskID != 0 {
+		s.TaskCounts.Add(GetWorkerIndex(previousTaskID), -1)
 	}
+	if nextTaskID != 0 {
+		s.TaskCounts.Add(GetWorkerIndex(nextTaskID), 1)
+	}
+}
+
+// getRevisedKey returns the key of sl in Service.RevisedSlots, or 0 if sl is nil or not revised.
+func (s *Service) getRevisedKey(number uint32, sl *Slot) uint64 {
+	if sl == nil || !s.IsRevised(sl) {
+		return 0
+	}
+	return MakeIndexKey(ReadinessReady, sl.Revision, number)
 }
 
 // IsRevised reports whether an unfinished rollout has given the slot its revision.

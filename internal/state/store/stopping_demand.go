@@ -21,8 +21,8 @@ func (w *Worker) getStoppingDemand(serviceID uint64, slotNumber uint32) Resource
 			example = t
 		}
 	}
-	for _, t := range w.Tasks {
-		if t.Slot == slotNumber && t.Template.ServiceID == serviceID {
+	for t := range w.Tasks.All() {
+		if t.Slot == slotNumber && t.BelongsTo(serviceID) {
 			addTask(t)
 		}
 	}

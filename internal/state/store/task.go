@@ -33,7 +33,9 @@ type Task struct {
 	// Rollout is the number of the rollout that started the task, or 0.
 	Rollout uint32
 	// Address is that of workerpb.AssignedTask.
-	Address          uint32
+	Address uint32
+	// serviceIndex is derived from Template by WriteTask. A scan of a worker's tasks for one service reads no template.
+	serviceIndex     uint32
 	Started, Healthy bool
 	// Failing is set once the task has failed its health check. It stays assigned until its worker reports the exit.
 	Failing bool
@@ -49,6 +51,9 @@ type Task struct {
 	// ChecksImageVolumes is that of workerpb.AssignedTask.
 	ChecksImageVolumes bool
 }
+
+// BelongsTo reports whether the stored task t is one of the existing service with serviceID.
+func (t *Task) BelongsTo(serviceID uint64) bool { return t.serviceIndex == GetServiceIndex(serviceID) }
 
 // IsStopping reports whether t has left its worker's assignment.
 func (t *Task) IsStopping() bool { return t.RemovedAt != 0 }
@@ -73,8 +78,8 @@ func (t *Task) GetPublicSlot() uint32 {
 // FindTask returns the task with id, or nil.
 func (st *Store) FindTask(id uint64) *Task {
 	if w := st.Workers.Get(GetWorkerIndex(id)); w != nil {
-		if position := w.findTaskPosition(id); position >= 0 {
-			return w.Tasks[position]
+		if index := w.Tasks.findIndex(id); index >= 0 {
+			return w.Tasks.Get(index)
 		}
 	}
 	return nil
@@ -85,13 +90,14 @@ func (st *Store) EditServiceOf(t *Task) *Service {
 	return st.EditService(GetServiceIndex(t.Template.ServiceID))
 }
 
-// WriteTask replaces previous by next, either of which may be nil, and updates everything derived from tasks.
-func (st *Store) WriteTask(previous, next *Task) {
+// WriteTask replaces previous by a copy of record, either of which may be nil, and updates everything derived from tasks.
+// It returns the copy.
+func (st *Store) WriteTask(previous, record *Task) (next *Task) {
 	subject := previous
-	if next != nil {
-		subject = next
-		if next.UpdatedAtMs == st.TimeMs && (next.IsStopping() || !next.IsReady()) && !st.IsBelowLevel4() && !st.Log.isDisabled {
-			next.UpdatedClockMs = st.ClockMs
+	if record != nil {
+		subject, record.serviceIndex = record, GetServiceIndex(record.Template.ServiceID)
+		if record.UpdatedAtMs == st.TimeMs && (record.IsStopping() || !record.IsReady()) && !st.IsBelowLevel4() && !st.Log.isDisabled {
+			record.UpdatedClockMs = st.ClockMs
 		}
 	}
 	w, s := st.EditWorker(GetWorkerIndex(subject.ID)), st.EditServiceOf(subject)
@@ -100,23 +106,24 @@ func (st *Store) WriteTask(previous, next *Task) {
 		holder = nil
 	}
 	unreadyKey, sharedDemand := st.getUnreadyKey(subject.Slot, holder), w.getSharedDemand(subject)
-	hasStoppingTask := subject.IsStopping() || s.Tasks.Stopping > 0 && len(w.Tasks) > int(w.AssignedCount)
+	hasStoppingTask := subject.IsStopping() || s.Tasks.Stopping > 0 && w.Tasks.Len() > int(w.AssignedCount)
 	stoppingDemand := st.measureStoppingDemand(w, subject, hasStoppingTask)
 	switch {
 	case previous == nil:
-		w.appendTask(next)
-	case next == nil:
+		next = w.Tasks.put(w.Tasks.Len(), record)
+		w.updateGPUMask(next)
+	case record == nil:
 		w.deleteTask(subject.ID)
 	default:
-		w.Tasks[w.findTaskPosition(subject.ID)] = next
+		next = w.Tasks.put(w.Tasks.findIndex(subject.ID), record)
 	}
 
-	s.replaceUnreadyKey(unreadyKey, st.getUnreadyKey(subject.Slot, holder))
+	s.UnreadySlots.Replace(unreadyKey, st.getUnreadyKey(subject.Slot, holder))
 	before, after := tallyTask(previous), tallyTask(next)
 	s.Tasks.replace(before, after)
 	st.Totals.Tasks.replace(before, after)
 	if before.assigned+after.assigned > 0 {
-		st.countTemplateUse(s, subject.Template, int(after.assigned-before.assigned), int(after.Running-before.Running))
+		st.countTemplateUse(s, subject.Template, after.assigned-before.assigned, after.Running-before.Running)
 	}
 	indexKey(&s.StoppingTasks, subject.ID, int(after.Stopping-before.Stopping))
 	if added := int(after.assigned - before.assigned); added != 0 {
@@ -134,7 +141,7 @@ func (st *Store) WriteTask(previous, next *Task) {
 	}
 	// A new or released task can keep the stopping tasks of its slot from counting toward a replica limit.
 	isNewOrReleased := next != nil && (previous == nil || (previous.Held && !next.Held))
-	mayLowerReplicaCount := isNewOrReleased && len(w.Tasks) > int(w.AssignedCount) && !st.IsBelowLevel3()
+	mayLowerReplicaCount := isNewOrReleased && w.Tasks.Len() > int(w.AssignedCount) && !st.IsBelowLevel3()
 	if next == nil || after.assigned < before.assigned || mayLowerReplicaCount {
 		st.MarkFreed(w)
 	}
@@ -144,13 +151,14 @@ func (st *Store) WriteTask(previous, next *Task) {
 	}
 	st.publishEndpoint(s, subject, next)
 	st.Log.logTask(subject.ID, next)
+	return next
 }
 
 // DescribeTask returns t as queries and the exit history of a service show it.
 func (st *Store) DescribeTask(t *Task) *api.TaskInfo {
 	w := st.Workers.Get(GetWorkerIndex(t.ID))
 	info := &api.TaskInfo{
-		Id: t.ID, Service: t.Template.ServiceName, Slot: t.GetPublicSlot(), Worker: w.Spec.GetName(),
+		Id: t.ID, Service: t.Template.ServiceName, Slot: t.GetPublicSlot(), Worker: w.Name,
 		Image: t.Template.Spec.GetImage(), Revision: t.Revision, Assigned: !t.IsStopping(), Cause: t.Cause, UpdatedAtMs: t.UpdatedAtMs,
 		Runtime: t.Template.Spec.GetRuntime(), GpuIndexes: api.ListGPUIndexes(t.GPUMask),
 	}
@@ -184,7 +192,7 @@ func (st *Store) GetWorkerOf(taskID uint64) *Worker { return st.Workers.Get(GetW
 func (st *Store) LocateNewestTask(sl *Slot) TaskLocation {
 	switch {
 	case sl != nil && sl.TaskID != 0:
-		return TaskLocation{sl.TaskID, st.GetWorkerOf(sl.TaskID).Spec.GetName()}
+		return TaskLocation{sl.TaskID, st.GetWorkerOf(sl.TaskID).Name}
 	case sl != nil && sl.lastTask != nil:
 		return *sl.lastTask
 	}

@@ -1,82 +1,179 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
+	"iter"
 	"slices"
+
+	"github.com/quorate/quorate/internal/state/table"
 )
 
-// taskFingerprints holds one byte of the ID of each of a worker's first tasks. Reading a task's ID is a cache miss,
-// and with the fingerprints a lookup usually reads only the task that it returns.
-type taskFingerprints [maxFingerprintedTasks]byte
-
-func getFingerprint(taskID uint64) byte {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	return byte(taskID * goldenRatio >> 56)
+// TaskList holds the tasks of one worker, sorted by ID, stopping ones included. The records are in one buffer that
+// versions share, so a version of the list is only its entries, which have no pointers.
+type TaskList struct {
+	records table.Buffer[Task]
+	// entries refers to inlineEntries if that has room.
+	entries       []taskEntry
+	inlineEntries [inlineTaskCount]taskEntry
+	// heldCount is the number of tasks that are held.
+	heldCount uint16
+	// retainedSpecKiB is the size of the specs that the records of deleted tasks may keep alive, rounded down for each.
+	retainedSpecKiB uint16
 }
 
-// appendTask adds t, which has the highest ID, to w.tasks.
-func (w *Worker) appendTask(t *Task) {
-	if position := len(w.Tasks); position < len(w.fingerprints) {
-		w.fingerprints[position] = getFingerprint(t.ID)
+// taskEntry locates a task in TaskList.records. With the fingerprint of the ID, a lookup reads only the task that it returns.
+type taskEntry struct{ position, fingerprint uint16 }
+
+func getFingerprint(taskID uint64) uint16 { return uint16(taskID >> WorkerIndexBits) }
+
+// Len returns the number of tasks.
+func (l *TaskList) Len() int { return len(l.entries) }
+
+// Get returns the task that has index tasks before it.
+func (l *TaskList) Get(index int) *Task { return l.records.Get(int(l.entries[index].position)) }
+
+// All iterates over the tasks. The list must not be written meanwhile.
+func (l *TaskList) All() iter.Seq[*Task] {
+	return func(yield func(*Task) bool) {
+		for index := range l.entries {
+			if !yield(l.Get(index)) {
+				return
+			}
+		}
 	}
-	w.Tasks = append(w.Tasks, t)
-	w.updateGPUMask(t)
 }
 
-// deleteTask removes the task with id, which exists, from w.tasks.
-func (w *Worker) deleteTask(id uint64) {
-	const last = maxFingerprintedTasks - 1
-	position := w.findTaskPosition(id)
-	deleted := w.Tasks[position]
-	w.Tasks = slices.Delete(w.Tasks, position, position+1)
-	if w.updateGPUMask(deleted); position > last {
-		return
-	}
-	copy(w.fingerprints[position:], w.fingerprints[position+1:])
-	if w.fingerprints[last] = 0; len(w.Tasks) > last {
-		w.fingerprints[last] = getFingerprint(w.Tasks[last].ID)
+// Backward is All in reverse order.
+func (l *TaskList) Backward() iter.Seq[*Task] {
+	return func(yield func(*Task) bool) {
+		for index := len(l.entries) - 1; index >= 0; index-- {
+			if !yield(l.Get(index)) {
+				return
+			}
+		}
 	}
 }
 
-// findTaskPosition returns the index of the task with id in w.tasks, or -1.
-func (w *Worker) findTaskPosition(id uint64) int {
-	if len(w.Tasks) > len(w.fingerprints) {
-		if position, found := w.SeekTask(id); found {
-			return position
+// Collect returns the tasks in a slice that later writes do not change.
+func (l *TaskList) Collect() []*Task { return slices.AppendSeq(make([]*Task, 0, l.Len()), l.All()) }
+
+// ContainsFunc reports whether selects is true for a task.
+func (l *TaskList) ContainsFunc(selects func(*Task) bool) bool {
+	for t := range l.All() {
+		if selects(t) {
+			return true
+		}
+	}
+	return false
+}
+
+// Seek returns the index of the first task whose ID is at least id, and whether it is equal.
+func (l *TaskList) Seek(id uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(l.entries, id, func(entry taskEntry, id uint64) int {
+		return cmp.Compare(l.records.Get(int(entry.position)).ID, id)
+	})
+}
+
+// findCandidate returns the highest index below end whose task has the fingerprint of id, or -1. It reads no task.
+func (l *TaskList) findCandidate(id uint64, end int) int {
+	entries, fingerprint := l.entries[:end], getFingerprint(id)
+	index := len(entries) - 1
+	for index >= 0 && entries[index].fingerprint != fingerprint {
+		index--
+	}
+	return index
+}
+
+// findIndex returns the index of the task with id, or -1.
+func (l *TaskList) findIndex(id uint64) int {
+	if l.Len() > maxScannedTasks {
+		if index, found := l.Seek(id); found {
+			return index
 		}
 		return -1
 	}
-	for end := len(w.Tasks); ; {
-		if end = bytes.LastIndexByte(w.fingerprints[:end], getFingerprint(id)); end < 0 || w.Tasks[end].ID == id {
-			return end
-		}
+	index := l.findCandidate(id, l.Len())
+	for index >= 0 && l.Get(index).ID != id {
+		index = l.findCandidate(id, index)
+	}
+	return index
+}
+
+// detach gives a copy of a list its own entries.
+func (l *TaskList) detach() {
+	if len(l.entries) <= len(l.inlineEntries) {
+		l.entries = append(l.inlineEntries[:0], l.entries...)
+	} else {
+		l.entries = append(make([]taskEntry, 0, len(l.entries)+1), l.entries...)
 	}
 }
 
-// SeekTask returns the index of the first task in w.tasks whose ID is at least id, and whether it is equal.
-func (w *Worker) SeekTask(id uint64) (position int, found bool) {
-	return slices.BinarySearchFunc(w.Tasks, id, func(t *Task, id uint64) int { return cmp.Compare(t.ID, id) })
+// compact moves the tasks to a new buffer, without the records that they have replaced.
+func (l *TaskList) compact() {
+	l.records, l.retainedSpecKiB = table.NewBuffer(l.Len(), l.Get), 0
+	for index := range l.entries {
+		l.entries[index].position = uint16(index)
+	}
+}
+
+// put stores a copy of t at index, which is Len for a task with the highest ID, and returns the copy.
+func (l *TaskList) put(index int, t *Task) *Task {
+	if !l.records.TryAppend(t) {
+		l.compact()
+		l.records.TryAppend(t)
+	}
+	entry := taskEntry{position: uint16(l.records.Len() - 1), fingerprint: getFingerprint(t.ID)}
+	if index == l.Len() {
+		l.entries = append(l.entries, entry)
+	} else {
+		l.heldCount -= uint16(CountIf(l.Get(index).Held))
+		l.entries[index] = entry
+	}
+	l.heldCount += uint16(CountIf(t.Held))
+	return l.Get(index)
+}
+
+// remove deletes the task with id, which exists, and returns it.
+func (l *TaskList) remove(id uint64) *Task {
+	index := l.findIndex(id)
+	deleted := l.Get(index)
+	l.entries = slices.Delete(l.entries, index, index+1)
+	l.heldCount -= uint16(CountIf(deleted.Held))
+	// No quota counts these specs any more, so they may take only 1 KiB for each remaining task.
+	retainedSpecKiB := int(l.retainedSpecKiB) + len(deleted.Template.Encoded)/1024
+	if retainedSpecKiB > l.Len() || l.records.IsSparse(l.Len()) {
+		l.compact()
+	} else {
+		l.retainedSpecKiB = uint16(retainedSpecKiB)
+	}
+	return deleted
+}
+
+// deleteTask removes the task with id, which exists, from w, and returns it.
+func (w *Worker) deleteTask(id uint64) *Task {
+	deleted := w.Tasks.remove(id)
+	w.updateGPUMask(deleted)
+	return deleted
+}
+
+// CountAssignedTasks returns the number of tasks of a service on w that are neither stopping nor held.
+func (w *Worker) CountAssignedTasks(serviceID uint64) uint32 {
+	return w.CountTasks(func(t *Task) bool { return t.BelongsTo(serviceID) && !t.IsStopping() && !t.Held })
 }
 
 // CountTasks returns the number of tasks on w for which selects is true.
 func (w *Worker) CountTasks(selects func(*Task) bool) (count uint32) {
-	for _, t := range w.Tasks {
+	for t := range w.Tasks.All() {
 		count += uint32(CountIf(selects(t)))
 	}
 	return count
 }
 
-// CountAssignedTasks returns the number of tasks of a service on w that are neither stopping nor held.
-func (w *Worker) CountAssignedTasks(serviceID uint64) uint32 {
-	return w.CountTasks(func(t *Task) bool { return t.Template.ServiceID == serviceID && !t.IsStopping() && !t.Held })
-}
-
 // findInSlot returns the assigned container on w in the slot of t that is held, or the one that is not. It may be nil.
 func (w *Worker) findInSlot(t *Task, held bool) *Task {
-	for _, other := range w.Tasks {
-		if other.Slot == t.Slot && other.Template.ServiceID == t.Template.ServiceID && other.Held == held && !other.IsStopping() &&
-			other.Template.IsContainer {
+	for other := range w.Tasks.All() {
+		isSameSlot := other.Slot == t.Slot && other.BelongsTo(t.Template.ServiceID)
+		if isSameSlot && other.Held == held && !other.IsStopping() && other.Template.IsContainer {
 			return other
 		}
 	}
@@ -86,7 +183,7 @@ func (w *Worker) findInSlot(t *Task, held bool) *Task {
 // getSharedDemand returns what a held task and its predecessor in the slot of t would reserve twice on w. They never run
 // together, so a hold takes no room from other tasks.
 func (w *Worker) getSharedDemand(t *Task) Resources {
-	if !t.Template.IsContainer {
+	if w.Tasks.heldCount == 0 || !t.Template.IsContainer {
 		return Resources{}
 	}
 	held, predecessor := w.findInSlot(t, true), w.findInSlot(t, false)
@@ -100,9 +197,8 @@ func (w *Worker) getSharedDemand(t *Task) Resources {
 // CopyWithoutTask returns a worker for checks of its capacity.
 func (w *Worker) CopyWithoutTask(id uint64) *Worker {
 	remaining := *w
-	remaining.Tasks = slices.Clone(w.Tasks)
-	remaining.deleteTask(id)
-	remaining.omittedTask = w.Tasks[w.findTaskPosition(id)]
+	remaining.Tasks.detach()
+	remaining.omittedTask = remaining.deleteTask(id)
 	remaining.ReserveResources(remaining.omittedTask.Template.Demand, -1)
 	return &remaining
 }

@@ -138,7 +138,7 @@ func (st *Store) listEarlierCopyConflicts(resolved ResolvedMount, readCount *int
 			continue
 		}
 		w := st.Workers.Get(index)
-		*readCount += len(w.Tasks) / RowsPerScanCost
+		*readCount += w.Tasks.Len() / RowsPerScanCost
 		for t, mount := range w.ListMountsOf(id) {
 			if t.IsStopping() && !t.Held && t.Writes(mount) {
 				yield(t, ConflictEarlierCopy)
@@ -162,7 +162,7 @@ func (st *Store) listMountsOnStore(resolved ResolvedMount, readCount *int) iter.
 					continue
 				}
 			}
-			*readCount += len(w.Tasks) / RowsPerScanCost
+			*readCount += w.Tasks.Len() / RowsPerScanCost
 			for t, mount := range w.ListMountsOf(id) {
 				if !yield(t, mount) {
 					return

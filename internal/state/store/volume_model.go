@@ -11,8 +11,8 @@ type volumeModel interface {
 
 	// noteTaskWrite follows the replacement of previous by next on w. Either may be nil.
 	noteTaskWrite(s *Service, w *Worker, previous, next *Task)
-	// noteSlotWrite follows the replacement of previous by next. Either may be nil.
-	noteSlotWrite(s *Service, number uint32, previous, next *Slot)
+	// noteSlotWrite follows the replacement of previous by next.
+	noteSlotWrite(s *Service, number uint32, previous, next slotSummary)
 	// noteConfigWrite follows the replacement of previous by s.Config. Either may be nil.
 	noteConfigWrite(s *Service, previous *ServiceConfig)
 	noteUseChange(s *Service)

@@ -59,9 +59,9 @@ func (c *volumeCatalog) countUser(t *Task, delta int) {
 	}
 }
 
-func (st objectModel) noteSlotWrite(s *Service, _ uint32, previous, next *Slot) {
+func (st objectModel) noteSlotWrite(s *Service, _ uint32, previous, next slotSummary) {
 	// The slot's earlier revision may have joined instances to a group that waits for a store.
-	if len(s.Config.Retained) > 0 && previous != nil && (next == nil || next.Revision != previous.Revision) && st.Volumes.hasWaiters(NoWorker) {
+	if len(s.Config.Retained) > 0 && previous.exists && (!next.exists || next.revision != previous.revision) && st.Volumes.hasWaiters(NoWorker) {
 		st.Block.HasAffinityChange = true
 	}
 }
@@ -311,7 +311,7 @@ func (w *Worker) ListMountsOf(copyID uint64) iter.Seq2[*Task, *statepb.TaskMount
 		if w == nil {
 			return
 		}
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			if !t.Volumes.MountsCopy(copyID) {
 				continue
 			}

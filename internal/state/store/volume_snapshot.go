@@ -107,7 +107,7 @@ func (c *volumeCatalog) isValidInstance(instance *statepb.InstanceRecord) bool {
 // checkTaskMounts checks that the volume of each mount of an assigned task exists.
 func (st *Store) checkTaskMounts() error {
 	for _, w := range st.Workers.Ascend(0) {
-		for _, t := range w.Tasks {
+		for t := range w.Tasks.All() {
 			for _, mount := range t.Volumes.ListMounts() {
 				if st.Catalog.GetVolume(GetVolumeID(mount.InstanceKey)) == nil && !t.IsStopping() {
 					return fmt.Errorf("task %d mounts a missing volume", t.ID)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/prefetch"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
@@ -10,20 +11,19 @@ import (
 
 // Worker is a worker with its tasks.
 type Worker struct {
+	*workerDetails
 	Index uint32
-	WorkerStatus
+	// AddressCursor is covered by the state hash through the address of the task that advanced it.
+	AddressCursor uint32
 	// ChangeCounter is at least the height of the block that last changed the assignment, so it keeps rising
 	// even for a key that is removed and enrolled again.
 	ChangeCounter uint64
-	// Tasks is sorted by ID, and includes stopping tasks.
-	Tasks []*Task
-	// fingerprints is derived from tasks.
-	fingerprints taskFingerprints
-	// AddressCursor is covered by the state hash through the address of the task that advanced it.
-	AddressCursor uint32
+
+	// changedIn identifies the block that last changed the assignment.
+	changedIn uint64
+	owner     uint64
 
 	// Derived.
-	Terms          []spec.Term
 	Reserved, Free Resources
 	AssignedCount  uint32
 	// StoreID is the ID of the VolumeStore that the worker has, or 0.
@@ -43,9 +43,18 @@ type Worker struct {
 	// omittedTask is set only in the result of CopyWithoutTask. The indexes of the store still include that task.
 	omittedTask *Task
 
-	// changedIn identifies the block that last changed the assignment.
-	changedIn uint64
-	owner     uint64
+	Tasks TaskList
+}
+
+// workerDetails is the part of a worker that no write of a task changes, and so none copies. Versions share it even
+// after EditWorker: only SetWorkerStatus and MarkEvicted may write its fields.
+type workerDetails struct {
+	WorkerStatus
+
+	// Derived from Spec.
+	Name     string
+	Terms    []spec.Term
+	capacity Resources
 }
 
 // WorkerStatus is the part of a worker that commands and failure detection change.
@@ -97,6 +106,9 @@ func (w *WorkerStatus) IsSchedulable() bool {
 // KeepsTasks reports whether tasks that are on the worker may stay there.
 func (w *WorkerStatus) KeepsTasks() bool { return !w.Down && !w.IsDraining() }
 
+// IsEvictedOrInoperable reports whether no slot waits any longer for the worker to start or stop a task.
+func (w *WorkerStatus) IsEvictedOrInoperable() bool { return w.Evicted || !w.IsOperable() }
+
 // AwaitsEviction reports whether the worker is down, and its tasks may not be replaced yet.
 func (w *WorkerStatus) AwaitsEviction() bool { return w.Down && !w.Evicted }
 
@@ -114,17 +126,26 @@ func (w *WorkerStatus) GetCapacity() Resources {
 func (st *Store) EditWorker(index uint32) *Worker {
 	w := st.Workers.Get(index)
 	if w.owner != st.owner {
+		// The write that follows needs these, and the copy hides their latency.
+		w.Tasks.records.PrefetchAppend()
+		prefetch.Object(w.workerDetails)
 		clone := *w
-		clone.owner, clone.Tasks = st.owner, append(make([]*Task, 0, len(w.Tasks)+1), w.Tasks...)
+		clone.owner = st.owner
+		clone.Tasks.detach()
 		w = &clone
 		st.Workers.Set(index, w)
 	}
 	return w
 }
 
+// NewDetachedWorker returns a worker with status that belongs to no store.
+func NewDetachedWorker(status WorkerStatus) *Worker {
+	return &Worker{workerDetails: &workerDetails{WorkerStatus: status, Name: status.Spec.GetName(), capacity: status.GetCapacity()}}
+}
+
 // InsertWorker adds a worker without tasks at a free index.
 func (st *Store) InsertWorker(index uint32, status WorkerStatus) *Worker {
-	w := &Worker{Index: index, Free: status.GetCapacity(), owner: st.owner}
+	w := &Worker{workerDetails: &workerDetails{}, Index: index, Free: status.GetCapacity(), owner: st.owner}
 	st.Workers.Set(index, w)
 	st.SetWorkerStatus(w, status)
 	st.WorkerSets.PublishLoad(w)
@@ -135,9 +156,12 @@ func (st *Store) InsertWorker(index uint32, status WorkerStatus) *Worker {
 // SetWorkerStatus writes the status of a worker and updates the indexes. The zero status deletes the worker.
 func (st *Store) SetWorkerStatus(w *Worker, next WorkerStatus) {
 	previous := w.WorkerStatus
+	w.workerDetails = new(*w.workerDetails)
 	if next.Spec != w.Spec {
 		st.indexWorkerSpec(w, false)
 		w.Spec, w.Terms = next.Spec, spec.ListWorkerTerms(next.Spec)
+		w.Name, w.capacity = next.Spec.GetName(), next.GetCapacity()
+		st.WorkerSets.shareTerms(w.Terms)
 		st.indexWorkerSpec(w, true)
 	}
 	st.Totals.DownWorkers += CountIf(next.Down) - CountIf(w.Down)
@@ -157,6 +181,13 @@ func (st *Store) SetWorkerStatus(w *Worker, next WorkerStatus) {
 	st.Block.HasAffinityChange = st.Block.HasAffinityChange || !st.IsBelowLevel4()
 }
 
+// MarkEvicted ends the wait of a down worker for its eviction. The reconciliation that must follow logs the worker.
+func (st *Store) MarkEvicted(w *Worker) {
+	st.EvictionQueue.Delete(w.GetEvictionKey())
+	w.workerDetails = new(*w.workerDetails)
+	w.Evicted = true
+}
+
 // MarkAssignmentChanged raises the change counter, once per block, and charges for hashing the assignment.
 func (st *Store) MarkAssignmentChanged(w *Worker) {
 	if st.Block.serial == 0 {
@@ -165,8 +196,8 @@ func (st *Store) MarkAssignmentChanged(w *Worker) {
 	if w.changedIn != st.Block.serial {
 		w.changedIn, w.ChangeCounter = st.Block.serial, max(w.ChangeCounter+1, st.Block.Height)
 		st.Block.changedWorkers = append(st.Block.changedWorkers, w.Index)
-		st.Block.SearchCost += len(w.Tasks) / 2
-		st.Block.hashedTaskCount += len(w.Tasks)
+		st.Block.SearchCost += w.Tasks.Len() / 2
+		st.Block.hashedTaskCount += w.Tasks.Len()
 	}
 }
 
@@ -203,6 +234,6 @@ func (st *Store) indexWorkerSpec(w *Worker, present bool) {
 // ReserveResources adds count times demand to the reservations of w. A negative count releases it.
 func (w *Worker) ReserveResources(demand Resources, count int) {
 	w.Reserved.subtract(demand, -count)
-	w.Free = w.GetCapacity()
+	w.Free = w.capacity
 	w.Free.subtract(Resources{min(w.Reserved.CPUMillis, w.Free.CPUMillis), min(w.Reserved.MemoryMiB, w.Free.MemoryMiB), w.Reserved.SpecKiB}, 1)
 }

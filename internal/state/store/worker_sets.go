@@ -86,6 +86,15 @@ func (ws *workerSets) indexTerm(term spec.Term, index uint32, present bool) {
 	indexMember(ws, &ws.ByTerm, term, index, present)
 }
 
+// shareTerms replaces each term by the equal string of other workers, if there is one, which is more likely to be cached.
+func (ws *workerSets) shareTerms(terms []spec.Term) {
+	for index, term := range terms {
+		if shared, _, _ := ws.ByTerm.Seek(term); shared == term {
+			terms[index] = shared
+		}
+	}
+}
+
 // indexSpec adds w to the sets of its terms and of its capacity, or deletes it from them.
 func (ws *workerSets) indexSpec(w *Worker, present bool) {
 	for _, term := range w.Terms {

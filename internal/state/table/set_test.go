@@ -42,7 +42,8 @@ func TestSetAgreesWithAMapAndLeavesItsParentIntact(t *testing.T) {
 		}
 		requireMembers(t, set, expected)
 		requireMembers(t, parent, parentExpected)
-		if (set.large == nil) != (parent.large == nil) {
+		_, large := set.getMembers()
+		if _, parentLarge := parent.getMembers(); (large == nil) != (parentLarge == nil) {
 			formChangeCount++
 		}
 	}

@@ -1,40 +1,35 @@
 package table
 
-import "sync/atomic"
-
 // Tail is an immutable list of the newest items of a sequence. The zero value is empty.
-//
-// Successive versions share one buffer, and each reads only its own range of it. The first version to append after that
-// range claims the next element, and any other one gets a new buffer.
 type Tail[T any] struct {
-	buffer     *tailBuffer[T]
-	start, end int32
+	buffer Buffer[T]
+	// start is the position in buffer of the oldest item.
+	start int
 }
 
-type tailBuffer[T any] struct {
-	items        []T
-	claimedCount atomic.Int32
-}
+// Len returns the number of items.
+func (t Tail[T]) Len() int { return t.buffer.Len() - t.start }
 
-// List returns the items, oldest first. The caller must not modify them.
-func (t Tail[T]) List() []T {
-	if t.buffer == nil {
-		return nil
+// Get returns the item that has index older ones.
+func (t Tail[T]) Get(index int) T { return *t.buffer.Get(t.start + index) }
+
+// List returns a copy of the items, oldest first.
+func (t Tail[T]) List() (items []T) {
+	for index := range t.Len() {
+		items = append(items, t.Get(index))
 	}
-	return t.buffer.items[t.start:t.end:t.end]
+	return items
 }
 
 // Append returns t with item, and without its oldest item if it would otherwise have more than maxCount.
 func (t Tail[T]) Append(item T, maxCount int) Tail[T] {
-	t.start = max(t.start, t.end+1-int32(maxCount))
-	hasRoom := t.buffer != nil && int(t.end) < len(t.buffer.items)
-	if !hasRoom || !t.buffer.claimedCount.CompareAndSwap(t.end, t.end+1) {
-		kept := t.List()
-		t = Tail[T]{buffer: &tailBuffer[T]{items: make([]T, len(kept)+len(kept)/2+minSpareTailItems)}, end: int32(len(kept))}
-		copy(t.buffer.items, kept)
-		t.buffer.claimedCount.Store(t.end + 1)
+	next := Tail[T]{buffer: t.buffer, start: max(t.start, t.buffer.Len()+1-maxCount)}
+	if !next.buffer.TryAppend(&item) {
+		next = Tail[T]{buffer: NewBuffer(next.Len(), func(index int) *T { return t.buffer.Get(next.start + index) })}
+		next.buffer.TryAppend(&item)
 	}
-	t.buffer.items[t.end] = item
-	t.end++
-	return t
+	return next
 }
+
+// PrefetchAppend prepares Append.
+func (t Tail[T]) PrefetchAppend() { t.buffer.PrefetchAppend() }

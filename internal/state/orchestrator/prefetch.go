@@ -1,0 +1,21 @@
+package orchestrator
+
+import "github.com/quorate/quorate/internal/state/store"
+
+// prefetchForeground prepares the turns of the first services.
+func (o *Orchestrator) prefetchForeground(services []foregroundService) {
+	indexes := make([]uint32, 0, store.PrefetchBatchSize)
+	for _, changed := range services[:min(len(services), cap(indexes))] {
+		indexes = append(indexes, changed.index)
+	}
+	o.store.PrefetchTurns(indexes)
+}
+
+// prefetchBacklog prepares the turns of the first services of the backlog.
+func (o *Orchestrator) prefetchBacklog() {
+	indexes := make([]uint32, min(o.store.Queues.Backlog.Len(), store.PrefetchBatchSize), store.PrefetchBatchSize)
+	for position := range indexes {
+		_, indexes[position], _ = o.store.Queues.Backlog.GetAt(position)
+	}
+	o.store.PrefetchTurns(indexes)
+}
