@@ -25,6 +25,7 @@ func (d *Dispatcher) startDirectoryRequest(worker *workerStream, request *worker
 	if d.tryImmediateDirectoryUpdate(worker, request) {
 		return nil
 	}
+	d.config.Metrics.QueuedDirectoryRequests.Inc()
 	isWaiting := worker.directoryRequest.Swap(request) != nil
 	if !isWaiting && !requests.TryStart(func(ctx context.Context) { d.serveDirectoryRequest(ctx, worker) }) {
 		worker.directoryRequest.Store(nil)
@@ -35,12 +36,16 @@ func (d *Dispatcher) startDirectoryRequest(worker *workerStream, request *worker
 // tryImmediateDirectoryUpdate reports whether it has responded to request, or found that it needs no response.
 func (d *Dispatcher) tryImmediateDirectoryUpdate(worker *workerStream, request *workerpb.DirectoryRequest) (isServed bool) {
 	committed, key, now := d.config.States.GetLatest(), worker.stream.PeerKey(), time.Now()
-	responder := createDirectoryResponder(worker, committed)
+	response := directory.NewResponse(getDirectorySource(worker, committed), request)
+	defer response.Release()
+	if response.IsEmpty() {
+		return true
+	}
 	if worker.directoryRequest.Load() != nil || d.resources.directoryBytes.GetDelay(key, now) > 0 ||
 		d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) > 0 {
-		return !responder.HasOutdatedQuery(request)
+		return false
 	}
-	proofs, isSmall := responder.BuildSmallProofs(request, maxImmediateDirectoryBytes)
+	proofs, isSmall := response.BuildSmallProofs(maxImmediateDirectoryBytes)
 	if size := float64(d.sendDirectoryUpdate(worker, committed, proofs)); size > 0 {
 		d.resources.directoryBytes.Charge(key, size, now)
 		d.resources.directoryLinkBytes.Charge(struct{}{}, size, now)
@@ -57,8 +62,9 @@ func (d *Dispatcher) serveDirectoryRequest(ctx context.Context, worker *workerSt
 		_ = d.resources.directorySlots.Run(queueContext, key, func() {
 			isTaken = true
 			committed, request := d.config.States.GetLatest(), worker.directoryRequest.Swap(nil)
-			responder := createDirectoryResponder(worker, committed)
-			size = float64(d.sendDirectoryUpdate(worker, committed, responder.BuildProofs(request)))
+			response := directory.NewResponse(getDirectorySource(worker, committed), request)
+			size = float64(d.sendDirectoryUpdate(worker, committed, response.BuildProofs()))
+			response.Release()
 			// Closing the stream must not free the slot before the link has carried the update.
 			linkContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), directoryRequestTimeout)
 			defer cancel()
@@ -71,16 +77,14 @@ func (d *Dispatcher) serveDirectoryRequest(ctx context.Context, worker *workerSt
 	}
 }
 
-// createDirectoryResponder returns a responder without a directory if committed must not be served to worker.
-func createDirectoryResponder(worker *workerStream, committed *statestore.Committed) directory.Responder {
+// getDirectorySource returns the zero value if committed must not be served to worker.
+func getDirectorySource(worker *workerStream, committed *statestore.Committed) directory.Source {
 	if !worker.canReceiveAssignment(committed) {
-		return directory.Responder{}
+		return directory.Source{}
 	}
 	fleet := committed.State.Fleet()
 	root, _ := fleet.GetDirectory()
-	return directory.Responder{
-		Root: root, WorkerKey: worker.stream.PeerKey(), Networks: fleet.ListWorkerNetworks(worker.index), FindTaskOwner: fleet.FindTaskOwner,
-	}
+	return directory.Source{Root: root, Fleet: fleet, WorkerIndex: worker.index, WorkerKey: worker.stream.PeerKey()}
 }
 
 // sendDirectoryUpdate sends proofs of the directory in committed. It returns the size of the update, or 0 without proofs.

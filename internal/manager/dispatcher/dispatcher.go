@@ -49,7 +49,7 @@ type Config struct {
 // Metrics holds the counters that a Dispatcher increments.
 type Metrics struct {
 	PushedAssignments, SkippedAssignments, AssignmentReads, AssignmentBytes prometheus.Counter
-	Heartbeats, DuplicateAgents, DirectoryBytes                             prometheus.Counter
+	Heartbeats, DuplicateAgents, DirectoryBytes, QueuedDirectoryRequests    prometheus.Counter
 }
 
 // Dispatcher serves the streams of all workers.

@@ -8,16 +8,17 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// ListWorkerNetworks returns the networks of the tasks of an existing worker, stopping ones included.
-func (q *Reader) ListWorkerNetworks(index uint32) map[string]bool {
-	tasks := &q.store.Workers.Get(index).Tasks
-	networks := make(map[string]bool, tasks.Len())
-	for t := range tasks.All() {
-		for _, network := range t.Template.Spec.GetNetworks() {
-			networks[network.GetName()] = true
+// ListWorkerNetworks iterates over the networks of each task of an existing worker, stopping ones included.
+func (q *Reader) ListWorkerNetworks(index uint32) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for t := range q.store.Workers.Get(index).Tasks.All() {
+			for _, attachment := range t.Template.GetAttachments() {
+				if attachment.IsNetwork() && !yield(attachment.Scope) {
+					return
+				}
+			}
 		}
 	}
-	return networks
 }
 
 // GetWorkerValues returns what commands set of a worker. workerSpec is nil if the worker does not exist.

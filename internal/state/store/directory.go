@@ -39,6 +39,9 @@ func (t *Template) listNames() (names []directory.Selection) {
 	return names
 }
 
+// GetAttachments returns the networks and the ingress ports of t. The caller must not modify them.
+func (t *Template) GetAttachments() []directory.Selection { return t.attachments }
+
 // listInternalNames returns directory.InternalName for each network that t, which may be nil, declares internal.
 func (t *Template) listInternalNames() (names []directory.Selection) {
 	if t == nil || !t.Spec.IsContainer() {

@@ -72,12 +72,14 @@ func (s Selection) IsTooLarge(content *Node) bool {
 }
 
 // ComputeDigest returns a value that changes when a worker needs a new copy of content.
-func (s Selection) ComputeDigest(content *Node) []byte {
+func (s Selection) ComputeDigest(content *Node) []byte { return s.appendDigest(nil, content) }
+
+func (s Selection) appendDigest(buffer []byte, content *Node) []byte {
 	if s.IsTooLarge(content) {
-		return []byte{1}
+		return append(buffer, 1)
 	}
 	hash := content.GetHash()
-	return hash[:digestLength]
+	return append(buffer, hash[:digestLength]...)
 }
 
 // EncodeID returns the key of a service or a task.

@@ -71,12 +71,13 @@ func (w *walker) selectsNested(leaf *Node, level int) bool {
 // Prove returns the proof of q in root, which is a sealed directory or a result of Verify for q. If baseHeight is not 0, the
 // proof refers to the nodes that have not changed since then.
 func (q Query) Prove(root *Node, baseHeight uint64) []byte {
-	return q.appendProof(make([]byte, 0, 1024), root, baseHeight, math.MaxInt)
+	w := q.newWalker()
+	return w.appendProof(make([]byte, 0, 1024), root, baseHeight, math.MaxInt)
 }
 
 // appendProof appends the result of Prove to buffer. If the result is longer than maxLength, the proof is incomplete.
-func (q Query) appendProof(buffer []byte, root *Node, baseHeight uint64, maxLength int) []byte {
-	p := prover{walker: q.newWalker(), baseHeight: baseHeight, proof: buffer, maxLength: maxLength}
+func (w *walker) appendProof(buffer []byte, root *Node, baseHeight uint64, maxLength int) []byte {
+	p := prover{walker: *w, baseHeight: baseHeight, proof: buffer, maxLength: maxLength}
 	p.appendNode(root, scopeLevel, true)
 	return p.proof
 }
@@ -120,7 +121,8 @@ func (p *prover) appendReference(n *Node) {
 
 // Verify returns the directory with rootHash, pruned to q. base is an earlier result for q, or nil.
 func (q Query) Verify(rootHash certificate.Hash, proof []byte, base *Node) (*Node, error) {
-	v := verifier{walker: q.newWalker(), remaining: proof, references: newResolver(q.FindContent(base), len(proof))}
+	v := verifier{walker: q.newWalker(), remaining: proof}
+	v.references = newResolver(v.findContent(base), len(proof))
 	root := v.readNode(scopeLevel, 0, true, nil)
 	switch {
 	case v.err != nil:

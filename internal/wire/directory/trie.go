@@ -47,20 +47,21 @@ const (
 // Node is a persistent crit-bit Merkle trie, whose shape depends only on its keys. nil is the empty trie. A sealed trie is
 // immutable.
 type Node struct {
-	children [2]*Node
 	// Key, Value and Nested are the content of a leaf, and must not be modified.
 	Key    string
 	Value  []byte
 	Nested *Node
 
-	hash certificate.Hash
-	// height is that of the block that sealed the node, or 0. It is not hashed, and only keeps proofs short.
-	height    uint64
+	// The fields of a branch are adjacent, so that a walk usually reads one cache line of it.
+	children  [2]*Node
 	leafCount uint32
 	kind      nodeKind
 	// bit is the first bit in which the paths below a branch differ.
 	bit      uint8
 	isSealed bool
+	// height is that of the block that sealed the node, or 0. It is not hashed, and only keeps proofs short.
+	height uint64
+	hash   certificate.Hash
 }
 
 // Len returns the number of keys.
@@ -88,8 +89,10 @@ func (n *Node) findClosest(target *path) *Node {
 }
 
 // FindNested returns the trie under key, or nil.
-func (n *Node) FindNested(key string) *Node {
-	if leaf := n.findClosest(new(computePath(key))); leaf != nil && leaf.Key == key {
+func (n *Node) FindNested(key string) *Node { return n.findNested(key, new(computePath(key))) }
+
+func (n *Node) findNested(key string, target *path) *Node {
+	if leaf := n.findClosest(target); leaf != nil && leaf.Key == key {
 		return leaf.Nested
 	}
 	return nil
@@ -168,8 +171,10 @@ func (n *Node) computeHash() certificate.Hash {
 }
 
 func (n *Node) appendHash(buffer []byte) []byte {
-	hash := n.GetHash()
-	return append(buffer, hash[:]...)
+	if n == nil {
+		return append(buffer, make([]byte, len(certificate.Hash{}))...)
+	}
+	return append(buffer, n.hash[:]...)
 }
 
 // appendHeader appends a self-delimiting encoding of a leaf or a branch, without its subtrees.

@@ -133,3 +133,18 @@ func TestRefreshOfANetworkIncludesItsAbsentNames(t *testing.T) {
 	m.FinishRefreshes()
 	require.Empty(t, m.refreshes)
 }
+
+func TestUnknownReferenceDoesNotDelayTheOtherProofs(t *testing.T) {
+	epoch, other := linktest.NewEpoch(t), directory.Selection{Scope: "backend", Name: "next"}
+	m, update := createMirror(epoch), createUpdate(epoch, 11, "next", 10, 0, 1, 2)
+	m.Subscribe([]directory.Selection{selections[0], other}, guard.Position{})
+	var root *directory.Node
+	root = root.Set(other.Scope, nil, root.Set(other.Name, []byte{}, nil))
+	root.Seal(1)
+	update.Proofs = append(update.Proofs, &workerpb.DirectoryProof{Scope: other.Scope, Name: other.Name, Nodes: directory.Query{Selection: other}.Prove(root, 0)})
+	hasChanged, err := m.AcceptUpdate(update, epoch.Trust.Current())
+	require.ErrorIs(t, err, directory.ErrUnknownReference)
+	require.True(t, hasChanged)
+	require.Contains(t, m.GetView(), other)
+	expectName(t, m, "current")
+}
