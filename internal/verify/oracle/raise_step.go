@@ -119,7 +119,9 @@ func (w *world) recordIdleData() {
 			// The claims do not say which stack had the path.
 			name.volume = ":" + hostPath
 		}
-		if !isTaken[used.directory] && used.directory.hasData && l.level4Data[name] == nil && (isCurrent || w.findUser(name) == nil) {
+		// All slots of a job resolve to instance 1, but the later data of slot 2 does not replace what the operator gave up for slot 1.
+		isGivenUp := l.level4MovedSlots[name] == name.number && used.task.slot != name.number
+		if !isTaken[used.directory] && used.directory.hasData && l.level4Data[name] == nil && (isCurrent || w.findUser(name) == nil && !isGivenUp) {
 			l.level4Data[name] = used.directory
 		}
 		isTaken[used.directory] = true

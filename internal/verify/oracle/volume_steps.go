@@ -53,10 +53,27 @@ func (w *world) releaseInstance(instance *api.VolumeInstanceInfo) {
 			w.ledger.releaseInstance(name, storeID)
 		}
 	}
+	w.releaseLevel4Aliases(instance)
 	for _, info := range instance.Copies {
 		if m := w.findStore(info); m != nil && instance.State == api.InstanceState_INSTANCE_STATE_LOST {
 			w.ledger.releaseInstance(w.getInstanceName(instance), m.storeID)
 		}
+	}
+}
+
+// releaseLevel4Aliases gives up the other numbers under which tasks of level 4 have used the directory of instance, unless the
+// cluster or a spec has them. A service that has become a job keeps such tasks, although all its slots now mean instance 1.
+func (w *world) releaseLevel4Aliases(instance *api.VolumeInstanceInfo) {
+	current, _ := instance.SplitCopies()
+	if current == nil {
+		return
+	}
+	released, existing := w.findDirectory(current), w.cluster.listInstances()
+	for _, name := range w.ledger.listExpectations(func(name instanceName, d *directory) bool {
+		return d == released && d.isFromLevel4 && name.volume == instance.Volume && name.number > 0 && w.findUser(name) == nil &&
+			!slices.ContainsFunc(existing, func(other *api.VolumeInstanceInfo) bool { return w.getInstanceName(other) == name })
+	}) {
+		w.ledger.releaseInstance(name, released.storeID)
 	}
 }
 
@@ -107,8 +124,9 @@ func (w *world) submitTaskMove(spec *api.ServiceSpec, slot uint32, workerName st
 	for _, mount := range listMounts(spec) {
 		// Level 4 has no instances that submitMove could compare.
 		if isApplied(result) && w.isAtLevel4() {
-			w.ledger.releaseInstance(resolveInstance(spec, mount, int(slot)), 0)
-			w.level4Mounts = nil
+			name := resolveInstance(spec, mount, int(slot))
+			w.ledger.releaseInstance(name, 0)
+			w.ledger.level4MovedSlots[name], w.level4Mounts = int(slot), nil
 		}
 	}
 	return result
