@@ -94,6 +94,9 @@ type entryWriter struct {
 }
 
 func (r *root) applyEntries(entries []*workerpb.TransferEntry, data []byte) error {
+	if err := r.checkFreeSpace(); err != nil {
+		return err
+	}
 	w := entryWriter{root: r, data: data}
 	defer w.closeParent()
 	for _, entry := range entries {

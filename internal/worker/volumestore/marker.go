@@ -46,6 +46,8 @@ func (s *Store) getDataDirectory(copyID uint64) string {
 // readMarker returns nil if the copy has no marker.
 func (s *Store) readMarker(copyID uint64) (*markerFile, error) {
 	path, file := filepath.Join(s.getCopyDirectory(copyID), markerFileName), &markerFile{}
+	s.spareMutex.RLock()
+	defer s.spareMutex.RUnlock()
 	switch err := readJSON(path, file); {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
@@ -63,7 +65,7 @@ func (s *Store) writeMarker(copyID uint64, file *markerFile) error {
 	if err := storage.CreateDirectory(vfs.Default, s.getCopyDirectory(copyID)); err != nil {
 		return err
 	}
-	return writeJSON(filepath.Join(s.getCopyDirectory(copyID), markerFileName), file)
+	return s.replaceMarker(s.getCopyDirectory(copyID), file)
 }
 
 // visitMarkers calls visit for each marker, in ascending order of copy ID. A damaged marker is an error, because its copy may be

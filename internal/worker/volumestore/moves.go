@@ -95,7 +95,7 @@ func (s *Store) CompleteIncoming(marker *statepb.CopyMarker) error {
 			return err
 		}
 		directory := s.getCopyDirectory(marker.CopyId)
-		if err := writeJSON(filepath.Join(directory+incomingSuffix, markerFileName), &markerFile{FormatVersion: formatVersion, Origin: origin, Marker: marker}); err != nil {
+		if err := s.replaceMarker(directory+incomingSuffix, &markerFile{FormatVersion: formatVersion, Origin: origin, Marker: marker}); err != nil {
 			return err
 		}
 		return storage.MoveEntry(vfs.Default, directory+incomingSuffix, directory)

@@ -2,6 +2,7 @@
 //
 //	STORE/store.json   the key, and the worker that last used the store
 //	STORE/ID/marker    what the cluster has ordered for the copy, and where its data is
+//	STORE/ID/spare     the room for the next marker on a full disk
 //	STORE/ID/data      the data, unless it stays in place: a host path, or a volume that the engine or a plugin holds
 //
 // The package decides nothing: the agent passes it only the orders of a certified assignment. See docs/internals/volume-store.md.
@@ -61,6 +62,8 @@ type Store struct {
 	// sourceMutexes maps a source to the *sync.Mutex that serializes the orders for its copies, which may share data in place.
 	sourceMutexes sync.Map
 	held          heldVolumes
+	// spareMutex excludes the readers of markers while a spare, which may have been a marker, is overwritten.
+	spareMutex sync.RWMutex
 }
 
 // holder identifies the worker whose tasks may have the store's copies mounted.
@@ -236,10 +239,15 @@ func readJSON(path string, value any) error {
 	return nil
 }
 
-func writeJSON(path string, value any) error {
+func encodeJSON(value any) ([]byte, error) {
 	encoded, err := json.MarshalIndent(value, "", "  ")
+	return append(encoded, '\n'), err
+}
+
+func writeJSON(path string, value any) error {
+	encoded, err := encodeJSON(value)
 	if err != nil {
 		return err
 	}
-	return storage.WriteFile(vfs.Default, path, append(encoded, '\n'))
+	return storage.WriteFile(vfs.Default, path, encoded)
 }
