@@ -76,19 +76,18 @@ func Write(st *store.Store, writer *table.Writer) {
 	st.Catalog.WriteSnapshot(writer)
 }
 
-// loader rebuilds a fleet, and shares equal templates and causes between its tasks.
+// loader rebuilds a fleet from decoded records.
 type loader struct {
-	store        *store.Store
-	reader       *table.Reader
-	templates    map[templateKey]*store.Template
-	causes       map[string]*api.Cause
-	encodedCause []byte
-	taskRecords  [store.PrefetchBatchSize]statepb.TaskRecord
+	store   *store.Store
+	decoder taskDecoder
+	// taskTemplates holds the templates that only tasks have.
+	taskTemplates map[templateKey]*store.Template
 }
 
 // Read reads what Write wrote, checks the references between its records, and rebuilds the indexes.
 func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
-	l := loader{store: store.New(featureLevel), reader: reader, templates: map[templateKey]*store.Template{}, causes: map[string]*api.Cause{}}
+	l := loader{store: store.New(featureLevel), taskTemplates: map[templateKey]*store.Template{}}
+	l.decoder.revisionTemplates = map[templateKey]*store.Template{}
 	l.store.BeginLoading()
 	if version := reader.ReadUint(); version != formatVersion {
 		reader.Fail(fmt.Errorf("fleet format version is %d, expected %d", version, formatVersion))
@@ -96,12 +95,8 @@ func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
 	var record statepb.FleetRecord
 	reader.ReadMessage(&record)
 	l.store.LoadFleetRecord(&record)
-	for range reader.Records() {
-		reader.Fail(l.readService())
-	}
-	for range reader.Records() {
-		reader.Fail(l.readWorker())
-	}
+	loadSection(reader, 2, 1<<store.SlotNumberBits, decodeService, l.loadService)
+	loadSection(reader, 1, store.MaxWorkerTasks, l.decoder.decodeWorker, l.loadWorker)
 	l.store.Trees.Removals.ReadSnapshot(reader)
 	l.store.Volumes.ReadSnapshot(reader, &record)
 	l.store.ReadCatalog(reader, record.GetVolumes())
@@ -115,20 +110,10 @@ func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
 	return l.store, nil
 }
 
-func (l *loader) readService() error {
-	var record statepb.ServiceRecord
-	var history statepb.ServiceHistoryRecord
-	l.reader.ReadMessage(&record)
-	l.reader.ReadMessage(&history)
-	revisions := history.GetRevisions()
-	if len(revisions) == 0 || l.store.Services.Get(store.GetServiceIndex(record.GetId())) != nil {
-		return fmt.Errorf("service %d has no revision or repeats an index", record.GetId())
-	}
-	for position, revision := range revisions {
-		isAscending := position == 0 || revision.GetRevision() > revisions[position-1].GetRevision()
-		if !isAscending || revision.GetSpec().GetTask() == nil {
-			return fmt.Errorf("revision %d of service %d is out of order or has no task spec", revision.GetRevision(), record.GetId())
-		}
+func (l *loader) loadService(service *decodedService) error {
+	record, history := &service.record, &service.history
+	if l.store.Services.Get(store.GetServiceIndex(record.GetId())) != nil {
+		return fmt.Errorf("service %d repeats an index", record.GetId())
 	}
 	s := l.store.InsertService(record.GetId())
 	s.Exits = history.GetExits()
@@ -136,17 +121,14 @@ func (l *loader) readService() error {
 	for position := range min(len(stoppedIDs), len(stoppedSlots)) {
 		s.RecordStoppedTask(store.StoppedTask{ID: stoppedIDs[position], Slot: stoppedSlots[position]})
 	}
-	l.store.SetConfig(s, store.ParseConfig(s.ID, &history))
-	l.store.LoadServiceRecord(s, &record)
+	l.store.SetConfig(s, service.config)
+	l.store.LoadServiceRecord(s, record)
 	for r := range s.Config.ListSlotRevisions() {
-		l.templates[templateKey{s.ID, r.Template.Hash}] = r.Template
+		l.decoder.revisionTemplates[templateKey{s.ID, r.Template.Hash}] = r.Template
 	}
 
-	var slotRecord statepb.SlotRecord
-	for range l.reader.Records() {
-		slotRecord = statepb.SlotRecord{}
-		l.reader.ReadMessage(&slotRecord)
-		sl, number := store.ParseSlotRecord(&slotRecord), slotRecord.GetNumber()
+	for index := range service.slots {
+		sl, number := &service.slots[index].Slot, service.slots[index].number
 		if number == 0 || number >= 1<<store.SlotNumberBits || sl.Revision > s.Config.Number || !sl.IsWellFormed() || s.GetSlot(number) != nil {
 			return stable.Errorf("slot %d of service %q is malformed", number, s.GetName())
 		}
@@ -159,74 +141,66 @@ func (l *loader) readService() error {
 	return nil
 }
 
-func (l *loader) readWorker() error {
-	var record statepb.WorkerRecord
-	l.reader.ReadMessage(&record)
+func (l *loader) loadWorker(worker *decodedWorker) error {
+	record := &worker.record
 	if err := spec.ValidateName("worker", record.GetSpec().GetName()); err != nil {
 		return err
 	}
 	if record.GetIndex() >= l.store.CountWorkerIndexes() || l.store.Workers.Get(record.GetIndex()) != nil {
 		return fmt.Errorf("worker index %d is repeated or not below %d", record.GetIndex(), l.store.CountWorkerIndexes())
 	}
-	w := l.store.InsertWorker(record.GetIndex(), store.ParseWorkerRecord(&record))
+	w := l.store.InsertWorker(record.GetIndex(), store.ParseWorkerRecord(record))
 	w.ChangeCounter, w.AddressCursor = record.GetChangeCounter(), record.GetAddressCursor()
 
-	batch := l.taskRecords[:0]
-	for range l.reader.Records() {
-		batch = batch[:len(batch)+1]
-		taskRecord := &batch[len(batch)-1]
-		*taskRecord = statepb.TaskRecord{SpecHash: taskRecord.SpecHash[:0]}
-		l.reader.ReadMessage(taskRecord)
-		if len(batch) < cap(batch) {
-			continue
-		}
+	w.Tasks.Reserve(len(worker.tasks))
+	for batch := range slices.Chunk(worker.tasks, store.PrefetchBatchSize) {
 		if err := l.loadTasks(w, batch); err != nil {
 			return err
-		}
-		batch = batch[:0]
-	}
-	return l.loadTasks(w, batch)
-}
-
-// loadTasks loads at most store.PrefetchBatchSize tasks of w. Their services are scattered, so it overlaps the cache misses.
-func (l *loader) loadTasks(w *store.Worker, records []statepb.TaskRecord) error {
-	slots := make([]store.SlotReference, 0, store.PrefetchBatchSize)
-	for index := range records {
-		slots = append(slots, store.SlotReference{ServiceIndex: store.GetServiceIndex(records[index].ServiceId), Number: records[index].Slot})
-	}
-	l.store.PrefetchSlots(slots)
-	for index := range records {
-		if err := l.loadTask(w, &records[index]); err != nil {
-			return stable.Errorf("task %d on worker %q: %w", records[index].GetId(), w.Spec.GetName(), err)
 		}
 	}
 	return nil
 }
 
-// findTemplate returns the template with key, or nil. s may be nil.
-func (l *loader) findTemplate(s *store.Service, key templateKey) *store.Template {
-	if s != nil && s.Config.Template.Hash == key.hash {
-		return s.Config.Template
+// loadTasks loads at most store.PrefetchBatchSize tasks of w. Their services are scattered, so it overlaps the cache misses.
+func (l *loader) loadTasks(w *store.Worker, tasks []decodedTask) error {
+	slots := make([]store.SlotReference, 0, store.PrefetchBatchSize)
+	for index := range tasks {
+		slots = append(slots, store.SlotReference{ServiceIndex: store.GetServiceIndex(tasks[index].key.serviceID), Number: tasks[index].Slot})
 	}
-	return l.templates[key]
+	l.store.PrefetchSlots(slots)
+	for index := range tasks {
+		if err := l.loadTask(w, &tasks[index]); err != nil {
+			return stable.Errorf("task %d on worker %q: %w", tasks[index].ID, w.Name, err)
+		}
+	}
+	return nil
 }
 
-func (l *loader) loadTask(w *store.Worker, record *statepb.TaskRecord) error {
-	t, key := store.ParseTaskRecord(record), templateKey{serviceID: record.GetServiceId()}
-	copy(key.hash[:], record.GetSpecHash())
-	s := l.store.FindService(key.serviceID)
-	if stored := record.GetTemplate(); stored != nil && l.templates[key] == nil {
-		taskSpec := new(api.TaskSpec)
-		if err := taskSpec.UnmarshalVT(stored.GetSpec()); err != nil {
+// resolveTaskTemplate returns the template of a task whose service has no revision with it.
+func (l *loader) resolveTaskTemplate(key templateKey, record *statepb.TemplateRecord) (*store.Template, error) {
+	if template := l.taskTemplates[key]; template != nil {
+		return template, nil
+	}
+	if record == nil {
+		return nil, errors.New("its template is missing")
+	}
+	taskSpec := new(api.TaskSpec)
+	if err := taskSpec.UnmarshalVT(record.GetSpec()); err != nil {
+		return nil, err
+	}
+	l.taskTemplates[key] = store.NewTemplate(key.serviceID, record.GetServiceName(), record.GetGlobal(), taskSpec)
+	return l.taskTemplates[key], nil
+}
+
+func (l *loader) loadTask(w *store.Worker, decoded *decodedTask) (err error) {
+	t, s := &decoded.Task, l.store.FindService(decoded.key.serviceID)
+	if t.Template == nil {
+		if t.Template, err = l.resolveTaskTemplate(decoded.key, decoded.templateRecord); err != nil {
 			return err
 		}
-		l.templates[key] = store.NewTemplate(key.serviceID, stored.GetServiceName(), stored.GetGlobal(), taskSpec)
-	}
-	if t.Template = l.findTemplate(s, key); t.Template == nil {
-		return errors.New("its template is missing")
 	}
 	if count := w.Tasks.Len(); store.GetWorkerIndex(t.ID) != w.Index || store.GetTaskSequence(t.ID) > l.store.TaskSequence ||
-		count >= store.MaxWorkerTasks || count > 0 && w.Tasks.Get(count-1).ID >= t.ID {
+		count > 0 && w.Tasks.Get(count-1).ID >= t.ID {
 		return errors.New("its ID is out of order or belongs to another worker")
 	}
 	if s == nil {
@@ -234,14 +208,6 @@ func (l *loader) loadTask(w *store.Worker, record *statepb.TaskRecord) error {
 	}
 	if sl := s.GetSlot(t.Slot); !t.IsStopping() && (sl == nil || sl.TaskID != t.ID && sl.PredecessorID != t.ID) {
 		return errors.New("it is assigned, but no slot holds it")
-	}
-	if t.Cause != nil {
-		l.encodedCause = api.AppendEncoded(l.encodedCause[:0], t.Cause)
-		if shared := l.causes[string(l.encodedCause)]; shared != nil {
-			t.Cause = shared
-		} else {
-			l.causes[string(l.encodedCause)] = t.Cause
-		}
 	}
 	l.store.WriteTask(nil, t)
 	return nil

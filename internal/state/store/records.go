@@ -74,8 +74,8 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 }
 
 // ParseTaskRecord returns the task without its template.
-func ParseTaskRecord(record *statepb.TaskRecord) *Task {
-	return &Task{
+func ParseTaskRecord(record *statepb.TaskRecord) Task {
+	return Task{
 		ID: record.GetId(), Slot: record.GetSlot(), Revision: record.GetRevision(), Rollout: record.GetRollout(),
 		Failing: record.GetFailing(), RunsToCompletion: record.GetRunsToCompletion(), GPUMask: record.GetGpuMask(),
 		OfflineRestart: record.GetOfflineRestart(),
@@ -107,8 +107,8 @@ func FillSlotRecord(record *statepb.SlotRecord, serviceID uint64, number uint32,
 }
 
 // ParseSlotRecord reverses FillSlotRecord.
-func ParseSlotRecord(record *statepb.SlotRecord) *Slot {
-	sl := &Slot{
+func ParseSlotRecord(record *statepb.SlotRecord) Slot {
+	sl := Slot{
 		Phase: Phase(record.GetPhase()), TaskID: record.GetTaskId(), PredecessorID: record.GetPredecessorId(),
 		Moving: record.GetMoving(), Rollout: record.GetRollout(), Cause: record.GetCause(), Revision: record.GetRevision(), Exempt: record.GetExempt(),
 		AwaitedTaskID: record.GetAwaitedTaskId(), AwaitedWorker: record.GetAwaitedWorker(), Reservation: record.GetReservation(),

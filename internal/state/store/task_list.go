@@ -116,6 +116,11 @@ func (l *TaskList) compact() {
 	}
 }
 
+// Reserve gives an empty list room for taskCount tasks.
+func (l *TaskList) Reserve(taskCount int) {
+	l.records, l.entries = table.NewEmptyBuffer[Task](taskCount), slices.Grow(l.inlineEntries[:0], taskCount)
+}
+
 // put stores a copy of t at index, which is Len for a task with the highest ID, and returns the copy.
 func (l *TaskList) put(index int, t *Task) *Task {
 	if !l.records.TryAppend(t) {

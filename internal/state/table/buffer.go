@@ -20,9 +20,14 @@ type cell[T any] struct {
 	isClaimed atomic.Bool
 }
 
+// NewEmptyBuffer returns a buffer with room for recordCount records, and about half as many more.
+func NewEmptyBuffer[T any](recordCount int) Buffer[T] {
+	return Buffer[T]{slices.Grow([]cell[T](nil), recordCount+recordCount/2+minSpareCells)}
+}
+
 // NewBuffer returns a buffer that has the recordCount results of getRecord, and room for about half as many more.
 func NewBuffer[T any](recordCount int, getRecord func(position int) *T) Buffer[T] {
-	cells := slices.Grow([]cell[T](nil), recordCount+recordCount/2+minSpareCells)[:recordCount]
+	cells := NewEmptyBuffer[T](recordCount).cells[:recordCount]
 	for position := range cells {
 		cells[position].record = *getRecord(position)
 	}

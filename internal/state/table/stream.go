@@ -28,16 +28,10 @@ func (w *Writer) WriteUint(value uint64) {
 	w.write(binary.AppendUvarint(w.output.AvailableBuffer(), value))
 }
 
-// WriteBytes writes a record, which is the concatenation of parts.
-func (w *Writer) WriteBytes(parts ...[]byte) {
-	byteCount := 0
-	for _, part := range parts {
-		byteCount += len(part)
-	}
-	w.WriteUint(uint64(byteCount))
-	for _, part := range parts {
-		w.write(part)
-	}
+// WriteBytes writes a record.
+func (w *Writer) WriteBytes(record []byte) {
+	w.WriteUint(uint64(len(record)))
+	w.write(record)
 }
 
 // WriteMessage writes the encoding of message as a record.
