@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 func newExecuteCommand() *cobra.Command {
 	var options executebench.Options
 	var isJSON bool
-	var profilePath string
+	var profilePath, heapProfilePath string
 	command := &cobra.Command{
 		Use:     "execute",
 		Short:   "Measure the state machine alone: execute a generated workload in blocks, without consensus",
@@ -31,6 +32,8 @@ func newExecuteCommand() *cobra.Command {
 	flags.IntVar(&options.CrashPercent, "crash", 0, "`percent` of the services whose new tasks fail")
 	flags.BoolVar(&options.IsPaced, "paced", false, "start each block at its time, instead of right after its parent")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the timed execution to this `file`")
+	flags.StringVar(&heapProfilePath, "heap-profile", "", "write a profile of the heap after the last block to this `file`")
+	flags.BoolVar(&options.MeasuresSnapshot, "snapshot", false, "also time a write and a load of the last state's snapshot")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		gctuning.Start(command.Context())
@@ -42,13 +45,16 @@ func newExecuteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if profilePath != "" {
-			profile, err := os.Create(profilePath)
+		for output, path := range map[*io.Writer]string{&options.Profile: profilePath, &options.HeapProfile: heapProfilePath} {
+			if path == "" {
+				continue
+			}
+			profile, err := os.Create(path)
 			if err != nil {
 				return err
 			}
 			defer profile.Close()
-			options.Profile = profile
+			*output = profile
 		}
 		report, err := executebench.Run(workload, options)
 		if err != nil {

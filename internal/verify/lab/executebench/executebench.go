@@ -3,18 +3,19 @@
 package executebench
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"runtime/metrics"
 	"runtime/pprof"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
@@ -29,6 +30,10 @@ type Options struct {
 	IsPaced bool
 	// Profile, if set, receives a CPU profile of the timed execution.
 	Profile io.Writer
+	// HeapProfile, if set, receives a profile of the heap after the last block.
+	HeapProfile io.Writer
+	// MeasuresSnapshot adds a write and a load of the last state's snapshot.
+	MeasuresSnapshot bool
 }
 
 func (o *Options) validate() error {
@@ -100,14 +105,13 @@ func replayBlocks(recorded *recording, options Options) (*Report, error) {
 	defer runtime.UnlockOSThread()
 	runtime.GC()
 	report := &Report{SetupSeconds: recorded.setupDuration.Seconds(), Digest: recorded.digest.String()}
-	retained := []*state.State{recorded.afterSetup}
+	parent, retained := recorded.afterSetup, statestore.New()
 	recorded.afterSetup = nil
 	var used usage
 	var durations, delays []time.Duration
 	var digest certificate.Hash
 	start := time.Now()
 	for index, payload := range recorded.payloads {
-		parent := retained[len(retained)-1]
 		block, err := decodeBlock(parent, payload)
 		if err != nil {
 			return nil, err
@@ -125,10 +129,10 @@ func replayBlocks(recorded *recording, options Options) (*Report, error) {
 		digest = extendDigest(digest, next, effects)
 		report.CommandCount += len(block.Commands)
 		report.TaskChangeCount += len(effects.TaskChanges)
-		retained = append(retained, next)
-		if len(retained) > 1+int(retentionDuration/options.BlockInterval) {
-			retained = slices.Delete(retained, 0, 1)
-		}
+		committedAt := start.Add(time.Duration(index) * options.BlockInterval)
+		retained.Retain(next.Height(), next, len(effects.TaskChanges), committedAt)
+		retained.Prune(committedAt)
+		parent = next
 	}
 	if digest != recorded.digest {
 		return nil, errors.New("two executions of the same blocks have different hashes")
@@ -141,6 +145,30 @@ func replayBlocks(recorded *recording, options Options) (*Report, error) {
 	runtime.GC()
 	report.CollectionCPUMs = trace.ToMilliseconds(readClock(unix.CLOCK_PROCESS_CPUTIME_ID) - collectionStart)
 	report.LiveMiB = float64(readMetric("/gc/heap/live:bytes")) / (1 << 20)
-	report.PendingTaskCount = retained[len(retained)-1].Fleet().Summarize().GetPendingTasks()
-	return report, nil
+	report.ScannableMiB = float64(readMetric("/gc/scan/heap:bytes")) / (1 << 20)
+	report.PendingTaskCount = parent.Fleet().Summarize().GetPendingTasks()
+	if options.HeapProfile != nil {
+		if err := pprof.WriteHeapProfile(options.HeapProfile); err != nil {
+			return nil, err
+		}
+	}
+	runtime.KeepAlive(retained)
+	if !options.MeasuresSnapshot {
+		return report, nil
+	}
+	return report, report.measureSnapshot(parent)
+}
+
+// measureSnapshot times a write of the snapshot of final to memory, and its load.
+func (r *Report) measureSnapshot(final *state.State) error {
+	var encoded bytes.Buffer
+	startedAt := time.Now()
+	if err := final.WriteSnapshot(&encoded); err != nil {
+		return err
+	}
+	r.SnapshotMiB, r.SnapshotWriteMs = float64(encoded.Len())/(1<<20), trace.ToMilliseconds(time.Since(startedAt))
+	startedAt = time.Now()
+	_, err := state.ReadSnapshot(&encoded)
+	r.SnapshotLoadMs = trace.ToMilliseconds(time.Since(startedAt))
+	return err
 }

@@ -1,7 +1,5 @@
 package executebench
 
-import "time"
-
 // The behavior of the simulated cluster, after that of a real one on the reference network.
 const (
 	startTimeMs = 1_800_000_000_000
@@ -17,8 +15,6 @@ const (
 	clockReportIntervalMs  = 250
 	maxReportStatusUpdates = 4096
 	maxReportFields        = 1 << 15
-	// retentionDuration is how long a manager keeps each version for reads.
-	retentionDuration = 2 * time.Second
 
 	// The setup has a block every setupIntervalMs, with setupCommandCount commands or with one command of
 	// enrollmentOperationCount operations.

@@ -35,6 +35,12 @@ type Report struct {
 	// LiveMiB is the heap with the retained versions, and CollectionCPUMs the cost of one collection of it.
 	LiveMiB         float64 `json:"live_mib"`
 	CollectionCPUMs float64 `json:"collection_cpu_ms"`
+	ScannableMiB    float64 `json:"scannable_mib"`
+
+	// The snapshot's figures are set with Options.MeasuresSnapshot.
+	SnapshotMiB     float64 `json:"snapshot_mib,omitempty"`
+	SnapshotWriteMs float64 `json:"snapshot_write_ms,omitempty"`
+	SnapshotLoadMs  float64 `json:"snapshot_load_ms,omitempty"`
 }
 
 func (r *Report) setCosts(used usage, durations, delays []time.Duration) {
@@ -52,12 +58,16 @@ func (r *Report) setCosts(used usage, durations, delays []time.Duration) {
 
 // FormatSummary returns the report as lines of text.
 func (r *Report) FormatSummary() string {
-	return fmt.Sprintf(`run: %d commands, %d task changes, %d tasks pending at the end, digest %.16s; setup %.2f s
+	summary := fmt.Sprintf(`run: %d commands, %d task changes, %d tasks pending at the end, digest %.16s; setup %.2f s
 command: serial %.1f us, elapsed %.1f us, process %.1f us, %.0f bytes in %.1f objects
 block: delay p50 %.2f ms, p99 %.2f ms, max %.2f ms
-heap: %.0f MiB live, %.0f ms of CPU for a collection
+heap: %.0f MiB live, %.0f MiB scannable, %.0f ms of CPU for a collection
 `,
 		r.CommandCount, r.TaskChangeCount, r.PendingTaskCount, r.Digest, r.SetupSeconds,
 		r.SerialUs, r.ElapsedUs, r.ProcessUs, r.AllocatedBytes, r.AllocatedObjects,
-		r.DelayP50Ms, r.DelayP99Ms, r.DelayMaxMs, r.LiveMiB, r.CollectionCPUMs)
+		r.DelayP50Ms, r.DelayP99Ms, r.DelayMaxMs, r.LiveMiB, r.ScannableMiB, r.CollectionCPUMs)
+	if r.SnapshotMiB == 0 {
+		return summary
+	}
+	return summary + fmt.Sprintf("snapshot: %.0f MiB, write %.0f ms, load %.0f ms\n", r.SnapshotMiB, r.SnapshotWriteMs, r.SnapshotLoadMs)
 }
