@@ -72,7 +72,7 @@ var leadershipBugs = []plantedBug{
 		name: "policy: a successor gets no time to fetch its base", file: "internal/consensus/leadership/term.go",
 		original:    "if isViewChange {",
 		replacement: "if false {",
-		test:        "internal/verify/lab/virtual TestSuccessorHasTimeToFetchItsBaseFromADistantManager",
+		test:        "internal/consensus/leadership TestFirstBlockGetsTheTimeToFetchABaseThatWasNotEchoed",
 	},
 	{
 		name: "policy: an unavailable leader gets its timeout", file: "internal/consensus/leadership/timeout.go",
