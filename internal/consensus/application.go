@@ -61,6 +61,8 @@ type Application[State, Effects any] interface {
 	GetRoundTrips(state State) roundtrip.Matrix
 	// IsBelowLevel4 reports whether the feature level of state is below 4.
 	IsBelowLevel4(state State) bool
+	// IsBelowLevel5 reports whether it is below 5.
+	IsBelowLevel5(state State) bool
 	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution[State, Effects], error)
 	// EnterEpoch returns the state from which the epoch of managers starts. It has the same hashes as final, which is

@@ -109,7 +109,7 @@ func (c *cluster) restartMember(index int) {
 func (c *cluster) exchangePings() {
 	for from, sender := range c.members {
 		ping := &peerpb.Ping{}
-		sender.FillPing(ping)
+		sender.FillPing(c.GetTime(), ping)
 		ping.Commit = nil
 		for to, receiver := range c.members {
 			if receiver.policy.SetConnected(from, !sender.isDown); from != to && !sender.isDown && !receiver.isDown {

@@ -51,6 +51,10 @@ func (a erasedApplication[State, _]) IsBelowLevel4(state OpaqueState) bool {
 	return a.typed.IsBelowLevel4(state.(State))
 }
 
+func (a erasedApplication[State, _]) IsBelowLevel5(state OpaqueState) bool {
+	return a.typed.IsBelowLevel5(state.(State))
+}
+
 func (a erasedApplication[State, _]) Execute(parent OpaqueState, managers *certificate.Managers, height uint64, payload []byte) (OpaqueExecution, error) {
 	return eraseExecution(a.typed.Execute(parent.(State), managers, height, payload))
 }

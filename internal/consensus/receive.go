@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -62,7 +63,7 @@ func (c *Core) ReceiveFinal(now time.Time, from int, entry *peerpb.SyncEntry) {
 }
 
 func (c *Core) reportInvalid(from int, err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, errUnknownMark) {
 		c.statistics.InvalidMessages++
 		c.accusePeer(from, "sent an invalid message: "+err.Error())
 	}

@@ -121,6 +121,8 @@ func (a application) GetRoundTrips(committed *blockState) roundtrip.Matrix {
 
 func (a application) IsBelowLevel4(head *blockState) bool { return head.state.IsBelowLevel4() }
 
+func (a application) IsBelowLevel5(head *blockState) bool { return head.state.IsBelowLevel5() }
+
 func (a application) IsLearner(key certificate.PublicKey) bool {
 	committed := a.states.GetLatest()
 	return committed != nil && bytes.Equal(committed.State.Replacement().GetNewcomer().GetSigningKey(), key[:])

@@ -18,6 +18,7 @@ func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]
 	}
 	if reason := p.explainDeposition(now, complainers); reason != "" && !p.view.isRefused {
 		p.view.isDeposed = true
+		p.releaseMarks()
 		p.excludeManager(now, p.view.leader, reason)
 	}
 }

@@ -53,6 +53,8 @@ type peerRecord struct {
 	turnaround time.Duration
 	// backlogBlockCount is the number of certified blocks that it had not executed at its last ping.
 	backlogBlockCount uint64
+	// absenceReports is indexed by the reported manager.
+	absenceReports [certificate.ManagerCount]absenceReport
 	// starvedAt is when it last requested many blocks of one view as a follower.
 	starvedAt time.Time
 

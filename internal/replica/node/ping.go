@@ -14,9 +14,15 @@ import (
 func (n *Node) getPingClock(at time.Time) int64 { return at.Sub(n.openedAt).Microseconds() + 1 }
 
 func (n *Node) sendPings() {
+	// The other followers compare headers, and the leader marks a peer, only once they have this report.
+	unavailable := n.policy.ListUnavailablePeers(n.now)
+	if unavailable&^n.pingedUnavailable != 0 && n.isDue(n.earlyPingAt) {
+		n.pingAt, n.earlyPingAt = time.Time{}, n.now.Add(minResendInterval)
+	}
 	if !n.isDue(n.pingAt) {
 		return
 	}
+	n.pingedUnavailable = unavailable
 	n.pingAt = n.now.Add(n.config.Tuning.PingInterval)
 	n.scheduleWake(n.pingAt)
 	for peer := range certificate.ManagerCount {
@@ -68,7 +74,7 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 	if n.core == nil {
 		return &peerpb.PeerMessage{Ping: ping}
 	}
-	n.core.FillPing(ping)
+	n.core.FillPing(n.now, ping)
 	return &peerpb.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
 }
 

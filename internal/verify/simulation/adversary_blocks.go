@@ -97,9 +97,18 @@ func (a *adversary) extendBranch(branch []*archivedBlock, count int, header cert
 		if header.IsOpen, header.RejoinNonce = index < count-1 || endsOpen, a.nonce; a.nonce.IsZero() || sim.drawChance(0.5) {
 			binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())
 		}
+		header.Mark = a.drawMark(header.Mark)
 		branch = append(branch, a.recordBlock(a.signer.SignProposal(header, payload, justification)))
 	}
 	return branch
+}
+
+// drawMark returns the Mark of a header that follows one with previous. A quarter of the headers change it.
+func (a *adversary) drawMark(previous uint8) uint8 {
+	if a.simulator.drawChance(0.25) {
+		return uint8(a.simulator.random.IntN(certificate.ManagerCount + 1))
+	}
+	return previous
 }
 
 func (a *adversary) sendBranch(peers consensus.PeerSet, delay time.Duration, branch []*archivedBlock) {

@@ -65,7 +65,8 @@ func (a *adversary) buildFalsePing(target *archivedBlock) *peerpb.Ping {
 	return &peerpb.Ping{
 		SentAtUs: int64(a.mutateInteger(0)), EchoUs: sim.drawDuration(sim.Elapsed).Microseconds(), Height: a.mutateInteger(target.Height),
 		View: a.mutateInteger(target.View), Commit: a.buildCommit(drawElement(sim, target, nil, nil)), Voting: sim.drawChance(0.7), Starting: sim.drawChance(0.5),
-		RejoinNonce: drawElement(sim, nil, nonce[:], target.hash[:]), RoundTripsUs: slices.Repeat([]uint32{uint32(a.mutateInteger(1000))}, certificate.ManagerCount),
+		UnavailablePeers: sim.random.Uint32(),
+		RejoinNonce:      drawElement(sim, nil, nonce[:], target.hash[:]), RoundTripsUs: slices.Repeat([]uint32{uint32(a.mutateInteger(1000))}, certificate.ManagerCount),
 	}
 }
 

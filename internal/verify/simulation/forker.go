@@ -165,6 +165,7 @@ func (f *forker) signFirstBlock(header certificate.Header, proposal *peerpb.Bloc
 	}
 	header.IsOpen = true
 	binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())
+	header.Mark = f.drawMark(header.Mark)
 	return f.recordBlock(f.signer.SignProposal(header, proposal.Payload, justification))
 }
 
@@ -203,7 +204,7 @@ func (f *forker) extendFork(index int) {
 		}
 		return
 	}
-	header := certificate.Header{View: f.view, Height: parent.Height + 1, ParentView: f.view, ParentHash: parent.hash}
+	header := certificate.Header{View: f.view, Height: parent.Height + 1, ParentView: f.view, ParentHash: parent.hash, Mark: f.drawMark(parent.Mark)}
 	header.IsOpen = sim.drawChance(lo.Ternary(f.endsForksSoon, 0.3, 0.97))
 	// The nonce makes the children of a common trunk differ.
 	binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())

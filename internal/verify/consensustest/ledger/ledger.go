@@ -48,8 +48,8 @@ type pendingCommand struct {
 
 // Ledger implements consensus.Application. Its exported fields are set before the first use.
 type Ledger struct {
-	// IsLevel3 selects the rules of feature level 3.
-	IsLevel3 bool
+	// IsLevel3 and IsLevel4 select the rules of that feature level.
+	IsLevel3, IsLevel4 bool
 	// RoundTrips stands in for the certified round trips. It must not change while the Ledger is in use.
 	RoundTrips roundtrip.Matrix
 
@@ -136,6 +136,9 @@ func (l *Ledger) GetRoundTrips(*State) roundtrip.Matrix { return l.RoundTrips }
 
 // IsBelowLevel4 implements consensus.Application.
 func (l *Ledger) IsBelowLevel4(*State) bool { return l.IsLevel3 }
+
+// IsBelowLevel5 implements consensus.Application.
+func (l *Ledger) IsBelowLevel5(*State) bool { return l.IsLevel3 || l.IsLevel4 }
 
 // Execute implements consensus.Application. A command out of order has no effect, except on the hash.
 func (l *Ledger) Execute(parent *State, managers *certificate.Managers, height uint64, payload []byte) (Execution, error) {

@@ -122,3 +122,5 @@ func serveRequests(ctx context.Context, config replicaConfig, decoder *gob.Decod
 
 // IsBelowLevel4 makes each replica use the newest rules.
 func (a *application) IsBelowLevel4(state) bool { return false }
+
+func (a *application) IsBelowLevel5(state) bool { return false }

@@ -176,3 +176,5 @@ func (a *application) commitState(executed *commandCounts, sendsCertificates boo
 }
 
 func (a *application) IsBelowLevel4(*commandCounts) bool { return false }
+
+func (a *application) IsBelowLevel5(*commandCounts) bool { return false }

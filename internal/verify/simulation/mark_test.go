@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/peerpb"
+)
+
+// markBlock returns a copy of Z's proposal that marks A.
+func (s *scenario) markBlock(proposal *peerpb.Block) *peerpb.PeerMessage {
+	header := lo.Must(certificate.DecodeHeader(proposal.Header.Header))
+	header.Mark = managerA + 1
+	return &peerpb.PeerMessage{Block: s.getSigner(managerZ).SignProposal(header, proposal.Payload, proposal.Justification)}
+}
+
+func TestForkOfMarkedBlocksCausesNoTieDuringARejoin(t *testing.T) {
+	s := newScenario(t, 0)
+	x, conflicting := s.captureConflictingBlocks()
+	s.loseJournalOfA()
+	s.startAllProcesses()
+	s.runFor(4 * scenarioLatency)
+	s.sendFromFaulty(managerB, s.markBlock(x))
+	s.sendFromFaulty(managerC, s.markBlock(conflicting))
+	s.runFor(time.Second)
+	require.NotEmpty(t, s.findSentVote(managerB, 1).Checkpoint)
+	require.NotEmpty(t, s.findSentVote(managerC, 1).Checkpoint)
+	s.makeFaultyHonest()
+	s.requireLiveness()
+}
+
+// A and one other follower have made X final with Z, and A has forgotten that. The base must extend X.
+func TestUnmarkedBranchOfAForkIsTheBase(t *testing.T) {
+	for _, voter := range []int{managerB, managerC} {
+		s := newScenario(t, 0)
+		x, conflicting := s.captureConflictingBlocks()
+		s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
+			return from.id != managerA || to.id == managerZ || message.Ping != nil
+		}
+		s.runFor(4 * scenarioLatency)
+		s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: x})
+		s.sendFromFaulty(voter, &peerpb.PeerMessage{Block: x})
+		s.sendFromFaulty(managerB+managerC-voter, s.markBlock(conflicting))
+		s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
+		s.runFor(4 * scenarioLatency)
+		s.loseJournalOfA()
+		s.network.filter = nil
+		s.makeFaultyHonest()
+		s.requireLiveness()
+	}
+}
+
+// The leader still marks the manager that has returned, in blocks that can no longer commit.
+func TestCommitsResumeIfAMarkedManagerHasReturnedAndAnotherFails(t *testing.T) {
+	s := newScenario(t, 0)
+	s.startAllProcesses()
+	s.startLoad(5*time.Millisecond, time.Minute)
+	for _, order := range [][2]int{{managerA, managerB}, {managerB, managerC}, {managerC, managerA}} {
+		for range 2 {
+			s.startAllProcesses()
+			s.runFor(time.Second)
+			s.cutPower(order[0])
+			s.runFor(time.Second)
+		}
+		s.startAllProcesses()
+		s.runFor(time.Second)
+		s.cutPower(order[1])
+		height := s.checker.highest.Height
+		s.waitUntil("commits have resumed", time.Second, func() bool { return s.checker.highest.Height > height+20 })
+	}
+}
