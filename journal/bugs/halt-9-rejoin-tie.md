@@ -28,7 +28,7 @@ would add a message delay to every commit, and was not tried. `status` names the
 **Tests.** `TestEquivocationCausesNoTieWhileAFollowerIsDownOrRejoining` and `TestStatusNamesATieThatFormedBeforeTheLossOfAJournal` in the simulator.
 `TestManagerThatLostAVoteDoesNotVoteInThatViewAgain` now starts its partition after the votes, because the followers would otherwise not cast them.
 
-**Cost.** While one manager is unavailable, or claims to be, each commit takes one more message delay between two followers. These are effect latencies in
+**Cost.** From feature level 5, [marks](../absent-manager.md) remove the following cost. While one manager is unavailable, or claims to be, each commit takes one more message delay between two followers. These are effect latencies in
 virtual time on the reference network, with one seed at 150 commands/s, while one manager does not vote:
 
 | unavailable manager | p50 and p99 before, in ms | after |
