@@ -43,6 +43,10 @@ With pauses of up to 20 ms, every row gave 96 to 99.
 
 The last row is better here, but lost 18% of the views in the test of TEST-5, through depositions that began in the first seconds. With eight seeds of that test it had 12 depositions, and the kept row 8.
 
+**Rare loss needed one more term.** Probes miss most short delays. At 400 commands/s and 0.03 to 0.3% loss, with a manager that seconds every complaint, 24 runs had 17 depositions with the count
+of failed terms, and 4 with the kept row. A total below 480 ms now counts fourfold, up to that value, as the earlier credit did. That leaves 1 deposition, and gives 102 and 139 ms in the first two
+columns. The other figures of this entry precede that change.
+
 ## What failed
 
 - **Only a limit on the minute's total.** Among pauses of 400 ms, a leader that was always 70 ms late led for 5.1% of the time, where a test allows 3.75%. The limit on each second gives 0.8%.

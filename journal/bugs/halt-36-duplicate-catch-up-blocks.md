@@ -18,7 +18,7 @@ the following range only if it claims all of it. Otherwise it gets an unbounded 
 
 By reading only: `SetSyncConnected` clears the open request and the record of the last served one, so each stream change can add a copy.
 
-**Fix.** A peer for which no range is free gets the duplicate request only after it has been idle for as long as its own slowest response took, and at least 50 ms. An honest peer on the same link has responded by then.
+**Fix.** A peer for which no range is free gets the duplicate request only after it has been idle for as long as its own slowest response took beyond 250 ms, or for 50 ms before its first. An honest peer on the same link has responded by then.
 Nothing that another peer sends restarts that wait, so a faulty one that withholds or trickles its range costs one such wait. An overdue request counts as a slow response, and is not replaced by a duplicate either.
 
 | the gap, in the simulator at 5 Mbit/s | first commit before | after | MB before | after |
@@ -27,6 +27,8 @@ Nothing that another peer sends restarts that wait, so a faulty one that withhol
 | 6 commands | 11.1 s | 8.7 s | 6.9 | 5.4 |
 
 The runs on real processes were not repeated.
+
+Without the 250 ms, a trickling peer made a catch-up on fast links take 720 instead of 435 ms, which failed `TestNoWayOfServingIsMuchSlowerThanSilence`.
 
 **Tests.** `ranges_test.go` in `internal/replica/node`, and `TestCommitsResumeSoonAfterAShortGapOnASlowLink` in the simulator.
 

@@ -1,6 +1,11 @@
 package leadership
 
-import "time"
+import (
+	"math/bits"
+	"time"
+
+	"github.com/quorate/quorate/certificate"
+)
 
 // The leader marks a follower in its headers while both other followers report that one as unavailable, which spares them
 // the comparison of those headers. Their reports reach each other sooner than a marked block does, so each absence begins
@@ -25,7 +30,15 @@ func (p *Policy) ListUnavailablePeers(now time.Time) (unavailable uint32) {
 	return unavailable
 }
 
-// RecordUnavailablePeers records a ping with the result of ListUnavailablePeers at reporter, which may be this manager.
+// ListReportedPeers returns the unavailable managers for a ping. If all peers are, the fault is probably local.
+func (p *Policy) ListReportedPeers(now time.Time) uint32 {
+	if unavailable := p.ListUnavailablePeers(now); bits.OnesCount32(unavailable) < certificate.Quorum {
+		return unavailable
+	}
+	return 0
+}
+
+// RecordUnavailablePeers records a ping with the result of ListReportedPeers at reporter, which may be this manager.
 func (p *Policy) RecordUnavailablePeers(now time.Time, reporter int, unavailable uint32) {
 	if reporter == NoPeer {
 		return

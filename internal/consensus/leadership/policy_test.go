@@ -148,7 +148,7 @@ func TestOneDelayOfAnotherManagerExcusesOverdueTimeButNoStall(t *testing.T) {
 		return f
 	}
 	require.Equal(t, 6, newDelayedFixture(2).countSparseDelays(), "after a delay of the leader's own link")
-	require.Equal(t, 11, newDelayedFixture(1).countSparseDelays())
+	require.Equal(t, 26, newDelayedFixture(1).countSparseDelays())
 	require.Equal(t, 1, newDelayedFixture(1).countLateResponses(stallTimeout+millisecond))
 }
 

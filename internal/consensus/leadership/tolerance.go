@@ -102,7 +102,7 @@ func (p *Policy) updateTolerance(now time.Time) {
 	p.tolerance = tolerance{
 		stall:        min(stall, p.maxTimeout),
 		burst:        overdueLimit + toleranceFactor*sum.second,
-		total:        overdueLimit + total,
+		total:        overdueLimit + max(total, min(missedDelayFactor*total, missedDelayFactor*overdueLimit)),
 		periodNumber: getPeriodNumber(now),
 	}
 }

@@ -133,5 +133,5 @@ func TestOverdueTimeMayGrowWithThatOfAnotherLeader(t *testing.T) {
 	f.startTerm(1)
 	require.Equal(t, 6, f.countSparseDelays())
 	f.startTerm(2)
-	require.Equal(t, 12, f.countSparseDelays())
+	require.Equal(t, 30, f.countSparseDelays())
 }

@@ -106,8 +106,10 @@ const (
 	// maxRangesAhead is how many ranges above the first missing block a peer is asked for, before it is asked for that
 	// block, whoever else has been. It bounds both the memory for such ranges and the delay that a slow peer causes.
 	maxRangesAhead = 2
-	// minDuplicateDelay is the shortest time for which a peer is not asked for the blocks that another has been asked for.
-	minDuplicateDelay = 50 * time.Millisecond
+	// Before a peer is asked for the same blocks as another, it waits for the part of its response time beyond
+	// cheapResponseTime, or for firstDuplicateDelay if it has not responded yet.
+	cheapResponseTime   = 250 * time.Millisecond
+	firstDuplicateDelay = 50 * time.Millisecond
 	// A manager prefers a snapshot to blocks that weigh more than its bytes, and more than minSkippedIntervals times
 	// Tuning.SnapshotWeight.
 	minSkippedIntervals = 4
@@ -130,6 +132,8 @@ const (
 	firstStreamsGrace = 250 * time.Millisecond
 	// minResendInterval is the least time between two resends to a peer that reconnects.
 	minResendInterval = 50 * time.Millisecond
+	// minEarlyPingInterval is the least time between two rounds of pings that report a change of the unavailable peers.
+	minEarlyPingInterval = 10 * time.Millisecond
 	// maxEvidence limits the stored evidence, of which there is one item for each faulty signer and epoch.
 	maxEvidence = 16
 )

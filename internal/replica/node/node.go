@@ -110,7 +110,7 @@ type Node struct {
 	jumpCount int
 	peers     [peerIndexCount]peerState
 	pingAt    time.Time
-	// pingedUnavailable is the report of unavailable peers in the last pings. Another such peer causes pings from earlyPingAt on.
+	// pingedUnavailable is the report of unavailable peers in the last pings. A change causes pings from earlyPingAt on.
 	pingedUnavailable uint32
 	earlyPingAt       time.Time
 	evidence          []*api.Evidence

@@ -15,9 +15,9 @@ func (n *Node) getPingClock(at time.Time) int64 { return at.Sub(n.openedAt).Micr
 
 func (n *Node) sendPings() {
 	// The other followers compare headers, and the leader marks a peer, only once they have this report.
-	unavailable := n.policy.ListUnavailablePeers(n.now)
-	if unavailable&^n.pingedUnavailable != 0 && n.isDue(n.earlyPingAt) {
-		n.pingAt, n.earlyPingAt = time.Time{}, n.now.Add(minResendInterval)
+	unavailable := n.policy.ListReportedPeers(n.now)
+	if unavailable != n.pingedUnavailable && n.isDue(n.earlyPingAt) {
+		n.pingAt, n.earlyPingAt = time.Time{}, n.now.Add(minEarlyPingInterval)
 	}
 	if !n.isDue(n.pingAt) {
 		return

@@ -35,7 +35,7 @@ func (n *Node) assignRange(source *syncSource) (start, end uint64, isDue bool) {
 	return 0, 0, true
 }
 
-// isDuplicateDue reports whether source has been idle for as long as its own responses take. An honest peer on the same
+// isDuplicateDue reports whether source has been idle for about as long as its own responses take. An honest peer on the same
 // link has responded by then. Nothing that another peer sends restarts that wait.
 func (n *Node) isDuplicateDue(source *syncSource) bool {
 	if source.idleSince.IsZero() {
@@ -45,7 +45,11 @@ func (n *Node) isDuplicateDue(source *syncSource) bool {
 			source.responseTime = max(source.responseTime, n.now.Sub(source.waitingSince))
 		}
 	}
-	return n.isDue(source.idleSince.Add(min(max(source.responseTime, minDuplicateDelay), syncTimeout)))
+	delay := min(source.responseTime-cheapResponseTime, syncTimeout)
+	if source.responseTime == 0 {
+		delay = firstDuplicateDelay
+	}
+	return n.isDue(source.idleSince.Add(delay))
 }
 
 // listTakenRanges returns the ranges that wait behind a gap, or that a peer other than source is being asked for.

@@ -69,7 +69,7 @@ func TestShortGapIsFetchedOnce(t *testing.T) {
 func TestSecondPeerIsAskedForAShortGapOnceTheFirstHasStalled(t *testing.T) {
 	manager := newLaggingManager(t, 1)
 	require.Nil(t, manager.peers[2].source.request)
-	manager.now = manager.now.Add(minDuplicateDelay)
+	manager.now = manager.now.Add(firstDuplicateDelay)
 	manager.runUntilIdle()
 	require.NotNil(t, manager.peers[2].source.request)
 }

@@ -358,8 +358,8 @@ var leadershipBugs = []plantedBug{
 	},
 	{
 		name: "policy: an absence is reported only with the next ping", file: "internal/replica/node/ping.go",
-		original:    "unavailable&^n.pingedUnavailable != 0 &&",
+		original:    "unavailable != n.pingedUnavailable &&",
 		replacement: "false &&",
-		test:        "internal/verify/simulation TestEquivocationCausesNoTieWhileAFollowerIsDownOrRejoining",
+		test:        "internal/verify/simulation TestAbsenceIsReportedAtOnce",
 	},
 }

@@ -165,8 +165,16 @@ func (f *forker) signFirstBlock(header certificate.Header, proposal *peerpb.Bloc
 	}
 	header.IsOpen = true
 	binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())
-	header.Mark = f.drawMark(header.Mark)
+	header.Mark = f.drawForkMark(header.Mark)
 	return f.recordBlock(f.signer.SignProposal(header, proposal.Payload, justification))
+}
+
+// drawForkMark marks only short forks, whose closing votes decide the view. A mark would keep a long one from committing.
+func (f *forker) drawForkMark(previous uint8) uint8 {
+	if !f.endsForksSoon {
+		return 0
+	}
+	return f.drawMark(previous)
 }
 
 func (f *forker) listUncommittedBlocks(view uint64) []*archivedBlock {
@@ -204,7 +212,7 @@ func (f *forker) extendFork(index int) {
 		}
 		return
 	}
-	header := certificate.Header{View: f.view, Height: parent.Height + 1, ParentView: f.view, ParentHash: parent.hash, Mark: f.drawMark(parent.Mark)}
+	header := certificate.Header{View: f.view, Height: parent.Height + 1, ParentView: f.view, ParentHash: parent.hash, Mark: f.drawForkMark(parent.Mark)}
 	header.IsOpen = sim.drawChance(lo.Ternary(f.endsForksSoon, 0.3, 0.97))
 	// The nonce makes the children of a common trunk differ.
 	binary.LittleEndian.PutUint64(header.RejoinNonce[:], sim.random.Uint64())

@@ -73,3 +73,19 @@ func TestCommitsResumeIfAMarkedManagerHasReturnedAndAnotherFails(t *testing.T) {
 		s.waitUntil("commits have resumed", time.Second, func() bool { return s.checker.highest.Height > height+20 })
 	}
 }
+
+// The followers compare no header until they have each other's report.
+func TestAbsenceIsReportedAtOnce(t *testing.T) {
+	for _, phase := range []time.Duration{0, 50 * time.Millisecond} {
+		s := newScenario(t, 0)
+		s.startAllProcesses()
+		s.runFor(time.Second + phase)
+		isReported := false
+		s.network.filter = func(from, _ *machine, message *peerpb.PeerMessage) bool {
+			isReported = isReported || from.id == managerB && message.Ping.GetUnavailablePeers() == 1<<managerA
+			return true
+		}
+		s.cutPower(managerA)
+		s.waitUntil("B has reported A", 2*scenarioLatency, func() bool { return isReported })
+	}
+}
