@@ -17,7 +17,7 @@ These are effect p50/p99 in ms from prototypes, in virtual time on the reference
 | unavailable to some | 94/116 | 99/116 | 3,130/8,207 | 75/98 | 75/98 |
 
 - **One marker for the rest of a view** made votes depend on local state, so one faulty manager stopped commits for 8 s. A manager can also miss the marker, and the model then finds a violation of agreement.
-- **No comparison** is as fast and simpler. It is commit `e9610af5`, which the next one reverts. It lost because one equivocation during a rejoin would need a salvage. Its author notes that an attacker
+- **No comparison** is as fast and simpler. It is commit `b1367d8f`, which the next one reverts. It lost because one equivocation during a rejoin would need a salvage. Its author notes that an attacker
   needs no fork for that: it deletes its own journal.
 
 ## What the prototype of marks lacked
