@@ -32,6 +32,15 @@ is that every file that a database holds open is hashed in the last pass.
 - After a restore from a backup between a move's stop and its commit, no marker of the newest data was active. A compromised worker could then present an old copy. Markers now have `is_moving`.
 - A move to a worker whose engine had an unknown volume of the same name left a state in which that volume could never be adopted. The target now refuses, as a creation does.
 
+## Measurements
+
+The [manual](../docs/internals/volume-moves.md#speed) has the comparison with rsync. In the database's runs, the first pass sent 5.4 GB, and the later ones 32 to 175 MB in 0.6 to 0.9 s each.
+A later pass over a million files took 0.3 to 0.4 s. The run with the files was stopped during its third round, because deleting each copy takes over a minute.
+The parts of the design were not timed separately.
+
+Two tests could not fail at first. The target's `syncfs` cleaned the mapped page of the test for unseen writes, because both directories were on one file system. And `O_NOFOLLOW` alone
+stopped every symbolic link of the test for confinement, because none was in the middle of a directory's path.
+
 ## Not built
 
 - The target does not pull the images before the stop, so a first pull is part of the downtime. Assignments carry specs and registry credentials only for tasks.
