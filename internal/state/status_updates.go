@@ -2,7 +2,6 @@ package state
 
 import (
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -82,7 +81,7 @@ func (c witnessController) settleClaims(taskID uint64, added *taskClaims) {
 	confirmed := claim{flags: previousFlags | witnessed&^claimExited}
 	if witnessed&claimExited != 0 {
 		comparesStart := !confirmed.has(claimStarted) && !progress.IgnoresStart && !c.IsBelowLevel4()
-		confirmed = confirmed.merge(confirmExit(&claims, progress, comparesStart))
+		confirmed = confirmed.merge(confirmExit(&claims, progress.Stopping, c.Fleet().IsJobTask(taskID), comparesStart))
 	}
 	if confirmed.flags != previousFlags {
 		statusUpdate := statepb.TaskStatusUpdate{TaskId: taskID}
@@ -104,7 +103,7 @@ func (c witnessController) settleClaims(taskID uint64, added *taskClaims) {
 // manager's claim. With comparesStart, two claims of a negative exit code must also agree on whether the task has started,
 // because such an exit without a start withdraws the task's volume claims. The same holds for any exit of a job, which may
 // then run again.
-func confirmExit(claims *taskClaims, progress query.TaskProgress, comparesStart bool) claim {
+func confirmExit(claims *taskClaims, isStopping, isJob, comparesStart bool) claim {
 	exitCount := 0
 	for index, first := range claims {
 		if !first.has(claimExited) {
@@ -112,14 +111,14 @@ func confirmExit(claims *taskClaims, progress query.TaskProgress, comparesStart 
 		}
 		exitCount++
 		for _, second := range claims[index+1:] {
-			isStartDisputed := comparesStart && (first.getOutcome().exitCode < 0 || progress.IsJob) && second.has(claimStarted) != first.has(claimStarted)
+			isStartDisputed := comparesStart && (first.getOutcome().exitCode < 0 || isJob) && second.has(claimStarted) != first.has(claimStarted)
 			if second.has(claimExited) && second.getOutcome() == first.getOutcome() && !isStartDisputed {
 				return claim{flags: claimExited, outcome: first.outcome}
 			}
 		}
 	}
 	switch {
-	case progress.Stopping && !progress.IsJob && exitCount >= certificate.Witnesses:
+	case isStopping && !isJob && exitCount >= certificate.Witnesses:
 		// The outcome of a task that was told to stop decides nothing.
 		return claim{flags: claimExited}
 	case exitCount >= certificate.Quorum:

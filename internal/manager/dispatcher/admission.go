@@ -82,7 +82,7 @@ func (d *Dispatcher) buildRefusalUpdate(worker *workerStream) *workerpb.Assignme
 		return nil
 	}
 	update := &workerpb.AssignmentUpdate{Certificate: committed.Certificate}
-	update.Assignment, update.Path = committed.State.Fleet().EncodeAssignment(worker.index, func(*workerpb.Assignment) {})
+	update.Assignment, update.Path = committed.State.Fleet().EncodeAssignment(worker.index)
 	d.resources.refusalBytes.Charge(key, float64(update.SizeVT()), time.Now())
 	return update
 }

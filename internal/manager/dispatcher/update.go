@@ -61,17 +61,17 @@ func (w *workerStream) isMemberOf(cluster *state.State) bool {
 // sent the assignment update.
 func (w *workerStream) buildAssignmentUpdate(committed *statestore.Committed) *workerpb.AssignmentUpdate {
 	update, specs := &workerpb.AssignmentUpdate{Certificate: committed.Certificate}, make([]certificate.Hash, 0, typicalWorkerTasks)
-	update.Assignment, update.Path = committed.State.Fleet().EncodeAssignment(w.index, func(assignment *workerpb.Assignment) {
-		for _, task := range assignment.Tasks {
-			if hash := certificate.Hash(task.SpecHash); task.Id > w.lastStartedTaskID || w.hasSentSpec(hash) {
-				specs = append(specs, hash)
-			}
-			w.lastTaskID = max(w.lastTaskID, task.Id)
+	fleet := committed.State.Fleet()
+	update.Assignment, update.Path = fleet.EncodeAssignment(w.index)
+	for taskID, hash := range fleet.ListAssignedTasks(w.index) {
+		if taskID > w.lastStartedTaskID || w.hasSentSpec(*hash) {
+			specs = append(specs, *hash)
 		}
-		if assignment.ChangeCounter != w.sentChangeCounter {
-			w.previousChangeCounter, w.sentChangeCounter = w.sentChangeCounter, assignment.ChangeCounter
-		}
-	})
+		w.lastTaskID = max(w.lastTaskID, taskID)
+	}
+	if changeCounter := fleet.GetChangeCounter(w.index); update.Assignment != nil && changeCounter != w.sentChangeCounter {
+		w.previousChangeCounter, w.sentChangeCounter = w.sentChangeCounter, changeCounter
+	}
 	slices.SortFunc(specs, compareHashes)
 	specs = slices.Compact(specs)
 	unsentSpecs := slices.DeleteFunc(slices.Clone(specs), w.hasSentSpec)

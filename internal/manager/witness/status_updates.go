@@ -174,7 +174,7 @@ func (c *statusUpdateCollector) exceedsExitLimit(statusUpdate *statepb.TaskStatu
 func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint64) (isDequeued bool) {
 	pending := o.statusUpdates[taskID]
 	switch progress, _ := c.Committed.Fleet().GetTaskProgress(taskID); {
-	case progress.IsJob:
+	case (pending.statusUpdate.Exited || pending.statusUpdate.Completed) && c.Committed.Fleet().IsJobTask(taskID):
 	case progress.Stopping && pending.statusUpdate.Exited:
 		// The outcome of a task that was told to stop decides nothing, and is most of the status update's bytes.
 		pending.statusUpdate = &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}

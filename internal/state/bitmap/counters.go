@@ -65,6 +65,9 @@ type Counters struct {
 // Fork returns a copy that shares its memory until the first write. c must not be written while the copy is in use.
 func (c *Counters) Fork() Counters { return Counters{rows: c.rows, width: c.width} }
 
+// IsZero reports whether all counters are 0.
+func (c *Counters) IsZero() bool { return len(c.rows) == 0 }
+
 func (c *Counters) getStride() int { return int(c.width) + 1 }
 
 // Cursor reads the words of Counters in ascending order.

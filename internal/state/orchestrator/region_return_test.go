@@ -11,7 +11,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
-	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 const (
@@ -124,11 +123,10 @@ func TestServicesThatDoNotMoveBack(t *testing.T) {
 func (s *simulation) listOfflinePolicies() map[uint64]*api.RestartPolicy {
 	policies := map[uint64]*api.RestartPolicy{}
 	for index := range s.fleet.store.Workers.Ascend(0) {
-		s.fleet.store.EncodeAssignment(index, func(assignment *workerpb.Assignment) {
-			for _, assigned := range assignment.GetTasks() {
-				policies[assigned.GetId()] = assigned.GetOfflineRestart()
-			}
-		})
+		assignment, _, _ := newReader(s.fleet).GetAssignment(index)
+		for _, assigned := range assignment.GetTasks() {
+			policies[assigned.GetId()] = assigned.GetOfflineRestart()
+		}
 	}
 	return policies
 }

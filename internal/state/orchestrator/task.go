@@ -95,8 +95,8 @@ func (c *taskController) findStoppingTask(w *store.Worker, s *store.Service, num
 	if c.store.IsEvictedOrBypassed(w) || c.store.IsLevel1() {
 		return 0
 	}
-	for earlier := range w.Tasks.All() {
-		if earlier.IsStopping() && earlier.Slot == number && earlier.Template.ServiceID == s.ID && !c.isOverdue(earlier) {
+	for earlier := range w.Tasks.ListInSlot(s.ID, number) {
+		if earlier.IsStopping() && !c.isOverdue(earlier) {
 			id = earlier.ID
 		}
 	}

@@ -26,7 +26,7 @@ func (s *simulation) checkTransitions(parent *store.Store, writeLog []byte) {
 			previous = service.GetSlot(record.Number).Phase
 		}
 		s.require(previous.CanBecome(next), "slot %d goes from %s to %s", record.Number, previous, next)
-		s.require(next == store.PhaseAbsent || store.ParseSlotRecord(&record).IsWellFormed(), "slot %v is malformed", &record)
+		s.require(next == store.PhaseAbsent || new(store.ParseSlotRecord(&record)).IsWellFormed(), "slot %v is malformed", &record)
 		phases[key] = next
 	}
 }

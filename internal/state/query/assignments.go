@@ -1,6 +1,7 @@
 package query
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -12,13 +13,34 @@ import (
 // GetAssignment returns a worker's assignment with its encoding and its path to AssignmentsRoot. All are nil if no
 // worker has index.
 func (q *Reader) GetAssignment(index uint32) (assignment *workerpb.Assignment, encoded []byte, path *api.MerkleProof) {
-	encoded, path = q.EncodeAssignment(index, func(borrowed *workerpb.Assignment) { assignment = borrowed.CloneVT() })
+	if encoded, path = q.EncodeAssignment(index); encoded == nil {
+		return nil, nil, nil
+	}
+	assignment = &workerpb.Assignment{}
+	// The store has just encoded this message.
+	_ = assignment.UnmarshalVT(encoded)
 	return assignment, encoded, path
 }
 
-// EncodeAssignment is GetAssignment, but passes the assignment to inspect, which must neither modify nor retain it.
-func (q *Reader) EncodeAssignment(index uint32, inspect func(*workerpb.Assignment)) (encoded []byte, path *api.MerkleProof) {
-	return q.store.EncodeAssignment(index, inspect)
+// EncodeAssignment is GetAssignment without the decoded message.
+func (q *Reader) EncodeAssignment(index uint32) (encoded []byte, path *api.MerkleProof) {
+	return q.store.EncodeAssignment(index)
+}
+
+// ListAssignedTasks iterates over the ID and the spec hash of each task in a worker's assignment, in order. The
+// hashes must not be modified.
+func (q *Reader) ListAssignedTasks(index uint32) iter.Seq2[uint64, *certificate.Hash] {
+	return func(yield func(taskID uint64, specHash *certificate.Hash) bool) {
+		w := q.store.Workers.Get(index)
+		if w == nil {
+			return
+		}
+		for t := range w.Tasks.All() {
+			if !t.IsStopping() && !yield(t.ID, &t.Template.Hash) {
+				return
+			}
+		}
+	}
 }
 
 // CountAssignedTasks returns the size of a worker's assignment, or 0 if no worker has index.

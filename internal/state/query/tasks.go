@@ -15,8 +15,6 @@ type TaskProgress struct {
 	Held, Started, Healthy, Failing, Stopping bool
 	// IgnoresStart is set while the task is held, prepared or not.
 	IgnoresStart bool
-	// IsJob is set if the outcome of the task counts even after it was told to stop.
-	IsJob bool
 }
 
 // GetTaskProgress finds a task. found is false once its exit is confirmed or its worker is removed.
@@ -29,8 +27,15 @@ func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bo
 	return TaskProgress{
 		WorkerIndex: store.GetWorkerIndex(taskID), IgnoresStart: t.Held && !q.store.IsBelowLevel3(),
 		Held:    isHeld && q.store.FindService(t.Template.ServiceID).GetSlot(t.Slot).AwaitedTaskID == 0,
-		Started: t.Started, Healthy: t.Healthy, Failing: t.Failing, Stopping: t.IsStopping(), IsJob: q.store.IsJobTask(t),
+		Started: t.Started, Healthy: t.Healthy, Failing: t.Failing, Stopping: t.IsStopping(),
 	}, true
+}
+
+// IsJobTask reports whether the outcome of a task counts even after it was told to stop. Unlike GetTaskProgress, it reads the
+// task's service.
+func (q *Reader) IsJobTask(taskID uint64) bool {
+	t := q.store.FindTask(taskID)
+	return t != nil && q.store.IsJobTask(t)
 }
 
 // WorkerUsesSecret reports whether a task in the worker's assignment refers to this version of the secret.

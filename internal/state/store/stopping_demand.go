@@ -21,10 +21,8 @@ func (w *Worker) getStoppingDemand(serviceID uint64, slotNumber uint32) Resource
 			example = t
 		}
 	}
-	for t := range w.Tasks.All() {
-		if t.Slot == slotNumber && t.BelongsTo(serviceID) {
-			addTask(t)
-		}
+	for t := range w.Tasks.ListInSlot(serviceID, slotNumber) {
+		addTask(t)
 	}
 	if t := w.omittedTask; t != nil && t.Slot == slotNumber && t.Template.ServiceID == serviceID {
 		addTask(t)
@@ -55,12 +53,15 @@ func (st *Store) replaceStoppingDemand(w *Worker, previous, next Resources) {
 	if previous == next {
 		return
 	}
+	wasReleasing := w.stoppingDemand != Resources{}
 	w.stoppingDemand.subtract(previous, 1)
 	w.stoppingDemand.subtract(next, -1)
 	w.Reserved.subtract(previous, 1)
 	w.ReserveResources(next, 1)
 	st.WorkerSets.PublishLoad(w)
-	st.WorkerSets.Releasing = st.WorkerSets.updateSet(st.WorkerSets.Releasing, w.Index, w.stoppingDemand != Resources{})
+	if isReleasing := (w.stoppingDemand != Resources{}); isReleasing != wasReleasing {
+		st.WorkerSets.Releasing.Add(w.Index, CountIf(isReleasing)-CountIf(wasReleasing))
+	}
 }
 
 // CopyWithoutStoppingDemand returns w with the free resources that it has once its stopping tasks have exited.

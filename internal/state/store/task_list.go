@@ -21,10 +21,22 @@ type TaskList struct {
 	retainedSpecKiB uint16
 }
 
-// taskEntry locates a task in TaskList.records. With the fingerprint of the ID, a lookup reads only the task that it returns.
-type taskEntry struct{ position, fingerprint uint16 }
+// taskEntry locates a task in TaskList.records. With the fingerprints, a search by ID or by slot reads few other tasks.
+type taskEntry struct {
+	position                     uint16
+	fingerprint, slotFingerprint uint8
+}
 
-func getFingerprint(taskID uint64) uint16 { return uint16(taskID >> WorkerIndexBits) }
+func getFingerprint(taskID uint64) uint8 { return hashToByte(taskID) }
+
+func getSlotFingerprint(serviceIndex, slotNumber uint32) uint8 {
+	return hashToByte(uint64(serviceIndex)<<SlotNumberBits ^ uint64(slotNumber))
+}
+
+func hashToByte(value uint64) uint8 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return uint8(value * goldenRatio >> 56)
+}
 
 // Len returns the number of tasks.
 func (l *TaskList) Len() int { return len(l.entries) }
@@ -41,6 +53,32 @@ func (l *TaskList) All() iter.Seq[*Task] {
 			}
 		}
 	}
+}
+
+// ListInSlot is All for the tasks of one slot of the existing service with serviceID.
+func (l *TaskList) ListInSlot(serviceID uint64, slotNumber uint32) iter.Seq[*Task] {
+	return func(yield func(*Task) bool) {
+		slotFingerprint := getSlotFingerprint(GetServiceIndex(serviceID), slotNumber)
+		for index := l.findSlotCandidate(slotFingerprint, 0); index < l.Len(); index = l.findSlotCandidate(slotFingerprint, index+1) {
+			if t := l.Get(index); t.Slot == slotNumber && t.BelongsTo(serviceID) && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+// findSlotCandidate returns the lowest index from first on whose entry has slotFingerprint, or Len. Inlined into an
+// iterator, its loop would keep its variables in memory.
+//
+//go:noinline
+func (l *TaskList) findSlotCandidate(slotFingerprint uint8, first int) int {
+	entries := l.entries[first:]
+	for offset := range entries {
+		if entries[offset].slotFingerprint == slotFingerprint {
+			return first + offset
+		}
+	}
+	return l.Len()
 }
 
 // Backward is All in reverse order.
@@ -127,7 +165,7 @@ func (l *TaskList) put(index int, t *Task) *Task {
 		l.compact()
 		l.records.TryAppend(t)
 	}
-	entry := taskEntry{position: uint16(l.records.Len() - 1), fingerprint: getFingerprint(t.ID)}
+	entry := taskEntry{position: uint16(l.records.Len() - 1), fingerprint: getFingerprint(t.ID), slotFingerprint: getSlotFingerprint(t.serviceIndex, t.Slot)}
 	if index == l.Len() {
 		l.entries = append(l.entries, entry)
 	} else {
@@ -176,9 +214,8 @@ func (w *Worker) CountTasks(selects func(*Task) bool) (count uint32) {
 
 // findInSlot returns the assigned container on w in the slot of t that is held, or the one that is not. It may be nil.
 func (w *Worker) findInSlot(t *Task, held bool) *Task {
-	for other := range w.Tasks.All() {
-		isSameSlot := other.Slot == t.Slot && other.BelongsTo(t.Template.ServiceID)
-		if isSameSlot && other.Held == held && !other.IsStopping() && other.Template.IsContainer {
+	for other := range w.Tasks.ListInSlot(t.Template.ServiceID, t.Slot) {
+		if other.Held == held && !other.IsStopping() && other.Template.IsContainer {
 			return other
 		}
 	}

@@ -34,7 +34,6 @@ func TestTaskListAgreesWithASliceAndLeavesItsParentIntact(t *testing.T) {
 		// The size rises above maxScannedTasks and falls to 0 repeatedly.
 		switch isGrowing := step/600%2 == 0; {
 		case len(expected) == 0 || isGrowing == (random.IntN(5) > 0):
-			// Large steps make fingerprints collide.
 			sequence += 1 << random.IntN(18)
 			expected = append(expected, Task{ID: sequence << WorkerIndexBits, Template: template})
 			list.put(list.Len(), &expected[len(expected)-1])
@@ -45,12 +44,15 @@ func TestTaskListAgreesWithASliceAndLeavesItsParentIntact(t *testing.T) {
 		}
 		if len(expected) > 0 {
 			index := random.IntN(len(expected))
-			expected[index].Revision, expected[index].Held = uint64(step), step%3 == 0
+			expected[index].Revision, expected[index].Held, expected[index].Slot = uint64(step), step%3 == 0, random.Uint32N(600)
 			list.put(index, &expected[index])
 		}
 		require.True(t, slices.Equal(expected, listTaskValues(list)), "tasks after step %d", step)
 		require.True(t, slices.Equal(parentExpected, listTaskValues(parent)), "tasks of the parent after step %d", step)
 		require.Equal(t, lo.CountBy(expected, func(t Task) bool { return t.Held }), int(list.heldCount), "held tasks after step %d", step)
+		slotNumber := random.Uint32N(600)
+		expectedIDs := lo.FilterMap(expected, func(t Task, _ int) (uint64, bool) { return t.ID, t.Slot == slotNumber })
+		require.Equal(t, expectedIDs, lo.Map(slices.Collect(list.ListInSlot(0, slotNumber)), func(t *Task, _ int) uint64 { return t.ID }), "slot %d", slotNumber)
 		for _, task := range parentExpected {
 			expectedIndex, found := slices.BinarySearchFunc(expected, task.ID, func(t Task, id uint64) int { return cmp.Compare(t.ID, id) })
 			if !found {
