@@ -41,6 +41,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/trunk"
 )
 
 // Config configures a Manager.
@@ -50,7 +51,9 @@ type Config struct {
 	// Listener accepts peers, workers and clients. Run closes it.
 	Listener net.Listener
 	Network  transport.Network
-	Logger   *slog.Logger
+	// Concentrators, if there are any, hold the connections of the workers.
+	Concentrators []dispatcher.Concentrator
+	Logger        *slog.Logger
 	// GetWallTime is the host's clock. Default: time.Now.
 	GetWallTime func() time.Time
 	// Now is the time that the manager reports. Timeouts do not use it. Default: GetWallTime, corrected by slewedClock.
@@ -62,6 +65,8 @@ type Config struct {
 	OnCommit func(Commit)
 	// EditReport, if set, may change each report before it is signed. Only tests of a faulty manager set it.
 	EditReport func(*statepb.Report)
+	// InterceptStream, if set, is called for each worker's stream on a trunk. Only tests of a faulty manager set it.
+	InterceptStream func(*trunk.Stream) trunk.Interceptor
 }
 
 // Commit describes a committed block to Config.OnCommit.
@@ -186,10 +191,11 @@ func (m *Manager) createComponents() {
 	m.dispatcher = dispatcher.New(dispatcher.Config{
 		GetStatus: m.replica.GetStatus, States: m.states, Freshness: m.freshness, Witness: m.witness,
 		ReportSignal: m.reportSignal, Now: m.config.Now, Metrics: m.metrics.dispatcher, Throttling: m.throttling,
+		Concentrators: m.config.Concentrators, InterceptStream: m.config.InterceptStream,
 	})
 	m.reporter = &report.Reporter{
 		Replica: m.replica, States: m.states, Witness: m.witness, Inbox: m.reports, Deferral: &m.statusUpdateDeferral,
-		Signal: m.reportSignal, Now: m.config.Now, EditReport: m.config.EditReport,
+		Signal: m.reportSignal, Now: m.config.Now, IsDegraded: m.dispatcher.IsDegraded, EditReport: m.config.EditReport,
 		SignedReports: m.metrics.reports, SignedBytes: m.metrics.reportBytes, Logger: m.config.Logger,
 	}
 	m.queries = query.NewServer(query.Config{
@@ -236,6 +242,8 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.serveClient(ctx, stream) })
 	case transport.ChannelWorker:
 		err = link.ServeEpochs(stream, func(stream *link.ServerStream) error { return m.dispatcher.ServeWorker(ctx, stream) })
+	case transport.ChannelTrunk:
+		err = m.dispatcher.ServeConcentrator(ctx, stream)
 	case transport.ChannelForward:
 		err = m.serveForward(ctx, stream)
 	case transport.ChannelSuccession:

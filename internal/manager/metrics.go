@@ -60,6 +60,7 @@ func newMetrics(manager *Manager) *metrics {
 		return 1
 	})
 	m.addGauge("connected_workers", "Workers with an open stream.", func() float64 { return float64(manager.dispatcher.CountWorkers()) })
+	m.addGauge("missing_concentrators", "Listed concentrators without an open trunk.", func() float64 { return float64(manager.dispatcher.CountMissingConcentrators()) })
 	m.addGauge("order_window_bytes", "Bytes of assignment updates that may be in flight.", func() float64 { return float64(manager.dispatcher.GetWindowBytes()) })
 	m.addGauge("pending_commands", "Commands in the pool.", func() float64 { return float64(manager.pool.Size()) })
 	m.addGauge("missing_event_segments", "Segments of the event history that this manager has yet to verify, or to copy from its peers.",

@@ -56,10 +56,10 @@ func (c witnessController) applyConditions(reporters [certificate.ManagerCount]*
 	}
 }
 
-// GetRecentReporterMask returns a mask in which bit i is set if manager i has a recent report.
-func (s *State) GetRecentReporterMask() (mask uint32) {
+// GetServingManagerMask returns a mask in which bit i is set if manager i has a recent report, and is not degraded.
+func (s *State) GetServingManagerMask() (mask uint32) {
 	for index := range certificate.ManagerCount {
-		if s.witnesses.findRecentReporter(index) != nil {
+		if reporter := s.witnesses.findRecentReporter(index); reporter != nil && !reporter.IsDegraded {
 			mask |= 1 << index
 		}
 	}

@@ -83,7 +83,7 @@ func (c witnessController) acceptReports(reports []Report, parentHeight uint64) 
 			Sequence: body.Sequence, ClockMs: min(max(body.ClockMs, 0), maxClockMs), Height: min(body.Height, parentHeight),
 			UnresponsiveWorkers: c.sortWorkerList(body.UnresponsiveWorkers), ResponsiveWorkers: c.sortWorkerList(body.ResponsiveWorkers),
 			FeatureLevel: body.FeatureLevel, WorkerConditions: c.copyConditions(body.WorkerConditions),
-			RoundTripsUs: copyRoundTrips(body),
+			RoundTripsUs: copyRoundTrips(body), IsDegraded: body.IsDegraded,
 		}
 		previous, _ := c.witnesses.reporters.Get(uint32(report.Signer))
 		c.witnesses.reporters.Set(uint32(report.Signer), reporter)

@@ -117,16 +117,16 @@ func validateName(kind, name string) error {
 	return nil
 }
 
-func validateAddress(address string) error {
+func validateAddress(kind, address string) error {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
-		return fmt.Errorf("manager address %q is invalid: expected HOST:PORT", address)
+		return fmt.Errorf("%s address %q is invalid: expected HOST:PORT", kind, address)
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
-		return fmt.Errorf("manager address %q is invalid: expected a port from 1 to 65535", address)
+		return fmt.Errorf("%s address %q is invalid: expected a port from 1 to 65535", kind, address)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("manager address %q is invalid: expected a host that other machines can dial", address)
+		return fmt.Errorf("%s address %q is invalid: expected a host that other machines can dial", kind, address)
 	}
 	return nil
 }
@@ -135,7 +135,7 @@ func validateIdentity(manager *api.Manager) error {
 	if err := validateName("manager", manager.Name); err != nil {
 		return err
 	}
-	if err := validateAddress(manager.Address); err != nil {
+	if err := validateAddress("manager", manager.Address); err != nil {
 		return err
 	}
 	if _, err := certificate.ParsePublicKey(manager.SigningKey); err != nil {

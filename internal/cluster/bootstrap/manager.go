@@ -15,7 +15,7 @@ import (
 
 // CreateManagerKeys generates a manager's first keys in keyDirectory and returns its public identity.
 func CreateManagerKeys(keyDirectory, name, address string) (*api.Manager, error) {
-	if err := errors.Join(validateName("manager", name), validateAddress(address)); err != nil {
+	if err := errors.Join(validateName("manager", name), validateAddress("manager", address)); err != nil {
 		return nil, err
 	}
 	return keystore.Create(keyDirectory, name, address)

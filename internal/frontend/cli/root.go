@@ -81,6 +81,7 @@ func newRootCommand(a *app.App) *cobra.Command {
 		cluster.NewDevCommand(a),
 		cluster.NewManagerCommand(a),
 		cluster.NewWorkerCommand(a),
+		cluster.NewConcentratorCommand(a),
 	)
 	root.AddCommand(newVersionCommand(a))
 	return root

@@ -44,6 +44,12 @@ func (d *Dispatcher) authorizeWorker(worker *workerStream) (isRemoved bool, err 
 	return isRemoved, d.resources.streams.Acquire(key, 1)
 }
 
+// canAuthorize reports whether authorizeWorker would decide on key from more than an outdated state.
+func (d *Dispatcher) canAuthorize(key certificate.PublicKey) bool {
+	_, err := d.findWorker(key)
+	return err == nil || d.config.GetStatus().Ready
+}
+
 // waitForSnapshot delays a greeting until the manager has a state. A refusal would cost both ends another handshake.
 func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
 	if d.config.States.GetLatest() == nil {
@@ -53,25 +59,30 @@ func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
 	}
 }
 
-// admitAgent returns the first request of the stream, unless another agent uses the worker's key.
-func (d *Dispatcher) admitAgent(ctx context.Context, worker *workerStream, receiver *workerReceiver) (*workerpb.WorkerRequest, error) {
-	defer time.AfterFunc(firstWorkerRequestTimeout, worker.stream.Close).Stop()
-	request, err := receiver.receiveRequest()
-	if err != nil {
-		return nil, err
-	}
-	worker.instanceID = request.Agent.GetInstanceId()
-	if request.Agent.GetIsDisplaced() {
+// admitAgent registers the stream of worker, unless another agent uses its key. agent is from the first request.
+func (d *Dispatcher) admitAgent(ctx context.Context, worker *workerStream, agent *workerpb.AgentDescription) (err error) {
+	key := worker.stream.PeerKey()
+	worker.instanceID = agent.GetInstanceId()
+	if agent.GetIsDisplaced() {
 		err = witness.ErrDuplicateAgent
-		d.config.Witness.RecordDuplicateAgent(worker.stream.PeerKey(), time.Now())
+		d.config.Witness.RecordDuplicateAgent(key, time.Now())
 	} else if err = d.waitForEarlierStream(ctx, worker); err == nil {
-		err = d.config.Witness.BindAgent(worker.stream.PeerKey(), request.Agent, time.Now())
+		err = d.config.Witness.BindAgent(key, agent, time.Now())
 	}
 	if errors.Is(err, witness.ErrDuplicateAgent) {
 		d.config.Metrics.DuplicateAgents.Inc()
 		worker.stream.Send(&workerpb.WorkerResponse{IsDuplicateAgent: true, AssignmentUpdate: d.buildRefusalUpdate(worker)})
 	}
-	return request, err
+	if err != nil {
+		return err
+	}
+	worker.creditedChangeCounter = d.config.States.GetLatest().State.Fleet().GetChangeCounter(worker.index)
+	d.workers.add(worker)
+	// CloseInvalidStreams may have run between the authorization and the registration.
+	if _, err := d.findWorker(key); err != nil || d.config.GetStatus().Trust.Current().Epoch() != worker.epoch {
+		return errStreamOutdated
+	}
+	return nil
 }
 
 // buildRefusalUpdate returns the assignment with which a displaced agent stops its replaced tasks. It is nil if the manager

@@ -1,7 +1,8 @@
 // Package dispatcher is the side of a manager that faces the workers. It only reads committed states, and changes none.
 //
-// A worker's stream is admitted (admission.go) and then read by one goroutine (stream.go). Heartbeats and task status
-// updates go to the witness. A heartbeat reply renews the worker's lease (lease.go). After a commit, the changed workers
+// A worker's stream has its own connection (stream.go), or is one of many on the trunk of a concentrator
+// (concentrators.go). Either way it is admitted (admission.go), and a session handles its requests (session.go).
+// Heartbeats and task status updates go to the witness. A heartbeat reply renews the worker's lease (lease.go). After a commit, the changed workers
 // are queued (push.go, bulk_push.go), and each gets an assignment update (update.go) with this manager's shares of its
 // new secrets (shares.go), as fast as package pacer allows. Requests for the directory of service networks
 // (directory.go) and clients' requests for task logs (relay.go) use the same stream. resources.go bounds each key's share.
@@ -25,6 +26,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/wire/trunk"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -44,6 +46,10 @@ type Config struct {
 	Metrics Metrics
 	// Throttling is optional.
 	Throttling *fairshare.Monitor
+	// Concentrators, if there are any, may open trunks, and workers are referred to them.
+	Concentrators []Concentrator
+	// InterceptStream, if set, is called for each stream on a trunk.
+	InterceptStream func(*trunk.Stream) trunk.Interceptor
 }
 
 // Metrics holds the counters that a Dispatcher increments.
@@ -57,6 +63,9 @@ type Dispatcher struct {
 	config    Config
 	workers   *workerRegistry
 	resources resources
+	trunks    *trunkRegistry
+	// directStreamCount is the number of accepted streams that have their own connection.
+	directStreamCount atomic.Int64
 
 	// pushSignal wakes the loop that pushes to changedWorkers, and bulkSignal the one that pushes to bulkWorkers.
 	changedWorkers, bulkWorkers workerSet
@@ -77,6 +86,7 @@ func New(config Config) *Dispatcher {
 	return &Dispatcher{
 		config:     config,
 		workers:    workers,
+		trunks:     newTrunkRegistry(len(config.Concentrators)),
 		pushSignal: wait.NewSignal(),
 		bulkSignal: wait.NewSignal(),
 		pacer:      pacer.New(workers.count),
@@ -106,6 +116,7 @@ func (d *Dispatcher) PushToAllWorkers(installed *state.State) {
 
 // CloseInvalidStreams ends the streams of removed workers, and those of an epoch before the current one of trust.
 func (d *Dispatcher) CloseInvalidStreams(trust *certificate.Trust) {
+	d.trunks.closeBefore(trust.Current().Epoch())
 	for _, worker := range d.workers.list() {
 		if index, err := d.findWorker(worker.stream.PeerKey()); err != nil || index != worker.index {
 			worker.stream.Close()

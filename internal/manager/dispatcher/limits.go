@@ -27,6 +27,14 @@ const (
 	// maxGreetingDelay is how long a worker's greeting waits for the manager's first state. The worker's timeout is
 	// 5 s.
 	maxGreetingDelay = 4 * time.Second
+	// maxInlineMessageBytes is the largest message that the goroutine of a trunk handles itself.
+	maxInlineMessageBytes = 1 << 10
+	// maxFallbackStreams bounds the workers that a manager with concentrators accepts itself, because none has worked for them.
+	maxFallbackStreams = 10_000
+	// A manager is degraded for maxDegradedDuration after it has lost a trunk, or until it has had all of them for
+	// recoveryDuration. By then the workers have left the concentrator, or begun their streams again.
+	maxDegradedDuration = time.Minute
+	recoveryDuration    = 10 * time.Second
 	// firstWorkerRequestTimeout bounds the wait for the request that identifies a stream's agent.
 	firstWorkerRequestTimeout = 30 * time.Second
 	// maxPushedShareBytes bounds the secrets that travel with one assignment update. The worker requests the others.

@@ -1,13 +1,13 @@
 package dispatcher
 
 import (
-	"context"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/trunk"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -19,6 +19,8 @@ type resources struct {
 	processingTime *fairshare.Rate[certificate.PublicKey]
 	// responseBytes counts the assignments and secrets that a worker has requested, and large pushes.
 	responseBytes *fairshare.Rate[certificate.PublicKey]
+	// trunkBytes counts the large messages that wait on a trunk, or for their worker's processingTime.
+	trunkBytes *trunk.Quota
 	// refusalBytes counts the assignments that go to duplicate agents.
 	refusalBytes *fairshare.Rate[certificate.PublicKey]
 	// largeSecretSlot admits one large secret at a time to the queue of the pacer.
@@ -44,6 +46,7 @@ func newResources(monitor *fairshare.Monitor) resources {
 		streams:         fairshare.NewQuota[key](monitor.NewResource("worker_streams"), streamLimits),
 		processingTime:  fairshare.NewRate[key](monitor.NewResource("worker_time"), processingTimeLimits),
 		responseBytes:   fairshare.NewRate[key](monitor.NewResource("worker_response_bytes"), responseByteLimits),
+		trunkBytes:      trunk.NewQuota(monitor),
 		refusalBytes:    fairshare.NewRate[key](fairshare.Resource{}, refusalByteLimits),
 		largeSecretSlot: fairshare.NewSemaphore[key](monitor.NewResource("large_secret_slot"), 1),
 
@@ -63,15 +66,6 @@ func estimateRequestTime(request *workerpb.WorkerRequest, size int) time.Duratio
 	statusTime := time.Duration(len(request.GetStatus().GetStatusUpdates())) * statusUpdateTime
 	directoryTime := time.Duration(min(len(request.GetDirectory().GetQueries()), directory.MaxQueries)) * directoryQueryTime
 	return messageTime + link.EstimateMaxDecodeTime(size) + statusTime + directoryTime
-}
-
-// waitForProcessingTime charges cost to worker, and blocks while the worker is above its share.
-func (d *Dispatcher) waitForProcessingTime(ctx context.Context, worker *workerStream, cost time.Duration) error {
-	key := worker.stream.PeerKey()
-	if d.resources.processingTime.Charge(key, float64(cost), time.Now()) == 0 {
-		return nil
-	}
-	return d.resources.processingTime.ChargeAndWait(ctx, key, -float64(d.collectAssignmentCredit(worker)))
 }
 
 // collectAssignmentCredit returns the cost of the messages that the committed changes of the worker's assignment have

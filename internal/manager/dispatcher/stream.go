@@ -7,18 +7,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/coroutine"
-	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
-	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
+// sender is the manager's end of a worker's own connection, or of its stream on a trunk.
+type sender interface {
+	PeerKey() certificate.PublicKey
+	Send(message api.Message)
+	Close()
+}
+
 // workerStream is the stream of one worker, in one epoch.
 type workerStream struct {
-	stream transport.Stream
+	stream sender
 	index  uint32
 	epoch  uint64
 	relays relayTable
@@ -29,7 +36,7 @@ type workerStream struct {
 	instanceID uint64
 	// lastHeartbeatAt is when the stream opened or last carried a heartbeat.
 	lastHeartbeatAt atomic.Pointer[time.Time]
-	// These belong to the goroutine that reads the stream. See collectAssignmentCredit.
+	// These belong to the stream's session. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
 
 	// directoryRequest waits for its turn.
@@ -62,115 +69,40 @@ type workerStream struct {
 // errNewerStream ends a superseded stream, which must not overwrite the complete status of its successor.
 var errNewerStream = errors.New("the worker has opened a newer stream")
 
-// ServeWorker admits the worker of stream and handles its requests, until the stream ends.
+// ServeWorker admits the worker of stream and handles its requests, until the stream ends. A manager with concentrators
+// refers the worker to those instead.
 func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream) error {
-	status, key := d.config.GetStatus(), stream.PeerKey()
-	worker := &workerStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch}
-	var isRemoved bool
-	if err := stream.Accept(status.Trust, status.Keys.Signing, func() (err error) {
+	status := d.config.GetStatus()
+	served := d.newSession(ctx, &workerStream{stream: stream, epoch: status.Trust.Current().Epoch(), endEpoch: stream.EndEpoch})
+	defer served.close()
+	err := stream.AcceptWith(status.Trust, func(hello *streampb.Hello, welcome *streampb.Welcome) error {
+		if err := stream.BindKey(status.Trust.Current(), status.Keys.Signing, welcome); err != nil {
+			return err
+		}
 		d.waitForSnapshot(ctx)
-		isRemoved, err = d.authorizeWorker(worker)
-		return err
-	}); err != nil {
-		return err
-	}
-	defer d.resources.streams.Release(key, 1)
-	receiver := newWorkerReceiver(stream)
-	// The message that ends a stream is charged too.
-	defer func() { d.resources.processingTime.Charge(key, float64(receiver.takeCost()), time.Now()) }()
-	if isRemoved {
-		return d.serveRemovedWorker(ctx, receiver, worker.epoch)
-	}
-	request, err := d.admitAgent(ctx, worker, receiver)
+		if err := d.referToConcentrators(hello, welcome); err != nil {
+			return err
+		}
+		return served.authorize()
+	})
 	if err != nil {
 		return err
 	}
-	worker.creditedChangeCounter = d.config.States.GetLatest().State.Fleet().GetChangeCounter(worker.index)
-	d.workers.add(worker)
-	defer d.workers.remove(worker)
-	// CloseInvalidStreams may have run between the authorization and the registration.
-	if _, err := d.findWorker(key); err != nil || d.config.GetStatus().Trust.Current().Epoch() != worker.epoch {
-		return errStreamOutdated
-	}
-
-	ctx, cancel := context.WithCancel(ctx)
-	requests := requestgroup.New(ctx, maxWorkerRequests)
-	defer requests.Wait()
-	defer cancel()
-	handleRequest := func() { err = d.handleWorkerRequest(worker, receiver, request, requests) }
-	for {
-		coroutine.RunJob(handleRequest)
-		if err != nil {
-			return err
+	d.directStreamCount.Add(1)
+	defer d.directStreamCount.Add(-1)
+	receiver := newWorkerReceiver(served)
+	handleRequest := func() { err = served.handleRequest() }
+	for err == nil {
+		err = stream.Receive(receiver)
+		if err == nil && !served.isAdmitted {
+			err = served.admit()
 		}
-		// The request must not stay in memory during the waits.
-		request = nil
-		err = d.waitForProcessingTime(ctx, worker, receiver.takeCost())
-		if err != nil {
-			return err
+		if err == nil {
+			coroutine.RunJob(handleRequest)
 		}
-		request, err = receiver.receiveRequest()
-		if err != nil {
-			return err
+		if err == nil && served.chargeTime() {
+			err = served.waitForShare()
 		}
-	}
-}
-
-func (d *Dispatcher) handleWorkerRequest(
-	worker *workerStream, receiver *workerReceiver, request *workerpb.WorkerRequest, requests requestgroup.Group,
-) error {
-	if request.ProbeReply != 0 {
-		d.recordProbeReply(worker, request.ProbeReply)
-	}
-	if request.Status != nil {
-		if d.workers.find(worker.index) != worker {
-			return errNewerStream
-		}
-		if err := d.config.Witness.RecordStatus(worker.stream.PeerKey(), request.Status); err != nil {
-			return err
-		}
-		d.config.ReportSignal.Notify()
-		d.acknowledgeAssignment(worker, request.Status)
-	}
-	if request.Volumes != nil {
-		if err := d.recordVolumeStatus(worker, receiver, request.Volumes); err != nil {
-			return err
-		}
-	}
-	if heartbeat := request.Heartbeat; heartbeat != nil {
-		d.config.Metrics.Heartbeats.Inc()
-		worker.lastHeartbeatAt.Store(new(time.Now()))
-		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {
-			return err
-		}
-		if heartbeat.AcceptsPush && d.resources.responseBytes.GetDelay(worker.stream.PeerKey(), time.Now()) == 0 {
-			// The assignment update may have to wait for the pacer, and the lease must not.
-			d.queueRequestedPush(worker, requests)
-		}
-		if heartbeat.Read && !heartbeat.AcceptsPush {
-			// The copy drops unknown fields, which would stay in memory during the wait.
-			heartbeat := &workerpb.Heartbeat{Number: heartbeat.Number}
-			requests.TryStart(func(ctx context.Context) { d.serveAssignmentRead(ctx, worker, heartbeat) })
-		} else if reply := d.confirmLease(worker, heartbeat); reply != nil {
-			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
-		}
-	}
-	if request.Secret != nil {
-		d.startSecretRequest(worker, request.Secret, requests)
-	}
-	if request.Directory != nil {
-		err := d.startDirectoryRequest(worker, request.Directory, requests)
-		if err != nil {
-			return err
-		}
-	}
-	if request.Relay == nil {
-		return nil
-	}
-	isAwaited, err := worker.relays.deliverReply(request.Relay)
-	if isAwaited {
-		// A client has caused the reply, and relayToWorker bounds those.
-		receiver.unchargedTime = estimateRequestTime(request, max(receiver.size-request.Relay.SizeVT(), 0)) - messageTime
 	}
 	return err
 }

@@ -10,14 +10,15 @@ import (
 )
 
 // recordVolumeStatus gives status to the witness, once the worker has proved that it has the key of the store that it names.
-func (d *Dispatcher) recordVolumeStatus(worker *workerStream, receiver *workerReceiver, status *workerpb.VolumeStatus) error {
+func (s *session) recordVolumeStatus(status *workerpb.VolumeStatus) error {
+	d, worker := s.dispatcher, s.worker
 	if d.workers.find(worker.index) != worker {
 		return errNewerStream
 	}
-	if err := d.verifyStoreKey(receiver, status); err != nil {
+	if err := s.verifyStoreKey(status); err != nil {
 		return err
 	}
-	receiver.unchargedTime += time.Duration(len(status.Updates)) * volumeUpdateTime
+	s.unchargedTime += time.Duration(len(status.Updates)) * volumeUpdateTime
 	if err := d.config.Witness.RecordVolumeStatus(worker.stream.PeerKey(), status); err != nil {
 		return err
 	}
@@ -25,15 +26,15 @@ func (d *Dispatcher) recordVolumeStatus(worker *workerStream, receiver *workerRe
 	return nil
 }
 
-// verifyStoreKey sets receiver.storeKey to the key in status, and fails unless that key has signed the worker's.
-func (d *Dispatcher) verifyStoreKey(receiver *workerReceiver, status *workerpb.VolumeStatus) error {
+// verifyStoreKey sets s.storeKey to the key in status, and fails unless that key has signed the worker's.
+func (s *session) verifyStoreKey(status *workerpb.VolumeStatus) error {
 	storeKey := status.GetStore().GetKey()
-	if len(storeKey) > 0 && !bytes.Equal(storeKey, receiver.storeKey) {
-		receiver.unchargedTime += possessionProofTime
-		if !certificate.VerifyPossession(storeKey, d.config.GetStatus().Trust.ClusterID(), receiver.stream.PeerKey(), status.PossessionProof) {
+	if len(storeKey) > 0 && !bytes.Equal(storeKey, s.storeKey) {
+		s.unchargedTime += possessionProofTime
+		if !certificate.VerifyPossession(storeKey, s.dispatcher.config.GetStatus().Trust.ClusterID(), s.worker.stream.PeerKey(), status.PossessionProof) {
 			return errors.New("the worker has not proved that it has the key of its store")
 		}
 	}
-	receiver.storeKey = storeKey
+	s.storeKey = storeKey
 	return nil
 }

@@ -25,20 +25,20 @@ func TestStoreKeyNeedsItsSignatureOfTheStreamsWorker(t *testing.T) {
 	d := &Dispatcher{config: Config{GetStatus: func() replica.Status { return replica.Status{Trust: trust} }}}
 	_, stream := linktest.NewPipe(t.Context(), certificate.PublicKey{1}, certificate.PublicKey{2})
 	defer stream.Close()
-	receiver, publicKey := newWorkerReceiver(stream), storeKey.Public()
+	served, publicKey := d.newSession(t.Context(), &workerStream{stream: stream}), storeKey.Public()
 	verifyProof := func(proof []byte) error {
-		return d.verifyStoreKey(receiver, &workerpb.VolumeStatus{Store: &api.VolumeStoreStatus{Key: publicKey[:]}, PossessionProof: proof})
+		return served.verifyStoreKey(&workerpb.VolumeStatus{Store: &api.VolumeStoreStatus{Key: publicKey[:]}, PossessionProof: proof})
 	}
 	for _, proof := range [][]byte{
 		nil, storeKey.ProvePossession(trust.ClusterID(), certificate.PublicKey{3}), storeKey.ProvePossession(certificate.Hash{}, stream.PeerKey()),
 	} {
 		require.Error(t, verifyProof(proof))
-		require.Nil(t, receiver.storeKey)
+		require.Nil(t, served.storeKey)
 	}
 	require.NoError(t, verifyProof(storeKey.ProvePossession(trust.ClusterID(), stream.PeerKey())))
-	require.Equal(t, publicKey[:], receiver.storeKey)
-	require.NoError(t, d.verifyStoreKey(receiver, &workerpb.VolumeStatus{Store: &api.VolumeStoreStatus{Problem: "absent"}}))
-	require.Nil(t, receiver.storeKey)
+	require.Equal(t, publicKey[:], served.storeKey)
+	require.NoError(t, served.verifyStoreKey(&workerpb.VolumeStatus{Store: &api.VolumeStoreStatus{Problem: "absent"}}))
+	require.Nil(t, served.storeKey)
 }
 
 func TestWorkerAcceptsTheLargestAssignmentWithCopies(t *testing.T) {

@@ -32,6 +32,8 @@ type Reporter struct {
 	Signal wait.Signal
 	// Now is the wall clock that the reports carry.
 	Now func() time.Time
+	// IsDegraded is the source of statepb.Report.IsDegraded.
+	IsDegraded func() bool
 	// EditReport, if set, may change each report before it is signed.
 	EditReport func(*statepb.Report)
 
@@ -112,7 +114,7 @@ func getExitLimit(workerCount int, elapsed time.Duration) int {
 // publishReport completes and signs report, and gives it to this manager and its peers.
 func (r *Reporter) publishReport(status replica.Status, report *statepb.Report, featureLevel uint32) {
 	report.ClockMs = r.Now().UnixMilli()
-	report.FeatureLevel = state.FeatureLevel
+	report.FeatureLevel, report.IsDegraded = state.FeatureLevel, r.IsDegraded()
 	liveness := r.Witness.GetLiveness(time.Now())
 	report.UnresponsiveWorkers, report.ResponsiveWorkers, report.WorkerConditions = liveness.UnresponsiveWorkers, liveness.ResponsiveWorkers, liveness.Conditions
 	signed, err := encodeOwnReport(status.Index, report, featureLevel)

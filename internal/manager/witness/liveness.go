@@ -34,7 +34,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		w.graceStartedAt = now
 	}
 	var result Liveness
-	workers, reporterMask, lateCount := committed.Fleet(), committed.GetRecentReporterMask(), 0
+	workers, servingMask, lateCount := committed.Fleet(), committed.GetServingManagerMask(), 0
 	result.Conditions = w.listStopConditions(workers)
 	maxConditionCount := statepb.Level5MaxReportConditions
 	if committed.IsBelowLevel5() {
@@ -51,7 +51,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 		// A manager that does not reach the cluster either is no fault of the worker. Otherwise a faulty manager could
 		// evict any worker, or exclude it from placement, by withholding its replies while an honest manager is down.
-		if permitsLease(observed.unresponsiveManagers & reporterMask) {
+		if permitsLease(observed.unresponsiveManagers & servingMask) {
 			observed.reachedQuorumAt = now
 		}
 		observedAge, lastSeenAge := min(graceAge, now.Sub(observed.firstScanAt)), now.Sub(observed.lastSeenAt)

@@ -83,6 +83,9 @@ func (c *Cluster) Close() {
 		w.Stop()
 	}
 	for _, m := range c.Managers {
+		for _, owned := range m.Concentrators {
+			owned.Stop()
+		}
 		if m.Stop(); m.firstListener != nil {
 			_ = m.firstListener.Close()
 		}

@@ -20,6 +20,8 @@ type Manager struct {
 	Identity      *api.Manager
 	KeyDirectory  string
 	DataDirectory string
+	// Concentrators holds those of CreateConcentrator.
+	Concentrators []*Concentrator
 
 	cluster *Cluster
 	index   int
@@ -58,7 +60,7 @@ func (m *Manager) Start() (err error) {
 	cluster := &m.cluster.config
 	config := manager.Config{
 		KeyDirectory: m.KeyDirectory, DataDirectory: m.DataDirectory, Listener: listener, Network: transport.NewNetwork(m.cluster.DialSocket),
-		Logger: cluster.Logger.With("node", m.Identity.Name), Version: cluster.Version,
+		Logger: cluster.Logger.With("node", m.Identity.Name), Version: cluster.Version, Concentrators: m.listConcentrators(),
 	}
 	if cluster.ConfigureManager != nil {
 		cluster.ConfigureManager(m.index, &config)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -35,6 +36,10 @@ const (
 type Options struct {
 	// Workers is the number of workers to start.
 	Workers int
+	// Concentrators is the number of concentrators of each of the first four managers.
+	Concentrators int
+	// WrapConcentrated, if set, is the inprocess.Concentrator.WrapConnection of the first concentrator of the first manager.
+	WrapConcentrated func(connection net.Conn, isTrunk bool) net.Conn
 	// ProcessDriver selects the process driver instead of the memory driver.
 	ProcessDriver bool
 	// AllowCommands lets the process driver run the commands of specs.
@@ -98,6 +103,14 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Cleanup(c.nodes.Close)
 	c.LocalCluster = c.nodes.LocalCluster
 	for _, created := range c.nodes.Managers {
+		for range options.Concentrators {
+			owned, err := created.CreateConcentrator()
+			require.NoError(t, err)
+			if owned == c.nodes.Managers[0].Concentrators[0] {
+				owned.WrapConnection = options.WrapConcentrated
+			}
+			require.NoError(t, owned.Start())
+		}
 		c.startManager(created)
 	}
 	for _, member := range c.Managers {

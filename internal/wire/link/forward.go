@@ -42,7 +42,7 @@ func (d *dialer) dialDirectlyOrForwarded(ctx context.Context, sent greeting) (tr
 }
 
 func hasReachedManager(dialErr error) bool {
-	return dialErr == nil || errors.As(dialErr, new(*RefusalError)) || errors.As(dialErr, new(*ReconfigurationError))
+	return dialErr == nil || errors.Is(dialErr, errReferred) || errors.As(dialErr, new(*RefusalError)) || errors.As(dialErr, new(*ReconfigurationError))
 }
 
 func (d *dialer) dialForwarded(ctx context.Context, sent greeting, forwarder int) (transport.Stream, error) {

@@ -52,20 +52,22 @@ func QuoteRemoteText(text string) string {
 // Accept is the server's side of the greeting. It calls authorize after Hello has arrived, and sends an error of
 // authorize as the refusal. If it returns an error, the caller closes the stream.
 func Accept(stream transport.Stream, trust *certificate.Trust, authorize func() error) error {
-	_, err := acceptGreeting(stream, trust, &streampb.Welcome{}, authorize)
+	_, err := acceptGreeting(stream, trust, func(*streampb.Hello, *streampb.Welcome) error { return authorize() })
 	return err
 }
 
-// acceptGreeting completes welcome and sends it.
-func acceptGreeting(stream transport.Stream, trust *certificate.Trust, welcome *streampb.Welcome, authorize func() error) (*streampb.Hello, error) {
-	hello := &streampb.Hello{}
+// DecideFunc may add to the Welcome that responds to a valid Hello. Its error becomes the refusal.
+type DecideFunc func(*streampb.Hello, *streampb.Welcome) error
+
+func acceptGreeting(stream transport.Stream, trust *certificate.Trust, decide DecideFunc) (*streampb.Hello, error) {
+	hello, welcome := &streampb.Hello{}, &streampb.Welcome{}
 	if err := receiveGreeting(context.Background(), stream, hello); err != nil {
 		return nil, fmt.Errorf("receive Hello: %w", err)
 	}
 	err := checkHello(hello, trust)
 	if err == nil {
 		welcome.Reconfigurations = trust.ListReconfigurationsSince(hello.Epoch)
-		err = authorize()
+		err = decide(hello, welcome)
 	}
 	if err != nil {
 		welcome.Refusal = err.Error()
@@ -127,6 +129,9 @@ type greeting struct {
 	trust               *certificate.Trust
 	supportsRebinding   bool
 	lastReconfiguration *api.Reconfiguration
+	// concentrators, if set, receives the addresses in the Welcome.
+	concentrators         *concentratorList
+	hasTriedConcentrators bool
 }
 
 // checkReconfigurations returns a *ReconfigurationError if reconfigurations extend trust, and nil if they add nothing.
@@ -148,7 +153,7 @@ func (g greeting) greetManager(ctx context.Context, stream transport.Stream, che
 	clusterID := g.trust.ClusterID()
 	stream.Send(&streampb.Hello{
 		ProtocolVersion: ProtocolVersion, ClusterId: clusterID[:], Epoch: g.trust.Current().Epoch(), SupportsRebinding: g.supportsRebinding,
-		LastReconfiguration: g.lastReconfiguration,
+		LastReconfiguration: g.lastReconfiguration, SupportsConcentrators: g.concentrators != nil, HasTriedConcentrators: g.hasTriedConcentrators,
 	})
 	welcome := &streampb.Welcome{}
 	if err := receiveGreeting(ctx, stream, welcome); err != nil {
@@ -160,6 +165,12 @@ func (g greeting) greetManager(ctx context.Context, stream transport.Stream, che
 	}
 	if err := checkKey(welcome); err != nil {
 		return err
+	}
+	if g.concentrators != nil {
+		g.concentrators.setAddresses(welcome.ConcentratorAddresses)
+		if welcome.IsReferral {
+			return errReferred
+		}
 	}
 	if welcome.Refusal != "" {
 		return &RefusalError{Reason: welcome.Refusal}

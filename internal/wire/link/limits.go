@@ -47,3 +47,16 @@ const (
 	// forwardCloseTimeout bounds the delivery of the buffered chunks after the end of their stream.
 	forwardCloseTimeout = time.Second
 )
+
+// Concentrators.
+const (
+	// MaxConcentrators is the number of concentrators of one manager, and MaxAddressBytes the length of an address.
+	MaxConcentrators = 16
+	MaxAddressBytes  = 255
+	// A manager can name any address, so after MaxConcentrators failed dials a worker makes one in failedDialInterval.
+	failedDialInterval = 5 * time.Second
+	// A worker selects a concentrator again after at least half of these times, which spreads the fleet over those that
+	// have returned. The first applies to a connection to a manager that has concentrators.
+	maxFallbackLifetime     = 2 * time.Minute
+	maxConcentratedLifetime = time.Hour
+)

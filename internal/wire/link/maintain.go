@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func Maintain(ctx context.Context, config Config) {
 	}
 	var dialers [certificate.ManagerCount]dialer
 	for index := range dialers {
-		dialers[index] = dialer{config: &config, index: index}
+		dialers[index] = dialer{config: &config, index: index, concentrators: newConcentratorList(config.Channel)}
 	}
 	for trust := config.Trust; ; {
 		if trust = maintainEpoch(ctx, &dialers, trust); trust == nil || !saveTrust(ctx, &config, trust) {
@@ -105,6 +106,8 @@ type dialer struct {
 	// unreachableSince is zero, or the start of the failed direct dials since the last of forwardCount forwarded ones.
 	unreachableSince time.Time
 	forwardCount     int
+	// concentrators is nil unless the dialer is a worker.
+	concentrators *concentratorList
 }
 
 func (d *dialer) isUsableIn(trust *certificate.Trust) bool {
@@ -119,12 +122,14 @@ func (d *dialer) closeConnection() {
 		d.expiryTimer.Stop()
 	}
 	d.connection, d.expiryTimer = nil, nil
+	d.concentrators.stopRebalanceTimer()
 }
 
 // maintainStream redials until ctx ends. It passes a *ReconfigurationError to endEpoch.
 func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) {
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		err := d.openStream(ctx, trust)
+		isRestarting := false
 		if err == nil {
 			openedAt := time.Now()
 			if end := d.serveStream(ctx, trust.Current()); end != nil {
@@ -134,6 +139,8 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 				if d.reportError(ctx, err, endEpoch); ctx.Err() != nil {
 					return
 				}
+				// A concentrator begins its streams again on each new trunk.
+				isRestarting = err == nil && end.NextEpoch == trust.Current().Epoch()
 			}
 			if time.Since(openedAt) >= maxBackoff {
 				backoff = minBackoff
@@ -141,7 +148,11 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 		} else {
 			d.reportError(ctx, err, endEpoch)
 		}
-		if d.closeConnection(); !sleepWithJitter(ctx, backoff) {
+		if !isRestarting {
+			d.closeConnection()
+		}
+		if !sleepWithJitter(ctx, backoff) {
+			d.closeConnection()
 			return
 		}
 	}
@@ -157,18 +168,25 @@ func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.Ca
 
 // openStream greets the manager on the kept connection, or on a new one.
 func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err error) {
-	managers, sent := trust.Current(), greeting{trust: trust, supportsRebinding: true}
+	managers, sent := trust.Current(), greeting{trust: trust, supportsRebinding: true, concentrators: d.concentrators}
 	if d.connection == nil {
 		manager := managers.Set().Managers[d.index]
 		d.address, d.key = manager.Address, d.config.GetKey()
-		d.connection, err = d.dialDirectlyOrForwarded(ctx, sent)
+		d.connection, err = d.dialConcentratorOrManager(ctx, sent)
 		return err
 	}
-	if d.expiryTimer == nil {
+	peerKey := d.connection.PeerKey()
+	hasCurrentKey := bytes.Equal(peerKey[:], managers.Set().Managers[d.index].SigningKey)
+	if d.expiryTimer == nil && !hasCurrentKey {
 		d.expiryTimer = time.AfterFunc(addJitter(maxReboundLifetime), d.connection.Close)
 	}
+	// A referral would cost the kept connection.
+	sent.hasTriedConcentrators = true
 	d.connection.Send(&streampb.EpochEnd{NextEpoch: managers.Epoch()})
 	return sent.greetManager(ctx, d.connection, func(welcome *streampb.Welcome) error {
+		if hasCurrentKey {
+			return nil
+		}
 		return verifyKeyBinding(d.connection, managers, d.index, welcome.KeyBinding)
 	})
 }

@@ -146,17 +146,36 @@ func ServeEpochs(connection transport.Stream, serve func(*ServerStream) error) e
 }
 
 // Accept is the function Accept for a manager whose key in the current set of trust is key.
-func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.PrivateKey, authorize func() error) (err error) {
-	welcome := &streampb.Welcome{}
-	if s.isRebound {
-		exported, err := s.ExportChannelBinding()
-		if err != nil {
+func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.PrivateKey, authorize func() error) error {
+	return s.AcceptWith(trust, func(_ *streampb.Hello, welcome *streampb.Welcome) error {
+		if err := s.BindKey(trust.Current(), key, welcome); err != nil {
 			return err
 		}
-		welcome.KeyBinding = key.Sign(trust.Current().Scope(certificate.DomainKeyBinding), exported)
-	}
-	s.hello, err = acceptGreeting(s, trust, welcome, authorize)
+		return authorize()
+	})
+}
+
+// AcceptWith is the server's side of the greeting. decide must add the key binding of a connection from an earlier epoch.
+func (s *ServerStream) AcceptWith(trust *certificate.Trust, decide DecideFunc) (err error) {
+	s.hello, err = acceptGreeting(s, trust, decide)
 	return err
+}
+
+// BindKey adds the key binding to welcome, unless the stream is the first of its connection.
+func (s *ServerStream) BindKey(managers *certificate.Managers, key *certificate.PrivateKey, welcome *streampb.Welcome) error {
+	if !s.isRebound {
+		return nil
+	}
+	exported, err := s.ExportChannelBinding()
+	if err == nil {
+		welcome.KeyBinding = SignKeyBinding(managers, key, exported)
+	}
+	return err
+}
+
+// SignKeyBinding returns streampb.Welcome.KeyBinding for the connection with channelBinding.
+func SignKeyBinding(managers *certificate.Managers, key *certificate.PrivateKey, channelBinding []byte) []byte {
+	return key.Sign(managers.Scope(certificate.DomainKeyBinding), channelBinding)
 }
 
 // GetReconfiguration returns the unverified reconfiguration that the dialer has sent to Accept, or nil.
@@ -164,7 +183,7 @@ func (s *ServerStream) GetReconfiguration() *api.Reconfiguration {
 	return s.hello.GetLastReconfiguration()
 }
 
-// EndEpoch ends an accepted stream whose epoch trust has left. It keeps the connection if the dialer can.
+// EndEpoch ends an accepted stream whose epoch trust has left, or that must begin again. It keeps the connection if the dialer can.
 func (s *ServerStream) EndEpoch(trust *certificate.Trust) {
 	if !s.hello.SupportsRebinding {
 		s.Close()

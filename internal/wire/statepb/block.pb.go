@@ -157,6 +157,8 @@ type Report struct {
 	RoundTripsUs []uint32 `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	// What agents state about their stores and the state lacks. Since feature level 5.
 	VolumeUpdates []*VolumeUpdate `protobuf:"bytes,100,rep,name=volume_updates,json=volumeUpdates,proto3" json:"volume_updates,omitempty"`
+	// A concentrator of the manager has failed, so a worker is not at fault if it misses that manager. Since feature level 5.
+	IsDegraded    bool `protobuf:"varint,101,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *Report) GetVolumeUpdates() []*VolumeUpdate {
 		return x.VolumeUpdates
 	}
 	return nil
+}
+
+func (x *Report) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
 }
 
 // WorkerCondition is what a manager has recently observed of a connected worker.
@@ -615,7 +624,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xd4\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf5\x03\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12C\n" +
@@ -626,7 +635,9 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12H\n" +
 	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\x12$\n" +
 	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x12?\n" +
-	"\x0evolume_updates\x18d \x03(\v2\x18.quorate.v1.VolumeUpdateR\rvolumeUpdates\"\xaa\x04\n" +
+	"\x0evolume_updates\x18d \x03(\v2\x18.quorate.v1.VolumeUpdateR\rvolumeUpdates\x12\x1f\n" +
+	"\vis_degraded\x18e \x01(\bR\n" +
+	"isDegraded\"\xaa\x04\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +

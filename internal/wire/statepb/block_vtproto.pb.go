@@ -86,6 +86,7 @@ func (m *Report) CloneVT() *Report {
 	r.ClockMs = m.ClockMs
 	r.FeatureLevel = m.FeatureLevel
 	r.Height = m.Height
+	r.IsDegraded = m.IsDegraded
 	if rhs := m.StatusUpdates; rhs != nil {
 		tmpContainer := make([]*TaskStatusUpdate, len(rhs))
 		for k, v := range rhs {
@@ -416,6 +417,9 @@ func (this *Report) EqualVT(that *Report) bool {
 			}
 		}
 	}
+	if this.IsDegraded != that.IsDegraded {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -725,6 +729,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDegraded {
+		i--
+		if m.IsDegraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.VolumeUpdates) > 0 {
 		for iNdEx := len(m.VolumeUpdates) - 1; iNdEx >= 0; iNdEx-- {
@@ -1283,6 +1299,9 @@ func (m *Report) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsDegraded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2111,6 +2130,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDegraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDegraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -647,8 +647,10 @@ type Reporter struct {
 	RoundTripsUs        []uint32           `protobuf:"varint,70,rep,packed,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty"`
 	// The cluster time at which clock_ms has jumped ahead of it, while that keeps the manager's reports from counting towards
 	// evictions, or else 0. counted_at_ms is then the reported_at_ms of the last report that counted. From feature level 4.
-	ResumedAtMs   int64 `protobuf:"varint,71,opt,name=resumed_at_ms,json=resumedAtMs,proto3" json:"resumed_at_ms,omitempty"`
-	CountedAtMs   int64 `protobuf:"varint,72,opt,name=counted_at_ms,json=countedAtMs,proto3" json:"counted_at_ms,omitempty"`
+	ResumedAtMs int64 `protobuf:"varint,71,opt,name=resumed_at_ms,json=resumedAtMs,proto3" json:"resumed_at_ms,omitempty"`
+	CountedAtMs int64 `protobuf:"varint,72,opt,name=counted_at_ms,json=countedAtMs,proto3" json:"counted_at_ms,omitempty"`
+	// From feature level 5.
+	IsDegraded    bool `protobuf:"varint,101,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +760,13 @@ func (x *Reporter) GetCountedAtMs() int64 {
 		return x.CountedAtMs
 	}
 	return 0
+}
+
+func (x *Reporter) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
 }
 
 // TimeSample is the cluster time at a recent height.
@@ -1005,7 +1014,7 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x120\n" +
-	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xbe\x03\n" +
+	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xdf\x03\n" +
 	"\bReporter\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x16\n" +
@@ -1017,7 +1026,9 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\x11worker_conditions\x18\x14 \x03(\v2\x1b.quorate.v1.WorkerConditionR\x10workerConditions\x12$\n" +
 	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x12\"\n" +
 	"\rresumed_at_ms\x18G \x01(\x03R\vresumedAtMs\x12\"\n" +
-	"\rcounted_at_ms\x18H \x01(\x03R\vcountedAtMs\"%\n" +
+	"\rcounted_at_ms\x18H \x01(\x03R\vcountedAtMs\x12\x1f\n" +
+	"\vis_degraded\x18e \x01(\bR\n" +
+	"isDegraded\"%\n" +
 	"\n" +
 	"TimeSample\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\"'\n" +

@@ -247,6 +247,7 @@ func (m *Reporter) CloneVT() *Reporter {
 	r.FeatureLevel = m.FeatureLevel
 	r.ResumedAtMs = m.ResumedAtMs
 	r.CountedAtMs = m.CountedAtMs
+	r.IsDegraded = m.IsDegraded
 	if rhs := m.UnresponsiveWorkers; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -733,6 +734,9 @@ func (this *Reporter) EqualVT(that *Reporter) bool {
 		return false
 	}
 	if this.CountedAtMs != that.CountedAtMs {
+		return false
+	}
+	if this.IsDegraded != that.IsDegraded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1427,6 +1431,18 @@ func (m *Reporter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDegraded {
+		i--
+		if m.IsDegraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.CountedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedAtMs))
 		i--
@@ -1994,6 +2010,9 @@ func (m *Reporter) SizeVT() (n int) {
 	}
 	if m.CountedAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CountedAtMs))
+	}
+	if m.IsDegraded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3840,6 +3859,26 @@ func (m *Reporter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDegraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDegraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

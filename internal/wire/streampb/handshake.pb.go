@@ -33,8 +33,12 @@ type Hello struct {
 	SupportsRebinding bool `protobuf:"varint,4,opt,name=supports_rebinding,json=supportsRebinding,proto3" json:"supports_rebinding,omitempty"`
 	// From a client: the reconfiguration that began epoch, if it fits in a first message.
 	LastReconfiguration *api.Reconfiguration `protobuf:"bytes,5,opt,name=last_reconfiguration,json=lastReconfiguration,proto3" json:"last_reconfiguration,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The dialer is a worker that follows Welcome.is_referral.
+	SupportsConcentrators bool `protobuf:"varint,6,opt,name=supports_concentrators,json=supportsConcentrators,proto3" json:"supports_concentrators,omitempty"`
+	// The dialer has no concentrator of this manager left to try.
+	HasTriedConcentrators bool `protobuf:"varint,7,opt,name=has_tried_concentrators,json=hasTriedConcentrators,proto3" json:"has_tried_concentrators,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -102,6 +106,20 @@ func (x *Hello) GetLastReconfiguration() *api.Reconfiguration {
 	return nil
 }
 
+func (x *Hello) GetSupportsConcentrators() bool {
+	if x != nil {
+		return x.SupportsConcentrators
+	}
+	return false
+}
+
+func (x *Hello) GetHasTriedConcentrators() bool {
+	if x != nil {
+		return x.HasTriedConcentrators
+	}
+	return false
+}
+
 // Welcome is the response to Hello.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -110,7 +128,11 @@ type Welcome struct {
 	// Why the manager refuses the stream. Empty if it accepts.
 	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// After an EpochEnd: the signature of the manager's current key over the TLS connection's exporter value.
-	KeyBinding    []byte `protobuf:"bytes,3,opt,name=key_binding,json=keyBinding,proto3" json:"key_binding,omitempty"`
+	KeyBinding []byte `protobuf:"bytes,3,opt,name=key_binding,json=keyBinding,proto3" json:"key_binding,omitempty"`
+	// The host:port of each of the manager's concentrators. They are hints: the worker checks the manager's key there too.
+	ConcentratorAddresses []string `protobuf:"bytes,4,rep,name=concentrator_addresses,json=concentratorAddresses,proto3" json:"concentrator_addresses,omitempty"`
+	// The stream ends, and the worker connects to a concentrator instead.
+	IsReferral    bool `protobuf:"varint,5,opt,name=is_referral,json=isReferral,proto3" json:"is_referral,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,11 +188,80 @@ func (x *Welcome) GetKeyBinding() []byte {
 	return nil
 }
 
+func (x *Welcome) GetConcentratorAddresses() []string {
+	if x != nil {
+		return x.ConcentratorAddresses
+	}
+	return nil
+}
+
+func (x *Welcome) GetIsReferral() bool {
+	if x != nil {
+		return x.IsReferral
+	}
+	return false
+}
+
+// StreamOpening asks a manager, on a trunk, to admit a worker that has greeted its concentrator. The response is a
+// Welcome without reconfigurations.
+type StreamOpening struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	WorkerKey []byte                 `protobuf:"bytes,1,opt,name=worker_key,json=workerKey,proto3" json:"worker_key,omitempty"`
+	// The exporter value of a connection that was opened in an earlier epoch, for Welcome.key_binding.
+	ChannelBinding []byte `protobuf:"bytes,2,opt,name=channel_binding,json=channelBinding,proto3" json:"channel_binding,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StreamOpening) Reset() {
+	*x = StreamOpening{}
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamOpening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamOpening) ProtoMessage() {}
+
+func (x *StreamOpening) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamOpening.ProtoReflect.Descriptor instead.
+func (*StreamOpening) Descriptor() ([]byte, []int) {
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StreamOpening) GetWorkerKey() []byte {
+	if x != nil {
+		return x.WorkerKey
+	}
+	return nil
+}
+
+func (x *StreamOpening) GetChannelBinding() []byte {
+	if x != nil {
+		return x.ChannelBinding
+	}
+	return nil
+}
+
 // EpochEnd is the last message, in each direction, of a stream whose connection is kept. The manager sends it first,
 // and the dialer follows its own with a new Hello. No other message may use these field numbers, which identify it.
 type EpochEnd struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's new epoch.
+	// The sender's new epoch. From a concentrator whose trunk has restarted, it can be the stream's own epoch.
 	NextEpoch uint64 `protobuf:"varint,1000,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`
 	// From the manager: as in Welcome.
 	Reconfigurations []*api.Reconfiguration `protobuf:"bytes,1001,rep,name=reconfigurations,proto3" json:"reconfigurations,omitempty"`
@@ -180,7 +271,7 @@ type EpochEnd struct {
 
 func (x *EpochEnd) Reset() {
 	*x = EpochEnd{}
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +283,7 @@ func (x *EpochEnd) String() string {
 func (*EpochEnd) ProtoMessage() {}
 
 func (x *EpochEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[2]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +296,7 @@ func (x *EpochEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochEnd.ProtoReflect.Descriptor instead.
 func (*EpochEnd) Descriptor() ([]byte, []int) {
-	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EpochEnd) GetNextEpoch() uint64 {
@@ -233,7 +324,7 @@ type ForwardRequest struct {
 
 func (x *ForwardRequest) Reset() {
 	*x = ForwardRequest{}
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +336,7 @@ func (x *ForwardRequest) String() string {
 func (*ForwardRequest) ProtoMessage() {}
 
 func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[3]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +349,7 @@ func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
 func (*ForwardRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ForwardRequest) GetManagerIndex() uint32 {
@@ -278,7 +369,7 @@ type ForwardChunk struct {
 
 func (x *ForwardChunk) Reset() {
 	*x = ForwardChunk{}
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +381,7 @@ func (x *ForwardChunk) String() string {
 func (*ForwardChunk) ProtoMessage() {}
 
 func (x *ForwardChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[4]
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +394,7 @@ func (x *ForwardChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardChunk.ProtoReflect.Descriptor instead.
 func (*ForwardChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ForwardChunk) GetData() []byte {
@@ -318,19 +409,28 @@ var File_internal_wire_streampb_handshake_proto protoreflect.FileDescriptor
 const file_internal_wire_streampb_handshake_proto_rawDesc = "" +
 	"\n" +
 	"&internal/wire/streampb/handshake.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\"\xe6\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\"\xd5\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\fR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12supports_rebinding\x18\x04 \x01(\bR\x11supportsRebinding\x12N\n" +
-	"\x14last_reconfiguration\x18\x05 \x01(\v2\x1b.quorate.v1.ReconfigurationR\x13lastReconfiguration\"\x8d\x01\n" +
+	"\x14last_reconfiguration\x18\x05 \x01(\v2\x1b.quorate.v1.ReconfigurationR\x13lastReconfiguration\x125\n" +
+	"\x16supports_concentrators\x18\x06 \x01(\bR\x15supportsConcentrators\x126\n" +
+	"\x17has_tried_concentrators\x18\a \x01(\bR\x15hasTriedConcentrators\"\xe5\x01\n" +
 	"\aWelcome\x12G\n" +
 	"\x10reconfigurations\x18\x01 \x03(\v2\x1b.quorate.v1.ReconfigurationR\x10reconfigurations\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vkey_binding\x18\x03 \x01(\fR\n" +
-	"keyBinding\"t\n" +
+	"keyBinding\x125\n" +
+	"\x16concentrator_addresses\x18\x04 \x03(\tR\x15concentratorAddresses\x12\x1f\n" +
+	"\vis_referral\x18\x05 \x01(\bR\n" +
+	"isReferral\"W\n" +
+	"\rStreamOpening\x12\x1d\n" +
+	"\n" +
+	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12'\n" +
+	"\x0fchannel_binding\x18\x02 \x01(\fR\x0echannelBinding\"t\n" +
 	"\bEpochEnd\x12\x1e\n" +
 	"\n" +
 	"next_epoch\x18\xe8\a \x01(\x04R\tnextEpoch\x12H\n" +
@@ -352,19 +452,20 @@ func file_internal_wire_streampb_handshake_proto_rawDescGZIP() []byte {
 	return file_internal_wire_streampb_handshake_proto_rawDescData
 }
 
-var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_streampb_handshake_proto_goTypes = []any{
 	(*Hello)(nil),               // 0: quorate.v1.Hello
 	(*Welcome)(nil),             // 1: quorate.v1.Welcome
-	(*EpochEnd)(nil),            // 2: quorate.v1.EpochEnd
-	(*ForwardRequest)(nil),      // 3: quorate.v1.ForwardRequest
-	(*ForwardChunk)(nil),        // 4: quorate.v1.ForwardChunk
-	(*api.Reconfiguration)(nil), // 5: quorate.v1.Reconfiguration
+	(*StreamOpening)(nil),       // 2: quorate.v1.StreamOpening
+	(*EpochEnd)(nil),            // 3: quorate.v1.EpochEnd
+	(*ForwardRequest)(nil),      // 4: quorate.v1.ForwardRequest
+	(*ForwardChunk)(nil),        // 5: quorate.v1.ForwardChunk
+	(*api.Reconfiguration)(nil), // 6: quorate.v1.Reconfiguration
 }
 var file_internal_wire_streampb_handshake_proto_depIdxs = []int32{
-	5, // 0: quorate.v1.Hello.last_reconfiguration:type_name -> quorate.v1.Reconfiguration
-	5, // 1: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	5, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	6, // 0: quorate.v1.Hello.last_reconfiguration:type_name -> quorate.v1.Reconfiguration
+	6, // 1: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	6, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -383,7 +484,7 @@ func file_internal_wire_streampb_handshake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_streampb_handshake_proto_rawDesc), len(file_internal_wire_streampb_handshake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.Epoch = m.Epoch
 	r.SupportsRebinding = m.SupportsRebinding
 	r.LastReconfiguration = m.LastReconfiguration.CloneVT()
+	r.SupportsConcentrators = m.SupportsConcentrators
+	r.HasTriedConcentrators = m.HasTriedConcentrators
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -51,6 +53,7 @@ func (m *Welcome) CloneVT() *Welcome {
 	}
 	r := new(Welcome)
 	r.Refusal = m.Refusal
+	r.IsReferral = m.IsReferral
 	if rhs := m.Reconfigurations; rhs != nil {
 		tmpContainer := make([]*api.Reconfiguration, len(rhs))
 		for k, v := range rhs {
@@ -63,6 +66,11 @@ func (m *Welcome) CloneVT() *Welcome {
 		copy(tmpBytes, rhs)
 		r.KeyBinding = tmpBytes
 	}
+	if rhs := m.ConcentratorAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ConcentratorAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -71,6 +79,32 @@ func (m *Welcome) CloneVT() *Welcome {
 }
 
 func (m *Welcome) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *StreamOpening) CloneVT() *StreamOpening {
+	if m == nil {
+		return (*StreamOpening)(nil)
+	}
+	r := new(StreamOpening)
+	if rhs := m.WorkerKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.WorkerKey = tmpBytes
+	}
+	if rhs := m.ChannelBinding; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ChannelBinding = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *StreamOpening) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -157,6 +191,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if !this.LastReconfiguration.EqualVT(that.LastReconfiguration) {
 		return false
 	}
+	if this.SupportsConcentrators != that.SupportsConcentrators {
+		return false
+	}
+	if this.HasTriedConcentrators != that.HasTriedConcentrators {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -196,11 +236,45 @@ func (this *Welcome) EqualVT(that *Welcome) bool {
 	if string(this.KeyBinding) != string(that.KeyBinding) {
 		return false
 	}
+	if len(this.ConcentratorAddresses) != len(that.ConcentratorAddresses) {
+		return false
+	}
+	for i, vx := range this.ConcentratorAddresses {
+		vy := that.ConcentratorAddresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsReferral != that.IsReferral {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Welcome) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Welcome)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *StreamOpening) EqualVT(that *StreamOpening) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if string(this.WorkerKey) != string(that.WorkerKey) {
+		return false
+	}
+	if string(this.ChannelBinding) != string(that.ChannelBinding) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *StreamOpening) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StreamOpening)
 	if !ok {
 		return false
 	}
@@ -310,6 +384,26 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasTriedConcentrators {
+		i--
+		if m.HasTriedConcentrators {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SupportsConcentrators {
+		i--
+		if m.SupportsConcentrators {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LastReconfiguration != nil {
 		size, err := m.LastReconfiguration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -380,6 +474,25 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReferral {
+		i--
+		if m.IsReferral {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.ConcentratorAddresses) > 0 {
+		for iNdEx := len(m.ConcentratorAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ConcentratorAddresses[iNdEx])
+			copy(dAtA[i:], m.ConcentratorAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConcentratorAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.KeyBinding) > 0 {
 		i -= len(m.KeyBinding)
 		copy(dAtA[i:], m.KeyBinding)
@@ -405,6 +518,53 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *StreamOpening) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *StreamOpening) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StreamOpening) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ChannelBinding) > 0 {
+		i -= len(m.ChannelBinding)
+		copy(dAtA[i:], m.ChannelBinding)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ChannelBinding)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.WorkerKey) > 0 {
+		i -= len(m.WorkerKey)
+		copy(dAtA[i:], m.WorkerKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WorkerKey)))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -564,6 +724,12 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.LastReconfiguration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SupportsConcentrators {
+		n += 2
+	}
+	if m.HasTriedConcentrators {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -585,6 +751,33 @@ func (m *Welcome) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.KeyBinding)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ConcentratorAddresses) > 0 {
+		for _, s := range m.ConcentratorAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsReferral {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *StreamOpening) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.WorkerKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ChannelBinding)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -795,6 +988,46 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsConcentrators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsConcentrators = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTriedConcentrators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTriedConcentrators = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -944,6 +1177,177 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 			m.KeyBinding = append(m.KeyBinding[:0], dAtA[iNdEx:postIndex]...)
 			if m.KeyBinding == nil {
 				m.KeyBinding = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcentratorAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConcentratorAddresses = append(m.ConcentratorAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReferral", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReferral = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *StreamOpening) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: StreamOpening: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: StreamOpening: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WorkerKey = append(m.WorkerKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.WorkerKey == nil {
+				m.WorkerKey = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChannelBinding", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChannelBinding = append(m.ChannelBinding[:0], dAtA[iNdEx:postIndex]...)
+			if m.ChannelBinding == nil {
+				m.ChannelBinding = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -51,10 +51,14 @@ func (t *handshakeThrottle) runHandshake(connection *tls.Conn, pending *pendingC
 	return runHandshake(context.WithValue(context.Background(), pendingKey{}, pending), connection)
 }
 
-// waitForTurn is a tls.Config.GetConfigForClient.
+func isWorkerALPN(protocol string) bool {
+	return protocol == alpnPrefix+string(ChannelWorker) || protocol == alpnPrefix+string(ChannelForward) || isConcentratorALPN(protocol)
+}
+
+// waitForTurn blocks until the handshake of hello may use a processor.
 func (t *handshakeThrottle) waitForTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	pending, turns := hello.Context().Value(pendingKey{}).(*pendingConnection), t.otherTurns
-	if slices.Contains(hello.SupportedProtos, alpnPrefix+string(ChannelWorker)) || slices.Contains(hello.SupportedProtos, alpnPrefix+string(ChannelForward)) {
+	if slices.ContainsFunc(hello.SupportedProtos, isWorkerALPN) {
 		turns = t.workerTurns
 		if time.Now().Before(t.startupEndsAt) && t.openCount.Load() < t.maxOpenCount {
 			pending.leaveSlot()

@@ -17,7 +17,7 @@ import (
 	"github.com/quorate/quorate/internal/async/panics"
 )
 
-var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelForward}
+var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelForward, ChannelTrunk}
 
 // channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
@@ -83,7 +83,11 @@ func (n *network) DialConnection(ctx context.Context, address string) (net.Conn,
 func (n *network) dialWire(ctx context.Context, address string, channel Channel, key *certificate.PrivateKey) (_ *wire, peerKey certificate.PublicKey, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
-	config, err := newClientTLSConfig(listOfferedALPNs(channel), key)
+	protocols, idleTimeout := listOfferedALPNs(channel), n.limits.idleTimeout
+	if role, found := findConcentratorRole(ctx); found {
+		protocols, idleTimeout = []string{role.protocol}, n.limits.keepaliveInterval+concentratorReplyTimeout
+	}
+	config, err := newClientTLSConfig(protocols, key)
 	if err != nil {
 		return nil, peerKey, err
 	}
@@ -91,8 +95,8 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 	if err != nil {
 		return nil, peerKey, err
 	}
-	dialed := newSocket(raw, n.limits.idleTimeout)
-	if channel == ChannelPeer {
+	dialed := newSocket(raw, idleTimeout)
+	if channel == ChannelPeer || channel == ChannelTrunk {
 		dialed.replaceBBR()
 	}
 	connection := tls.Client(dialed, config)
@@ -138,7 +142,10 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 		throttle:     newHandshakeThrottle(&n.limits, monitor),
 	}
 	server.config.NextProtos = append([]string{getSyncLanesALPN()}, server.config.NextProtos...)
-	server.config.GetConfigForClient = server.throttle.waitForTurn
+	if role, found := findConcentratorRole(ctx); found {
+		server.config, server.throttle = role.newServerTLSConfig(), newHandshakeThrottle(getConcentratorLimits(n.limits), monitor)
+	}
+	server.config.GetConfigForClient = server.admitHandshake
 	admission := newAdmission(&n.limits, monitor)
 	defer admission.closeWaiting()
 
@@ -206,8 +213,10 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 		budget.quota = s.sharedBytes
 	}
 	opened := newWire(connection, budget)
-	if channel == ChannelPeer {
+	if channel == ChannelPeer || channel == ChannelTrunk {
 		raw.replaceBBR()
+	}
+	if channel == ChannelPeer {
 		opened.laneAnnouncements = rate.NewLimiter(rate.Every(laneCheckInterval), maxLaneAnnouncementBurst)
 		opened.expectLanes = func(token laneToken) *laneReader { return s.expectLanes(ctx, laneKey{peerKey, token}) }
 	}

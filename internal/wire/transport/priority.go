@@ -21,11 +21,37 @@ const (
 	priorityControl = priorityCount
 )
 
+// IsBulk reports whether later messages may overtake message.
+func IsBulk(message api.Message) bool { return getPriority(message, message.SizeVT()) == priorityBulk }
+
+// Encoded is a message that is sent or received without being decoded.
+type Encoded struct {
+	Data []byte
+	// IsBulk lets later messages overtake this one. The receiver does not learn it.
+	IsBulk bool
+}
+
+// SizeVT implements api.Message.
+func (e *Encoded) SizeVT() int { return len(e.Data) }
+
+// MarshalToSizedBufferVT implements api.Message.
+func (e *Encoded) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer[len(buffer)-len(e.Data):], e.Data), nil
+}
+
+// UnmarshalVT implements api.Message. It reuses the memory of Data.
+func (e *Encoded) UnmarshalVT(encoded []byte) error {
+	e.Data = append(e.Data[:0], encoded...)
+	return nil
+}
+
 // getPriority returns a lower priority only for a message that its receiver lets others overtake. Assignment updates
 // are urgent at any size, because each is a delta against the one before.
 func getPriority(message api.Message, size int) priority {
 	isBulk, isLarge := false, size > maxUnfragmentedBytes
 	switch message := message.(type) {
+	case *Encoded:
+		isBulk = message.IsBulk
 	case *peerpb.PeerMessage:
 		if message.Block != nil {
 			return priorityBlock

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -19,12 +20,21 @@ func createCertificate(key *certificate.PrivateKey) (*tls.Certificate, error) {
 	if key == nil {
 		return nil, errors.New("the TLS identity key is nil")
 	}
-	signer, template := key.TLSSigner(), &x509.Certificate{SerialNumber: big.NewInt(1)}
-	encoded, err := x509.CreateCertificate(rand.Reader, template, template, signer.Public(), signer)
+	signer := key.TLSSigner()
+	encoded, err := encodeCertificate(signer.Public(), signer)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: signer}, nil
+}
+
+func encodeCertificate(subject crypto.PublicKey, issuer crypto.Signer) ([]byte, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, subject, issuer)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	return &tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: signer}, nil
+	return encoded, nil
 }
 
 func getPeerKey(state tls.ConnectionState) (certificate.PublicKey, error) {

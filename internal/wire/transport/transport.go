@@ -31,6 +31,8 @@ const (
 	ChannelArchive Channel = "Archive"
 	// ChannelForward carries a worker's connection to another manager, in streampb.ForwardChunk.
 	ChannelForward Channel = "Forward"
+	// ChannelTrunk carries the streams of many workers between a concentrator and its manager. See package trunk.
+	ChannelTrunk Channel = "Trunk"
 )
 
 // Stream is an authenticated, bidirectional sequence of messages. They arrive in order, except that others overtake

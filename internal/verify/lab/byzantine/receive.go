@@ -54,11 +54,11 @@ func (s *stream) Receive(message api.Message) error {
 	if next.err != nil {
 		return next.err
 	}
-	return message.UnmarshalVT(s.editArrival(next.encoded))
+	return message.UnmarshalVT(s.EditMessage(next.encoded))
 }
 
-// editArrival lets the strategy that is current at the arrival of a message edit it.
-func (s *stream) editArrival(encoded []byte) []byte {
+// EditMessage implements trunk.Interceptor. It lets the strategy that is current at the arrival of a message edit it.
+func (s *stream) EditMessage(encoded []byte) []byte {
 	switch current := s.faulty.mode.Load(); {
 	case s.channel == transport.ChannelPeer:
 		return editMessage(encoded, func(message *peerpb.PeerMessage) bool { return s.editPeerMessage(current, message) })

@@ -62,7 +62,7 @@ func (s *stream) Send(message api.Message) {
 		_ = s.deltaBase.Expand(response, api.MaxMessageBytes) // The manager's own deltas are well-formed.
 	}
 	current := s.faulty.mode.Load()
-	if current.behavior.Name == Silent {
+	if current.behavior.Name == Silent && s.channel != transport.ChannelTrunk {
 		s.faulty.countAction(SuppressedMessages, 1)
 		return
 	}
@@ -84,6 +84,9 @@ func (s *stream) Send(message api.Message) {
 		} else {
 			current.strategy.sendWorkerResponse(s, response)
 		}
+	case transport.ChannelTrunk:
+		// InterceptStream has wrapped each stream on the trunk.
+		s.Stream.Send(message)
 	case transport.ChannelArchive:
 		response, isResponse := message.(*statepb.SegmentResponse)
 		if isResponse && current.strategy != nil {

@@ -87,7 +87,7 @@ func (c *checker) measureResources() {
 		c.measureManager(index, window)
 	}
 	for _, s := range c.sources {
-		if s.Kind == history.KindFleet || s.Kind == history.KindReplay {
+		if s.Kind == history.KindFleet || s.Kind == history.KindReplay || s.Kind == history.KindConcentrator {
 			cpuSeconds, _, _, _ := measureIncreases(s, window)
 			report.LabCPUCores[string(s.Kind)] = roundToThousandths(report.LabCPUCores[string(s.Kind)] + cpuSeconds/seconds)
 		}

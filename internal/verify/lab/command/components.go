@@ -55,6 +55,7 @@ func newPrepareCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&directory, "plan", "", "the `directory` to create")
 	flags.StringSliceVar(&options.ManagerAddresses, "managers", nil, "`host:port` of managers 0 to 3, followed by those of any spare managers")
+	flags.StringSliceVar(&options.ConcentratorAddresses, "concentrators", nil, "`host:port` of each concentrator; number N belongs to manager N mod 4")
 	flags.StringVar(&options.ClockAddress, "clock", "", "UDP `host:port` at which the primary replay serves the reference time")
 	flags.BoolVar(&options.AddDelay, "add-delay", false, "add the trace's round_trip_ms to each link")
 	return markRequired(command, "plan", "managers", "clock")
@@ -72,6 +73,15 @@ func newManagerCommand() *cobra.Command {
 	flags.BoolVar(&options.IsDigestOnly, "digest-only", false, "record only a digest of each block; another manager must record its content")
 	flags.StringArrayVar(&options.Faults, "fault", nil, "a Byzantine `behavior`: byzantine:manager:INDEX:BEHAVIOR[:DELAY|VICTIM|FILE][@START[+DURATION]]")
 	return markRequired(command, "number", "data-directory")
+}
+
+func newConcentratorCommand() *cobra.Command {
+	var options component.ConcentratorOptions
+	command := newComponentCommand("concentrator", "Run one concentrator of a plan until SIGTERM", &options.Options,
+		func(command *cobra.Command) error { return component.RunConcentrator(command.Context(), options) })
+	command.Flags().IntVar(&options.Number, "number", 0, "the concentrator's position in prepare's --concentrators")
+	command.Flags().StringVar(&options.ListenAddress, "listen", "", "`host:port` to listen on (default: the concentrator's address)")
+	return markRequired(command, "number")
 }
 
 func newFleetCommand() *cobra.Command {

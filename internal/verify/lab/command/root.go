@@ -29,7 +29,7 @@ func Main() int {
 	}
 	root.AddCommand(
 		newDemoCommand(), newGenerateCommand(), newRunCommand(), newMatrixCommand(), newSearchCommand(), newCoreCommand(),
-		newPrepareCommand(), newManagerCommand(), newFleetCommand(), newReplayCommand(), newReplaceManagerCommand(), newCheckCommand(),
+		newPrepareCommand(), newManagerCommand(), newConcentratorCommand(), newFleetCommand(), newReplayCommand(), newReplaceManagerCommand(), newCheckCommand(),
 		newExecuteCommand(),
 	)
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -29,6 +29,7 @@ func addRunFlags(flags *pflag.FlagSet, options *supervisor.Options) {
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "keep the plan, histories, logs and profiles in this `directory`")
 	flags.StringVar(&options.Directory, "data-directory", "", "`directory` under which the managers keep their data (default: the temporary directory)")
 	flags.StringVar(&options.WorkerDirectory, "worker-directory", "", "`directory` under which the agents keep their data (default: that of the managers)")
+	flags.IntVar(&options.Concentrators, "concentrators", 0, "the `number` of concentrators of each manager")
 	flags.BoolVar(&options.UsesPackets, "packets", false, "run each component in a network namespace, and emulate the network at packet level (needs root)")
 	flags.Float64Var(&options.LossPercent, "loss", 0, "with --packets, drop this `percent` of the packets in each direction")
 	flags.DurationVar(&options.Jitter, "jitter", 0, "with --packets, add up to this much to each round trip")

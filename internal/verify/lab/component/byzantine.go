@@ -25,6 +25,7 @@ func (m *managerComponent) attachFaulty(config *manager.Config) (err error) {
 		return err
 	}
 	config.Network, config.Now, config.EditReport = m.faulty.Network(), m.faulty.Now, m.faulty.EditReport
+	config.InterceptStream = m.faulty.InterceptStream
 	m.Watch(func(c *Conditions) {
 		var behavior byzantine.Behavior
 		isMember := !m.IsSupervised || c.Members[m.options.Index] == m.options.Number

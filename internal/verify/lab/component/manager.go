@@ -94,10 +94,11 @@ func (m *managerComponent) run(ctx context.Context) error {
 	config := manager.Config{
 		KeyDirectory: getKeyDirectory(m.options.Directory), DataDirectory: GetDataDirectory(m.options.Directory),
 		Listener: listener, Logger: m.Logger, Metrics: m.registry, Version: "lab", OnCommit: m.recordCommit,
+		Concentrators: m.Plan.ListConcentrators(m.options.Number),
 		Network: ObserveSends(m.NewNetwork(m.getManagerEndpoint(m.options.Number, m.options.Index)), transport.ChannelPeer,
 			func(message api.Message) { m.consensusBytes.Add(int64(message.SizeVT())) }),
 	}
-	for _, channel := range []transport.Channel{transport.ChannelSync, transport.ChannelWorker, transport.ChannelClient} {
+	for _, channel := range []transport.Channel{transport.ChannelSync, transport.ChannelWorker, transport.ChannelClient, transport.ChannelTrunk} {
 		config.Network = ObserveSends(config.Network, channel, func(message api.Message) { m.otherBytes.Add(int64(message.SizeVT())) })
 	}
 	if err := m.attachFaulty(&config); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/netem"
+	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
@@ -45,8 +46,11 @@ func (p *Process) findLink(from trace.Endpoint, address string) (*netem.Link, er
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	number := slices.Index(p.Plan.ManagerAddresses, address)
+	if concentrator := slices.Index(p.Plan.ConcentratorAddresses, address); concentrator >= 0 {
+		number = plan.GetConcentratorOwner(concentrator)
+	}
 	if number < 0 {
-		return nil, fmt.Errorf("address %s is not a manager of the plan", address)
+		return nil, fmt.Errorf("address %s is not a manager or concentrator of the plan", address)
 	}
 	index, isSpare := p.conditions.SpareIndexes[number]
 	if !isSpare {

@@ -47,10 +47,11 @@ type Kind string
 
 // The kinds of component.
 const (
-	KindManager    Kind = "manager"
-	KindFleet      Kind = "fleet"
-	KindReplay     Kind = "replay"
-	KindSupervisor Kind = "supervisor"
+	KindManager      Kind = "manager"
+	KindConcentrator Kind = "concentrator"
+	KindFleet        Kind = "fleet"
+	KindReplay       Kind = "replay"
+	KindSupervisor   Kind = "supervisor"
 )
 
 // Header is the first record of a file. Each start of a process writes its own file.

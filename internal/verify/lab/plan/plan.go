@@ -11,10 +11,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
+	"github.com/quorate/quorate/internal/manager/dispatcher"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 )
 
@@ -30,6 +32,8 @@ type Options struct {
 	// ManagerAddresses holds the addresses of the first four managers, then those of the spare managers
 	// that can replace them. A manager's position here is its number.
 	ManagerAddresses []string `json:"manager_addresses"`
+	// ConcentratorAddresses may be empty. A concentrator's position here is its number. See GetConcentratorOwner.
+	ConcentratorAddresses []string `json:"concentrator_addresses,omitempty"`
 	// ClockAddress is the UDP address at which the primary replay serves the reference time.
 	// It is empty if all components run on one machine.
 	ClockAddress string `json:"clock_address,omitempty"`
@@ -190,6 +194,25 @@ func (p *Plan) getSpareDirectories(number int) (keyDirectory, dataDirectory stri
 // DeriveWorkerKey returns the key of the worker called name.
 func (p *Plan) DeriveWorkerKey(name string) *certificate.PrivateKey {
 	return certificate.NewKeyFromSeed(certificate.HashTagged("quorate-lab/worker-key/v1", p.Seed[:], []byte(name)))
+}
+
+// GetConcentratorOwner returns the number of the manager that owns concentrator number. The first four take turns.
+func GetConcentratorOwner(number int) int { return number % certificate.ManagerCount }
+
+// DeriveConcentratorKey returns the key of concentrator number.
+func (p *Plan) DeriveConcentratorKey(number int) *certificate.PrivateKey {
+	return certificate.NewKeyFromSeed(certificate.HashTagged("quorate-lab/concentrator-key/v1", p.Seed[:], []byte(strconv.Itoa(number))))
+}
+
+// ListConcentrators returns the concentrators of manager managerNumber.
+func (p *Plan) ListConcentrators(managerNumber int) (concentrators []dispatcher.Concentrator) {
+	for number, address := range p.ConcentratorAddresses {
+		if GetConcentratorOwner(number) == managerNumber {
+			key := p.DeriveConcentratorKey(number).Public()
+			concentrators = append(concentrators, dispatcher.Concentrator{Address: address, Key: key})
+		}
+	}
+	return concentrators
 }
 
 // DeriveOperatorKey returns the key of the operator called name.

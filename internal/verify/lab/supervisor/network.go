@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -20,6 +21,8 @@ type NetworkOptions struct {
 	packetnet.Conditions
 	// ManagerMegabits limits each direction of each manager's link, in Mbit/s, unless it is 0.
 	ManagerMegabits float64
+	// Concentrators is the number of concentrators of each of the first four managers. It excludes UsesPackets.
+	Concentrators int
 }
 
 // packetNetwork holds the hosts of a run. supervisor.mutex guards it once the run has started.
@@ -45,6 +48,9 @@ func countManagers(workload *trace.Trace) int {
 
 // openNetwork returns the plan's options for the selected network.
 func (s *supervisor) openNetwork() (plan.Options, error) {
+	if s.Concentrators < 0 || (s.Concentrators > 0 && s.UsesPackets) {
+		return plan.Options{}, fmt.Errorf("--concentrators is %d, expected at least 0, and 0 with --packets", s.Concentrators)
+	}
 	if s.UsesPackets {
 		return s.openPacketNetwork()
 	}
@@ -52,14 +58,17 @@ func (s *supervisor) openNetwork() (plan.Options, error) {
 	if s.LossPercent != 0 || s.Jitter != 0 || s.ManagerMegabits != 0 {
 		return options, errors.New("loss, jitter and a bandwidth limit need --packets")
 	}
-	for range countManagers(s.workload) {
+	var addresses []string
+	managerCount := countManagers(s.workload)
+	for range managerCount + s.Concentrators*certificate.ManagerCount {
 		listener, err := bootstrap.ListenOnLoopback()
 		if err != nil {
 			return options, err
 		}
 		defer listener.Close()
-		options.ManagerAddresses = append(options.ManagerAddresses, listener.Addr().String())
+		addresses = append(addresses, listener.Addr().String())
 	}
+	options.ManagerAddresses, options.ConcentratorAddresses = addresses[:managerCount], addresses[managerCount:]
 	return options, nil
 }
 

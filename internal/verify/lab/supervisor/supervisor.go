@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -60,6 +61,8 @@ type supervisor struct {
 	managers []*managerHost
 	fleets   []fleetProcess
 	replays  []*componentProcess
+	// concentrators is indexed by number. No fault targets them.
+	concentrators []*componentProcess
 	// replacement is the component of the latest manager replacement, or nil.
 	replacement *componentProcess
 	packets     packetNetwork
@@ -191,12 +194,22 @@ func (s *supervisor) listComponents() []*componentProcess {
 	if s.replacement != nil {
 		components = append(components, s.replacement)
 	}
-	return append(components, s.replays...)
+	return slices.Concat(components, s.concentrators, s.replays)
 }
 
 func (s *supervisor) startManagersAndReplay() error {
 	for index := range s.members {
 		s.members[index] = s.addManager(index)
+	}
+	for number := range s.plan.ConcentratorAddresses {
+		started, err := s.startComponent(componentConfig{
+			name: component.GetConcentratorName(number), arguments: []string{"concentrator", "--number", strconv.Itoa(number)},
+			cores: s.cores[certificate.ManagerCount], onNotification: func(component.Notification) {},
+		})
+		if err != nil {
+			return err
+		}
+		s.concentrators = append(s.concentrators, started)
 	}
 	return s.startReplays()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/internal/buildinfo"
+	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/manager/gctuning"
@@ -43,8 +44,15 @@ func NewManagerCommand(a *app.App) *cobra.Command {
 	)
 	keyDirectory, dataDirectory := addKeyDirectoryFlag(command), addDataDirectoryFlag(command)
 	listenAddress := command.Flags().String("listen", "", "`host:port` to bind (default: the port of the manager's address, on all interfaces unless that address is loopback)")
+	// Concentrators take the workers' connections, packets and handshakes off the manager. They are off because they are more
+	// processes to run: use them from about 10,000 workers (journal/concentrators.md).
+	identities := command.Flags().StringSlice("concentrator", nil, "`key@host:port` of a concentrator to refer workers to (repeatable)")
 	options := addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		concentrators, err := bootstrap.ParseConcentrators(*identities)
+		if err != nil {
+			return app.NewUsageError("--concentrator: %v", err)
+		}
 		d, err := openDaemon(a, options)
 		if err != nil {
 			return err
@@ -69,7 +77,7 @@ func NewManagerCommand(a *app.App) *cobra.Command {
 		logger := d.logger.With("manager", identity.Name)
 		instance, err := manager.New(manager.Config{
 			KeyDirectory: *keyDirectory, DataDirectory: *dataDirectory, Listener: listener, Network: transport.NewNetwork(nil),
-			Logger: logger, Metrics: d.registry, Version: buildinfo.GetVersion(),
+			Logger: logger, Metrics: d.registry, Version: buildinfo.GetVersion(), Concentrators: concentrators,
 		})
 		if err != nil {
 			return err

@@ -1,0 +1,147 @@
+package concentrator_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/manager"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// cutConnection drops all data, and its own Close, while isCut is set.
+type cutConnection struct {
+	net.Conn
+	isCut *atomic.Bool
+}
+
+func (c cutConnection) Read(buffer []byte) (int, error) {
+	for {
+		if count, err := c.Conn.Read(buffer); err != nil || !c.isCut.Load() {
+			return count, err
+		}
+	}
+}
+
+func (c cutConnection) Write(data []byte) (int, error) {
+	if c.isCut.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c cutConnection) Close() error {
+	if c.isCut.Load() {
+		return c.SetDeadline(time.Now())
+	}
+	return c.Conn.Close()
+}
+
+// withholdingNetwork is that of a manager that sends its workers nothing after the greeting.
+type withholdingNetwork struct{ transport.Network }
+
+func (n withholdingNetwork) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler transport.Handler) error {
+	return n.Network.Serve(ctx, listener, getKey, func(ctx context.Context, channel transport.Channel, stream transport.Stream) {
+		if channel == transport.ChannelWorker {
+			stream = withholdingStream{stream}
+		}
+		handler(ctx, channel, stream)
+	})
+}
+
+type withholdingStream struct{ transport.Stream }
+
+func (s withholdingStream) Send(message api.Message) {
+	if _, isResponse := message.(*workerpb.WorkerResponse); !isResponse {
+		s.Stream.Send(message)
+	}
+}
+
+func TestFailedConcentratorBesideAFaultyManagerEvictsNoWorker(t *testing.T) {
+	t.Parallel()
+	const workerCount, faultyIndex = 6, 2
+	for name, failure := range map[string]struct {
+		isKilled, losesTrunk, losesWorkers bool
+		// maxOutage is how long a worker may lack its lease.
+		maxOutage time.Duration
+	}{
+		"killed":                   {isKilled: true},
+		"frozen":                   {losesTrunk: true, losesWorkers: true},
+		"cut off from its manager": {losesTrunk: true, maxOutage: 25 * time.Second},
+		"cut off from its workers": {losesWorkers: true, maxOutage: time.Second},
+	} {
+		for concentratorCount := 1; concentratorCount <= 2; concentratorCount++ {
+			t.Run(fmt.Sprintf("%s, one of %d", name, concentratorCount), func(t *testing.T) {
+				t.Parallel()
+				testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+					var isTrunkCut, areWorkersCut atomic.Bool
+					var changeCount atomic.Int64
+					c := start(testcluster.Options{
+						Workers: workerCount, Concentrators: concentratorCount,
+						WrapConcentrated: func(connection net.Conn, isTrunk bool) net.Conn {
+							return cutConnection{connection, map[bool]*atomic.Bool{true: &isTrunkCut, false: &areWorkersCut}[isTrunk]}
+						},
+						ConfigureManager: func(index int, config *manager.Config) {
+							if index != faultyIndex {
+								config.OnCommit = func(commit manager.Commit) { changeCount.Add(int64(len(commit.Effects.TaskChanges))) }
+								return
+							}
+							config.Network, config.Concentrators = withholdingNetwork{config.Network}, nil
+							config.EditReport = func(report *statepb.Report) { report.UnresponsiveWorkers = []uint32{0, 1, 2, 3, 4, 5} }
+						},
+					})
+					owner := c.Managers[0]
+					failed := owner.Concentrators[0]
+					for _, other := range owner.Concentrators[1:] {
+						other.Stop()
+						// A worker that has fallen back to the manager returns within two minutes.
+						time.Sleep(2 * time.Minute)
+						require.NoError(t, other.Start())
+					}
+					deployService(c, 2*workerCount, &api.TaskSpec{})
+					time.Sleep(15 * time.Second)
+					require.Equal(t, workerCount, failed.CountWorkers())
+
+					changeCount.Store(0)
+					isTrunkCut.Store(failure.losesTrunk)
+					areWorkersCut.Store(failure.losesWorkers)
+					if failure.isKilled {
+						failed.Stop()
+					}
+					const pollInterval = 250 * time.Millisecond
+					outages := make([]time.Duration, workerCount)
+					for range 75 * time.Second / pollInterval {
+						time.Sleep(pollInterval)
+						for index, worker := range c.Workers {
+							if worker.CheckReady() != nil {
+								outages[index] += pollInterval
+							}
+						}
+						workers, err := c.Client.ListWorkers(t.Context())
+						require.NoError(t, err)
+						for _, worker := range workers {
+							require.False(t, worker.Down, "worker %s is down", worker.Spec.Name)
+						}
+					}
+					require.Zero(t, changeCount.Load(), "task changes")
+					for _, outage := range outages {
+						require.LessOrEqual(t, outage, failure.maxOutage)
+					}
+					deployService(c, 3*workerCount, &api.TaskSpec{})
+					isTrunkCut.Store(false)
+					areWorkersCut.Store(false)
+				})
+			})
+		}
+	}
+}
