@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/verify/inprocess"
 	"github.com/quorate/quorate/internal/verify/testcluster"
@@ -75,7 +76,7 @@ func countLeases(ctx context.Context, stream transport.Stream, leaseCounts *[3]a
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for ; ctx.Err() == nil; _ = wait.Sleep(ctx, 20*time.Millisecond) {
 			stream.Send(&workerpb.WorkerRequest{Heartbeat: &workerpb.Heartbeat{Number: 1}})
 		}
 	}()

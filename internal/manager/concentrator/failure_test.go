@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -104,8 +105,9 @@ func TestFailedConcentratorBesideAFaultyManagerEvictsNoWorker(t *testing.T) {
 					failed := owner.Concentrators[0]
 					for _, other := range owner.Concentrators[1:] {
 						other.Stop()
-						// A worker that has fallen back to the manager returns within two minutes.
-						time.Sleep(2 * time.Minute)
+						c.WaitUntil(func(context.Context) error {
+							return lo.Validate(failed.CountWorkers() == workerCount, "not all workers have moved to the first concentrator")
+						})
 						require.NoError(t, other.Start())
 					}
 					deployService(c, 2*workerCount, &api.TaskSpec{})
