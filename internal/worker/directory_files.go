@@ -7,14 +7,22 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
-const directoryFileName = "endpoints.json"
+const (
+	directoryFileName = "endpoints.json"
+	// durableFileBytesPerSecond bounds the writes of the durable file, whose routes take 100 bytes for each worker of the
+	// cluster, and whose endpoints can change at every poll. maxDurableFileDelay bounds the pause after one write.
+	durableFileBytesPerSecond = 32 << 10
+	maxDurableFileDelay       = 30 * time.Second
+)
 
 // directoryFiles stores the worker's copies of the directory twice. The runtime file is in memory, lasts as long as the
 // data path, and is written before that changes. The durable file serves after a reboot, and is written in the
@@ -99,6 +107,7 @@ func (f *directoryFiles) writeDurableFiles(ctx context.Context) {
 			if err := renameio.WriteFile(f.durablePath, encoded, 0o600); err != nil {
 				f.logger.Warn("cannot store the endpoints", "path", f.durablePath, "error", err)
 			}
+			_ = wait.Sleep(ctx, min(time.Duration(len(encoded))*time.Second/durableFileBytesPerSecond, maxDurableFileDelay))
 		}
 	}
 }

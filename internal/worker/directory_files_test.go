@@ -150,3 +150,30 @@ func TestRestartPrefersADurableFileThatAnEarlierReleaseHasUpdated(t *testing.T) 
 		require.Equal(t, expected, c.restartPoller(dataPath.runtimeDirectory)[0][backendSelection].GetHash())
 	})
 }
+
+func TestDurableFileIsWrittenAtABoundedRateAndAtExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := &directoryFiles{durablePath: filepath.Join(t.TempDir(), directoryFileName), unwritten: make(chan []byte, 1)}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go files.writeDurableFiles(ctx)
+		getStoredSize := func() int {
+			synctest.Wait()
+			return len(lo.Must(os.ReadFile(files.durablePath)))
+		}
+		const firstSize, secondSize = 2 * durableFileBytesPerSecond, 100 * durableFileBytesPerSecond
+		files.unwritten <- make([]byte, firstSize)
+		files.unwritten <- make([]byte, secondSize)
+		time.Sleep(1999 * time.Millisecond)
+		require.Equal(t, firstSize, getStoredSize())
+		time.Sleep(time.Millisecond)
+		require.Equal(t, secondSize, getStoredSize())
+
+		files.unwritten <- make([]byte, firstSize)
+		time.Sleep(maxDurableFileDelay)
+		require.Equal(t, firstSize, getStoredSize())
+		files.unwritten <- make([]byte, 1)
+		cancel()
+		require.Equal(t, 1, getStoredSize())
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/memory"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
 // Driver is what the memory and process drivers have in common.
@@ -35,6 +36,8 @@ type Worker struct {
 	DataDirectory string
 	// WrapDial, if set, wraps the function with which the next agent opens its connections.
 	WrapDial func(transport.DialFunc) transport.DialFunc
+	// Endpoints, if set, receives the next agent's copies of the directory.
+	Endpoints discovery.Consumer
 
 	cluster *Cluster
 	runner  runner
@@ -75,6 +78,7 @@ func (w *Worker) Start() error {
 	agent, err := worker.New(worker.Config{
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: w.DataDirectory, Driver: w.Driver,
 		Network: transport.NewNetwork(dial), Logger: w.cluster.config.Logger.With("node", w.Spec.Name), Metrics: metrics,
+		Endpoints: w.Endpoints,
 	})
 	if err != nil {
 		return err
