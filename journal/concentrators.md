@@ -1,7 +1,6 @@
 # Concentrators
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+**Ported, with the changes under [The second design](#the-second-design).** The sections before that describe the unreleased commit `caa1d95`, to which their tests and figures belong.
 
 ## Problem
 
@@ -140,3 +139,21 @@ At 19,600 workers and an MTU of 1,500, three runs each had these figures:
 | Peak memory, MiB | 1,785, 1,877, 1,795 | 1,918, 1,870, 1,957 |
 | Setup, s | 11.5, 13.1, 11.6 | 12.8, 11.6, 11.4 |
 | Restart of all four, s | 8.3, 7.1, 5.6 | 7.9, 7.3, 6.2 |
+
+## The second design
+
+A review of `caa1d95` froze one concentrator beside a faulty manager, and all 200 workers were marked down. The trunk and the sessions were kept, and the rest changed.
+
+| question | chosen | rejected, by argument |
+| --- | --- | --- |
+| How does a worker trust it? | The manager signs each handshake, in a context that only a TLS server uses. | Referrals with keys needed an expiry, a second check, and a new referral in each epoch. |
+| When does a worker leave? | After 3.5 s without a byte. The transport's keepalives tell a living concentrator from a frozen one. | "After one reply is 1 s late" would also move all workers at each restart of the manager and each loss of the quorum, which is when the connections should stay. |
+| Can a worker fall back to the manager? | Yes, up to 10,000. | Without that, one concentrator is a single point of failure for its manager. |
+| How do witnesses learn of a failure? | A flag in the report, which the state stores. | Not reporting needs no feature level, but would also withhold the status of all other workers. |
+| Are the addresses stored? | No. | A restarted agent pays one more handshake. That may matter when 100,000 start at once. |
+| Does the manager restart its own timeouts? | No. | Its claim and the faulty manager's are only two of the three that an eviction needs. |
+
+`TestFailedConcentratorBesideAFaultyManagerEvictsNoWorker` has four failures, each with one and with two concentrators. Without the flag, workers go down in both cases with a cut trunk. The other six
+pass without it, because the workers move while their leases last. With a cut trunk beside a faulty manager, they lack a lease for up to 20 s: a concentrator cannot tell that from a restart.
+
+Epoll in the concentrator is not built.

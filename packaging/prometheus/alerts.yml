@@ -58,6 +58,15 @@ groups:
           summary: Fewer than three managers are ready.
           description: Commands and reads are refused. Running tasks keep running.
 
+      - alert: QuorateConcentratorMissing
+        expr: quorate_manager_missing_concentrators{job=~"quorate-manager.*"} > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: Manager {{ $labels.instance }} has no connection from {{ $value }} of its concentrators.
+          description: Their workers use the others, or the manager itself. The concentrator's /readyz gives the reason.
+
       - alert: QuorateManagerNotReady
         expr: up{job=~"quorate-manager.*"} unless on (job, instance) quorate_manager_ready{job=~"quorate-manager.*"} == 1
         for: 5m

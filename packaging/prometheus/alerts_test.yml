@@ -307,3 +307,17 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="QuorateGatewayDown"}', value: 1}
+
+  - name: a concentrator is missing
+    interval: 1m
+    input_series:
+      - series: quorate_manager_missing_concentrators{job="quorate-manager", instance="a"}
+        values: 0 1x10
+      - series: quorate_manager_missing_concentrators{job="quorate-manager", instance="b"}
+        values: 0 1 0x10
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="QuorateConcentratorMissing", alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - labels: '{instance="a"}'
+            value: 1

@@ -47,7 +47,7 @@ func TestPackageRunsMainJob(t *testing.T) {
 	for _, script := range []string{"postinst", "prerm"} {
 		outside.runProgram("sh", "-n", "root/DEBIAN/"+script)
 	}
-	for _, component := range []string{"manager", "worker"} {
+	for _, component := range []string{"manager", "worker", "concentrator"} {
 		checkUnit(outside, filepath.Join(root, "lib/systemd/system", "quorate-"+component+".service"), binaryPath)
 		for _, setting := range []string{"MemorySwapMax=0", "LimitCORE=0", "UMask=0077"} {
 			outside.runProgram("grep", "-qx", setting, "root/lib/systemd/system/quorate-"+component+".service")
