@@ -37,6 +37,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -103,6 +104,9 @@ type Agent struct {
 	orderedStopsFile orderedStopsFile
 	// directoryResponses is nil without Config.Endpoints.
 	directoryResponses chan directoryResponse
+	// assignmentBytes is the encoded size of the guard's assignment.
+	assignmentBytes atomic.Int64
+	pushDecoder     guard.SharedDecoder
 
 	// mutex guards all fields below. It is never held during a call of the driver or a disk write.
 	mutex   sync.Mutex
@@ -133,6 +137,8 @@ type Agent struct {
 	tasks map[uint64]*task
 	// needsReconcile makes the reconciling goroutine, which exists while isReconciling is set, run another pass.
 	needsReconcile, isReconciling bool
+	// passNumber counts the passes over an authorized assignment.
+	passNumber uint64
 	// lacksSpec is set while an assigned task waits for its spec.
 	lacksSpec bool
 	// hasEndedRuns is set while advanceRestarts may have work.

@@ -3,7 +3,10 @@ package worker
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/streampb"
@@ -97,6 +100,21 @@ func TestCopiesOfChangesAreNotRateLimited(t *testing.T) {
 		}
 		c.commitTasks(createTasks(1), 3)
 		c.expectStarts(1)
+	})
+}
+
+func TestChangesOfALargeAssignmentAreNotRateLimited(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *fakeCluster) {
+		c.sendDeltas(3, func(*workerpb.AssignmentDelta) {})
+		c.startAgent()
+		taskIDs := lo.RangeFrom(uint64(1), 2000)
+		tasks := createTasks(taskIDs...)
+		for sentBytes := 0; sentBytes < workBurstBytes+workBytesPerSecond/10; {
+			sentBytes += len(c.commitTasks(tasks, 3).Assignment)
+			synctest.Wait()
+		}
+		c.commitTasks(createTasks(append(taskIDs, 2001)...), 3)
+		c.expectStarts(append(taskIDs, 2001)...)
 	})
 }
 

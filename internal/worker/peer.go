@@ -43,11 +43,17 @@ func newPeer() peer {
 }
 
 // estimateCost returns the work that response has caused. Its encoding had size bytes, before a delta was expanded.
-func estimateCost(response *workerpb.WorkerResponse, size int) int {
+//
+// An expected update is not charged for expanding to verifiedBytes, the size of the verified assignment. Commits cause
+// that work, and a worker with thousands of tasks would otherwise delay every change.
+func estimateCost(response *workerpb.WorkerResponse, size int, isExpected bool, verifiedBytes int) int {
 	update := response.GetAssignmentUpdate()
 	itemCount := len(update.GetSpecs()) + len(update.GetCertificate().GetSignatures()) + len(response.Shares) + len(response.StartedTaskIds)
 	itemCount += len(response.Directory.GetProofs()) + len(response.Directory.GetCertificate().GetSignatures())
-	return messageOverheadBytes + api.EstimateMemory(max(size, update.SizeVT()), itemCount)
+	if isExpected {
+		return messageOverheadBytes + api.EstimateMemory(max(size, update.SizeVT()-verifiedBytes), itemCount)
+	}
+	return unexpectedUpdateCostFactor * (messageOverheadBytes + api.EstimateMemory(max(size, update.SizeVT()), itemCount))
 }
 
 // countAssignmentUpdate reports whether manager index had a reason to send an assignment update: it changed the

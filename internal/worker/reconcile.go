@@ -32,6 +32,10 @@ type task struct {
 	cancelPrepare context.CancelFunc
 	// isOmitted is set once an authorized assignment lacks the task, and isStopping once the driver was told to stop it.
 	isOmitted, isStopping bool
+	// matchedPass is the last pass whose assignment had the task's ID, and hasAssignedIdentity says that it had all of
+	// its identity.
+	matchedPass         uint64
+	hasAssignedIdentity bool
 	// isUnconfirmed is set for an adopted task until an authorized assignment has it, unless it is among the ordered
 	// stops. After a restore or a new join, the managers do not know such a task.
 	isUnconfirmed bool
@@ -70,6 +74,16 @@ func isAssigned(assignment *workerpb.Assignment, identity driver.Identity) (hasI
 		return cmp.Compare(assigned.Id, id)
 	})
 	return found, found && getIdentity(assignment.Tasks[index]) == identity
+}
+
+// matchAssignedTasks records the results of isAssigned in all tasks, in a third of the time of a search for each.
+func (a *Agent) matchAssignedTasks(assignment *workerpb.Assignment) {
+	a.passNumber++
+	for _, assigned := range assignment.Tasks {
+		if known := a.tasks[assigned.Id]; known != nil {
+			known.matchedPass, known.hasAssignedIdentity = a.passNumber, getIdentity(assigned) == known.Identity
+		}
+	}
 }
 
 // adoptTasks merges the driver's records with the reports that have arrived since it attached.
@@ -154,8 +168,10 @@ func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Dri
 // entries of a.tasks once the agent runs, so the iteration may release the mutex.
 func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 	unpreparedSlots := a.getUnpreparedSlots(assignment)
+	a.matchAssignedTasks(assignment)
 	for id, known := range a.tasks {
-		hasID, hasIdentity := isAssigned(assignment, known.Identity)
+		hasID := known.matchedPass == a.passNumber
+		hasIdentity := hasID && known.hasAssignedIdentity
 		if hasIdentity && !known.isOmitted {
 			known.isUnconfirmed = false
 			continue

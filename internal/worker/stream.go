@@ -90,10 +90,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if response.Relay != nil {
 			a.queueLogRequest(ctx, s, response.Relay)
 		}
-		cost := estimateCost(response, size)
-		if !isExpected {
-			cost *= unexpectedUpdateCostFactor
-		}
+		cost := estimateCost(response, size, isExpected, int(a.assignmentBytes.Load()))
 		if waitForBudget(ctx, a.peers[index].workLimiter, cost) != nil {
 			return
 		}
@@ -155,7 +152,12 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *managerStream, response *worker
 	var update *guard.UnverifiedUpdate
 	specs := s.specs
 	if response.AssignmentUpdate != nil {
-		decoded, err := guard.DecodeAssignmentUpdate(response.AssignmentUpdate)
+		decode := a.pushDecoder.DecodeAssignmentUpdate
+		if response.Heartbeat != nil {
+			// The response to a read needs a message of its own, because a new pointer starts a reconciliation.
+			decode = guard.DecodeAssignmentUpdate
+		}
+		decoded, err := decode(response.AssignmentUpdate)
 		if err != nil {
 			return false, err
 		}
@@ -187,6 +189,7 @@ func (a *Agent) receiveAssignmentAndHeartbeat(s *managerStream, response *worker
 	isExpected = update == nil || isReadResponse && !isChange || a.countAssignmentUpdate(s.index, isChange)
 	if isChange {
 		a.updateSpecs = specs
+		a.assignmentBytes.Store(int64(len(update.Assignment)))
 		if after == nil {
 			a.retrySoon()
 		}
@@ -214,13 +217,12 @@ func collectSpecs(previous map[certificate.Hash][]byte, update *guard.Unverified
 		received[certificate.HashTaskSpec(encoded)] = encoded
 	}
 	specs, totalBytes := make(map[certificate.Hash][]byte, len(previous)), 0
-	for _, assigned := range update.GetClaimedAssignment().Tasks {
-		hash := certificate.Hash(assigned.SpecHash)
+	for hash := range update.ListClaimedSpecs() {
 		encoded, found := previous[hash]
 		if !found {
 			encoded, found = received[hash]
 		}
-		if _, isCounted := specs[hash]; found && !isCounted {
+		if found {
 			specs[hash] = encoded
 			totalBytes += len(encoded)
 		}

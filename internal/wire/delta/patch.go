@@ -85,6 +85,11 @@ func diffFields(base, target []byte) []byte {
 
 // getFieldSize returns the size of the first field of encoded, or of all of encoded if that field is malformed.
 func getFieldSize(encoded []byte) int {
+	// Nearly every field is a task, whose tag and length take one byte each.
+	const continuationBit, wireTypeMask = 0x80, 7
+	if len(encoded) > 2 && (encoded[0]|encoded[1])&continuationBit == 0 && protowire.Type(encoded[0]&wireTypeMask) == protowire.BytesType {
+		return min(2+int(encoded[1]), len(encoded))
+	}
 	if _, _, size := protowire.ConsumeField(encoded); size > 0 {
 		return size
 	}

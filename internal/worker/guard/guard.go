@@ -15,10 +15,8 @@ package guard
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -43,38 +41,6 @@ type Position struct{ Epoch, Height uint64 }
 // IsBefore reports whether p precedes other.
 func (p Position) IsBefore(other Position) bool {
 	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.Height < other.Height
-}
-
-// UnverifiedUpdate is an assignment update that has only been decoded.
-type UnverifiedUpdate struct {
-	*workerpb.AssignmentUpdate
-	assignment *workerpb.Assignment
-	checkpoint certificate.Checkpoint
-}
-
-// GetClaimedAssignment returns the decoded assignment, which nothing has verified.
-func (u *UnverifiedUpdate) GetClaimedAssignment() *workerpb.Assignment { return u.assignment }
-
-// DecodeAssignmentUpdate checks the size and the format of update, and no signature.
-func DecodeAssignmentUpdate(update *workerpb.AssignmentUpdate) (UnverifiedUpdate, error) {
-	if size := len(update.GetAssignment()); size > MaxAssignmentBytes {
-		return UnverifiedUpdate{}, fmt.Errorf("assignment has %d bytes, limit %d", size, MaxAssignmentBytes)
-	}
-	assignment := &workerpb.Assignment{}
-	err := api.CheckFieldCount(update.GetAssignment(), assignment, MaxAssignmentFields)
-	if err == nil {
-		err = assignment.UnmarshalVT(update.GetAssignment())
-	}
-	if err != nil {
-		return UnverifiedUpdate{}, fmt.Errorf("assignment: %w", err)
-	}
-	for _, task := range assignment.Tasks {
-		if len(task.SpecHash) != len(certificate.Hash{}) {
-			return UnverifiedUpdate{}, fmt.Errorf("task %d has a spec hash of %d bytes", task.Id, len(task.SpecHash))
-		}
-	}
-	checkpoint, err := certificate.DecodeCheckpoint(update.GetCertificate().GetCheckpoint())
-	return UnverifiedUpdate{AssignmentUpdate: update, assignment: assignment, checkpoint: checkpoint}, err
 }
 
 // Guard holds the newest verified assignment, and releases it only under a lease that began with a read.
