@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -82,6 +83,45 @@ func TestCommandsDoNotLiftTheBacklogOfALargeDeployIntoTheForeground(t *testing.T
 		changeCount := len(s.runBlock(submit).TaskChanges)
 		s.require(changeCount <= 500, "a block with one %s made %d changes", name, changeCount)
 	}
+}
+
+func TestScaleAndDrainDoNotWaitForTheBatchOfTheirOwnService(t *testing.T) {
+	s := newLargeSimulation(t)
+	service := makeServiceSpec("large", "v1", 4000)
+	service.Update = &api.UpdatePolicy{Parallelism: new(uint32(0))}
+	s.deployService(service)
+	s.runUntilSettled()
+	service.Task.Image = "v2"
+	s.deployService(service)
+	for name, submit := range map[string]func(*Orchestrator) certificate.Hash{
+		"drain": func(o *Orchestrator) certificate.Hash { return s.submitAvailability(o, "worker-399", drain) },
+		"scale": func(o *Orchestrator) certificate.Hash { return s.submitScale(o, "large", 4001) },
+	} {
+		var id certificate.Hash
+		changes := s.runBlock(func(o *Orchestrator) { id = submit(o) }).TaskChanges
+		changes = slices.DeleteFunc(changes, func(change TaskChange) bool { return change.Service != "large" })
+		s.require(countDirectChanges(changes, id) > 0, "the %s changed no task of the service in its block", name)
+	}
+	s.require(s.fleet.HasWork(), "the batch is full")
+}
+
+func TestDrainAtTheDeadlineOfARolloutHasTheDisruptionBudgetOfTheRollback(t *testing.T) {
+	s, service := newSimulation(t), makeServiceSpec("web", "v1", 12)
+	s.addWorkers(0, 2, nil)
+	service.MaxDisruptions = 1
+	s.deployService(service)
+	s.runUntilSettled()
+	service.Task.Image, service.MaxDisruptions = "v2", 3
+	service.Update = &api.UpdatePolicy{ProgressDeadlineMs: 1000, FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK}
+	s.deployService(service)
+	for deadlineMs := s.fleet.rollouts.getRolloutWakeTime(s.fleet.store.LookUpService("web")); ; s.runBlock(func(*Orchestrator) {}) {
+		if s.timeMs += maxClockStepMs; s.fleet.store.ClockMs+maxClockStepMs >= deadlineMs {
+			break
+		}
+	}
+	s.setAvailability("worker-1", drain)
+	current := s.fleet.store.LookUpService("web")
+	s.require(current.Rollout.IsRollingBack() && current.MovingCount == 1, "%d slots move in state %v", current.MovingCount, current.Rollout.State)
 }
 
 func TestSmallCommandsTakeEffectInTheirOwnBlockBehindALostRegion(t *testing.T) {

@@ -144,7 +144,11 @@ func (s *simulation) executeBlock(parent *Orchestrator, apply func(*Orchestrator
 	next.BeginBlock(s.height+1, s.timeMs)
 	next = apply(next)
 	var writeLog bytes.Buffer
-	effects := next.endBlock(nil, io.MultiWriter(hasher, &writeLog), s.budget)
+	available := s.budget
+	if available == &blockBudget {
+		available = getBlockBudget(next.store)
+	}
+	effects := next.endBlock(nil, io.MultiWriter(hasher, &writeLog), available)
 	if s.checked {
 		s.checkTransitions(parent.store, writeLog.Bytes())
 	}

@@ -96,11 +96,13 @@ type budget struct {
 	idlePreemption, busyPreemption, claims int
 }
 
+// blockBudget limits a block beside a bulk change to a few milliseconds, which a small command may have to wait for. At 300
+// blocks a second, it still lets such a change use most of a manager. See journal/bulk-work.md.
 var blockBudget = budget{
-	foreground: 1536 * taskChangeCost, perCommand: 20 * taskChangeCost,
+	foreground: 832 * taskChangeCost, perCommand: 20 * taskChangeCost,
 	fullShareCount: 200, perFurtherCommand: 4 * taskChangeCost,
-	idleBacklog: 1024 * taskChangeCost, busyBacklog: 256 * taskChangeCost,
-	firstQuantum: 16 * taskChangeCost, backlogQuantum: 96 * taskChangeCost,
+	idleBacklog: 1024 * taskChangeCost, busyBacklog: 96 * taskChangeCost,
+	firstQuantum: 16 * taskChangeCost, backlogQuantum: 64 * taskChangeCost,
 	workers: 1024 * store.SlotWriteCost, workersPerCommand: 16 * store.SlotWriteCost,
 	eviction:       512 * store.SlotWriteCost,
 	timerCount:     512,

@@ -104,7 +104,7 @@ func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 // EndBlock fires the timers, and reconciles within the block's budget. It adds jobs that update the assignments tree,
 // and write a self-delimiting encoding of everything that the block wrote to hasher, which must not fail.
 func (o *Orchestrator) EndBlock(jobs *parallel.Group, hasher io.Writer) Effects {
-	return o.endBlock(jobs, hasher, &blockBudget)
+	return o.endBlock(jobs, hasher, getBlockBudget(o.store))
 }
 
 func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, available *budget) Effects {

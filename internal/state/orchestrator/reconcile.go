@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"math"
 
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -105,6 +106,11 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 		o.replicas.fillGlobalSlots(s)
 	default:
 		o.replicas.removeExcessSlots(s)
+		if o.hasCommandBehindBatch(s) {
+			// A batch can take many turns, and must not delay a drain or a new replica until it is full.
+			o.replicas.moveDisplacedTasks(s)
+			o.replicas.fillSlots(s)
+		}
 		o.rollouts.advanceRollout(s)
 		o.replicas.moveDisplacedTasks(s)
 		o.replicas.releaseDueRestarts(s)
@@ -121,6 +127,26 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 	o.store.Block.Cost += serviceVisitCost + o.store.Block.SearchCost
 	o.store.Block.SearchCost = 0
 	return finished
+}
+
+// hasCommandBehindBatch reports whether s is filling a batch while a command waits for a move or a placement.
+//
+// Only such work may precede the rollout, because it ends. fillSlots also resets Service.Blocked, and a rollout that never
+// saw that flag would repeat a canceled hold without end.
+func (o *Orchestrator) hasCommandBehindBatch(s *store.Service) bool {
+	if !s.Rollout.IsActive() || s.Rollout.Stage != store.StageScanning || o.store.IsBelowLevel5() {
+		return false
+	}
+	if o.store.ClockMs >= s.Rollout.ProgressClockMs+spec.GetProgressDeadlineMs(s.GetRolloutPolicy()) {
+		// The rollout may fail in this turn, and restore a spec with fewer replicas or disruptions.
+		return false
+	}
+	for _, phase := range [...]store.Phase{store.PhaseDisplaced, store.PhaseVacant} {
+		if _, first := s.FindFirstSlot(phase); first != nil && store.IsDirect(first.Cause) {
+			return true
+		}
+	}
+	return s.GetMissingCount() > 0 && store.IsDirect(s.Resizes[0].Cause)
 }
 
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.

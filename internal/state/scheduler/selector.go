@@ -247,6 +247,10 @@ func (p *Selector) dropCandidate(g *group, index uint32) {
 		p.scheduler.store.IndexFreeResources(g.candidates)
 		p.scheduler.store.FilterByResources(g.candidates, p.revision.Template.Demand)
 		g.filtered, g.ties = true, nil
+		if !p.scheduler.store.IsBelowLevel5() {
+			// In a full fleet, this filter is most of the cost of each woken service.
+			p.scheduler.store.Block.SearchCost += len(g.candidates)
+		}
 	}
 	position, _ := slices.BinarySearchFunc(g.candidates, index/bitmap.WordSize, func(word bitmap.Word, index uint32) int {
 		return int(word.Index) - int(index)
