@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
@@ -254,7 +256,16 @@ func (c *cluster) queryAs(keyName string, query *api.Query) *api.QueryResult {
 	if err != nil {
 		c.t.Fatal(err)
 	}
+	require.Equal(c.t, api.Encode(result), c.encodeQueryResult(keyName, query, new(EncodedTasks)), "the result with encoded tasks")
 	return result
+}
+
+func (c *cluster) encodeQueryResult(keyName string, query *api.Query, tasks *EncodedTasks) []byte {
+	c.t.Helper()
+	tasks.Reset()
+	result, err := c.state.QueryWithEncodedTasks(&c.archive, deriveKey(keyName).Public(), query, tasks)
+	require.NoError(c.t, err)
+	return append(api.Encode(result), tasks.Bytes()...)
 }
 
 func (c *cluster) getService(name string) *api.ServiceInfo {

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/history"
+	fleetquery "github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/rejection"
 )
 
@@ -24,11 +25,26 @@ func (s *State) Query(reader certificate.PublicKey, query *api.Query) *api.Query
 // QueryArchive returns one page of query for the key reader. The response depends only on s, reader and query. If archive
 // lacks a segment that it needs, there is no response, and the error matches history.ErrUnavailable.
 func (s *State) QueryArchive(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+	return s.QueryWithEncodedTasks(archive, reader, query, nil)
+}
+
+// EncodedTasks is the memory for the tasks of one result. The zero value is ready for use.
+type EncodedTasks = fleetquery.EncodedTasks
+
+// QueryWithEncodedTasks is QueryArchive, but may move the tasks of the result to tasks, which is empty or nil. The encoding of the
+// whole result is that of the returned message, followed by tasks.Bytes().
+func (s *State) QueryWithEncodedTasks(
+	archive history.Archive, reader certificate.PublicKey, query *api.Query, tasks *EncodedTasks,
+) (*api.QueryResult, error) {
 	query = restrictToLevel(query, &queryTypes, s.getSchemaLevel())
+	if s.getSchemaLevel() != FeatureLevel {
+		// restrictToLevel must see the tasks.
+		tasks = nil
+	}
 	if ReadsArchive(query) {
 		s = s.ReduceToHistory()
 	}
-	result, err := s.runQuery(archive, reader, query)
+	result, err := s.runQuery(archive, reader, query, tasks)
 	switch {
 	case errors.Is(err, history.ErrUnavailable):
 		return nil, err
@@ -55,7 +71,7 @@ func newQueryRejection(err error) *api.QueryResult {
 	return &api.QueryResult{Code: rejection.GetCode(err), Message: truncateText(err.Error(), maxMessageBytes)}
 }
 
-func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query) (*api.QueryResult, error) {
+func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, query *api.Query, tasks *EncodedTasks) (*api.QueryResult, error) {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	signer, found := s.getAccess().findSigner(reader)
 	operator, kind := signer.operator, query.GetKind()
@@ -76,7 +92,7 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	switch kind {
 	case api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_SERVICE, api.QueryKind_QUERY_KIND_TASKS,
 		api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_ENDPOINTS, api.QueryKind_QUERY_KIND_VOLUMES, api.QueryKind_QUERY_KIND_VOLUME_INSTANCES:
-		return s.Fleet().Query(query, operator.ServicePrefix), nil
+		return s.Fleet().QueryWithEncodedTasks(query, operator.ServicePrefix, tasks), nil
 	case api.QueryKind_QUERY_KIND_CLUSTER:
 		result.Cluster = s.describeCluster()
 		result.Cluster.Reader = operator

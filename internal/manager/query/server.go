@@ -165,6 +165,8 @@ type page struct {
 	nextToken []byte
 }
 
+var taskBuffers = sync.Pool{New: func() any { return new(state.EncodedTasks) }}
+
 // buildPage runs query within the shares of key.
 func (s *Server) buildPage(
 	ctx context.Context, key certificate.PublicKey, query *api.Query, source *state.State, isSent bool,
@@ -173,14 +175,19 @@ func (s *Server) buildPage(
 	var slotError, queryError error
 	runQuery := func() {
 		s.config.BuiltPages.Inc()
-		result, queryError = source.QueryArchive(s.config.Archive, key, query)
+		tasks := taskBuffers.Get().(*state.EncodedTasks)
+		defer taskBuffers.Put(tasks)
+		defer tasks.Reset()
+		result, queryError = source.QueryWithEncodedTasks(s.config.Archive, key, query, tasks)
 		if queryError != nil {
 			return
 		}
-		encoded := api.Encode(result)
-		built.digest, built.nextToken = sha256.Sum256(encoded), result.NextPageToken
+		encoded, hasher := api.Encode(result), sha256.New()
+		hasher.Write(encoded)
+		hasher.Write(tasks.Bytes())
+		built.digest, built.nextToken = [sha256.Size]byte(hasher.Sum(nil)), result.NextPageToken
 		if isSent {
-			built.encoded = encoded
+			built.encoded = append(encoded, tasks.Bytes()...)
 		}
 	}
 	resources := s.getResources(query)

@@ -132,7 +132,7 @@ func (o *Orchestrator) revertSlot(s *store.Service, number uint32, cause *api.Ca
 
 // recordExit adds a task to the service's bounded history, and returns a description of its exit.
 func (c *taskController) recordExit(s *store.Service, t *store.Task, statusUpdate *statepb.TaskStatusUpdate) string {
-	info := c.store.DescribeTask(t)
+	info := c.store.DescribeTask(t, new(api.TaskInfo))
 	message := statusUpdate.GetMessage()
 	info.Message = strings.ToValidUTF8(message[:min(len(message), statepb.MaxStatusUpdateMessageBytes)], "?")
 	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, statusUpdate.GetExitCode(), c.store.TimeMs

@@ -42,6 +42,8 @@ type pageBuilder struct {
 	scope  spec.Scope
 	start  pagePosition
 	result *api.QueryResult
+	// encodedTasks replaces result.Tasks unless it is nil.
+	encodedTasks *EncodedTasks
 	// remainingItems and remainingBytes are the room left on the page.
 	remainingItems, remainingBytes int
 	// readCount is the work of a query of volumes so far.
@@ -51,9 +53,14 @@ type pageBuilder struct {
 // Query returns one page for a query of kind SERVICES, SERVICE, TASKS, WORKERS, ENDPOINTS, VOLUMES or VOLUME_INSTANCES, for a reader who sees only the
 // services that servicePrefix covers. The result must not be modified.
 func (q *Reader) Query(query *api.Query, servicePrefix string) *api.QueryResult {
+	return q.QueryWithEncodedTasks(query, servicePrefix, nil)
+}
+
+// QueryWithEncodedTasks is Query, but appends the result's tasks to encodedTasks instead, unless that is nil.
+func (q *Reader) QueryWithEncodedTasks(query *api.Query, servicePrefix string, encodedTasks *EncodedTasks) *api.QueryResult {
 	page := &pageBuilder{
 		Reader: q, query: query, scope: q.store.GetScope(servicePrefix), result: &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED},
-		remainingItems: int(min(cmp.Or(query.GetLimit(), maxPageItems), maxPageItems)), remainingBytes: maxPageBytes,
+		remainingItems: int(min(cmp.Or(query.GetLimit(), maxPageItems), maxPageItems)), remainingBytes: maxPageBytes, encodedTasks: encodedTasks,
 	}
 	if rejected, isRejected := errors.AsType[*rejection.Error](page.build()); isRejected {
 		return &api.QueryResult{Code: rejected.Code, Message: rejected.Message}
@@ -209,7 +216,7 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 		sectionMissing: {
 			func(first uint64) (uint64, bool) { return first, first < uint64(s.GetMissingCount()) },
 			func(uint64) {
-				addItem(p, &p.result.Tasks, p.describePendingTask(s, 0, s.Resizes[len(s.Resizes)-1].Cause, pendingReason))
+				p.addTaskInfo(p.describePendingTask(s, 0, s.Resizes[len(s.Resizes)-1].Cause, pendingReason))
 			},
 		},
 		sectionStopping: {
@@ -217,11 +224,11 @@ func (p *pageBuilder) addTasks(s *store.Service, start pagePosition) bool {
 				id, found := s.StoppingTasks.Seek(first)
 				return id, found
 			},
-			func(id uint64) { addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(id))) },
+			func(id uint64) { p.addTask(p.store.FindTask(id)) },
 		},
 		sectionExits: {
 			func(first uint64) (uint64, bool) { return first, first < uint64(len(s.Exits)) },
-			func(position uint64) { addItem(p, &p.result.Tasks, s.Exits[position]) },
+			func(position uint64) { p.addTaskInfo(s.Exits[position]) },
 		},
 		sectionStopped: {
 			func(first uint64) (uint64, bool) { return first, p.hasStoppedTask(s, first) },
@@ -246,14 +253,14 @@ func (p *pageBuilder) addSlotTasks(s *store.Service, number uint32, pendingReaso
 	sl := s.GetSlot(number)
 	switch {
 	case sl.TaskID != 0:
-		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.TaskID)))
+		p.addTask(p.store.FindTask(sl.TaskID))
 	case sl.Phase == store.PhaseVacant:
-		addItem(p, &p.result.Tasks, p.describePendingTask(s, number, sl.Cause, pendingReason))
+		p.addTaskInfo(p.describePendingTask(s, number, sl.Cause, pendingReason))
 	case sl.Phase != store.PhaseFinished:
-		addItem(p, &p.result.Tasks, p.describePendingTask(s, number, sl.Cause, p.scheduler.ExplainSlot(s, number)))
+		p.addTaskInfo(p.describePendingTask(s, number, sl.Cause, p.scheduler.ExplainSlot(s, number)))
 	}
 	if sl.PredecessorID != 0 && sl.Phase != store.PhaseAwaitingExit {
-		addItem(p, &p.result.Tasks, p.describeTask(p.store.FindTask(sl.PredecessorID)))
+		p.addTask(p.store.FindTask(sl.PredecessorID))
 	}
 }
 
@@ -283,7 +290,7 @@ func (p *pageBuilder) addWorkerTasks(w *store.Worker) {
 		if !p.reserve(pagePosition{name: w.Spec.GetName(), key: t.ID}) {
 			return
 		}
-		addItem(p, &p.result.Tasks, p.describeTask(t))
+		p.addTask(t)
 	}
 }
 
@@ -326,7 +333,7 @@ func (p *pageBuilder) addWorkers(selected *store.Worker) {
 func (p *pageBuilder) addStoppedTask(s *store.Service, position uint64) {
 	task := s.Stopped.Get(int(position))
 	if w := p.store.GetWorkerOf(task.ID); w != nil && !w.Down {
-		addItem(p, &p.result.Tasks, &api.TaskInfo{
+		p.addTaskInfo(&api.TaskInfo{
 			Id: task.ID, Service: s.GetName(), Slot: task.Slot, Worker: w.Spec.GetName(), State: api.TaskState_TASK_STATE_SHUTDOWN,
 		})
 	}

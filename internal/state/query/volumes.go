@@ -10,8 +10,8 @@ import (
 )
 
 // describeTask is Store.DescribeTask with the reason for which the task stays on a worker that is draining or down.
-func (q *Reader) describeTask(t *store.Task) *api.TaskInfo {
-	info := q.store.DescribeTask(t)
+func (q *Reader) describeTask(t *store.Task, info *api.TaskInfo) *api.TaskInfo {
+	q.store.DescribeTask(t, info)
 	if reason := q.scheduler.ExplainPinnedTask(t); t.Volumes != nil && info.Message != "" && reason != "" {
 		info.Message += "; " + reason
 	} else {

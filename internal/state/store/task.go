@@ -154,10 +154,10 @@ func (st *Store) WriteTask(previous, record *Task) (next *Task) {
 	return next
 }
 
-// DescribeTask returns t as queries and the exit history of a service show it.
-func (st *Store) DescribeTask(t *Task) *api.TaskInfo {
+// DescribeTask overwrites info with t as queries and the exit history of a service show it, and returns info.
+func (st *Store) DescribeTask(t *Task, info *api.TaskInfo) *api.TaskInfo {
 	w := st.Workers.Get(GetWorkerIndex(t.ID))
-	info := &api.TaskInfo{
+	*info = api.TaskInfo{
 		Id: t.ID, Service: t.Template.ServiceName, Slot: t.GetPublicSlot(), Worker: w.Name,
 		Image: t.Template.Spec.GetImage(), Revision: t.Revision, Assigned: !t.IsStopping(), Cause: t.Cause, UpdatedAtMs: t.UpdatedAtMs,
 		Runtime: t.Template.Spec.GetRuntime(), GpuIndexes: api.ListGPUIndexes(t.GPUMask),
