@@ -41,15 +41,19 @@ func (s *workerSet) drain() []uint32 {
 }
 
 // runPushLoop pushes changed assignments, as fast as the link carries them. If it falls behind, a worker gets only its
-// newest one. Each manager takes the workers in another random order, so the four share a backlog.
+// newest one. The order of pushQueue makes the four managers share a backlog.
 func (d *Dispatcher) runPushLoop(ctx context.Context) {
+	var queue pushQueue
 	for d.pushSignal.Wait(ctx) {
-		if !d.config.States.GetLatest().CanServeReads() {
-			continue
-		}
-		pending := d.changedWorkers.drain()
-		for len(pending) > 0 && ctx.Err() == nil {
-			d.pacer.Admit(ctx, pacer.KindPush, func() { pending = d.pushWithinWindow(pending) })
+		for d.config.States.GetLatest().CanServeReads() && ctx.Err() == nil {
+			queue.addWorkers(d.changedWorkers.drain(), d.config.GetStatus().Index)
+			pending := queue.takeBatch(pushBatchSize)
+			if len(pending) == 0 {
+				break
+			}
+			for len(pending) > 0 && ctx.Err() == nil {
+				d.pacer.Admit(ctx, pacer.KindPush, func() { pending = d.pushWithinWindow(pending) })
+			}
 		}
 	}
 }
@@ -69,12 +73,26 @@ func (d *Dispatcher) pushWithinWindow(indexes []uint32) []uint32 {
 		}
 	}
 	var group sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0)-1, 2*len(indexes)/minParallelPushes, d.pacer.GetFreeBytes(pacer.KindPush)/freeBytesPerPushGoroutine) {
+	for range min(d.countPushHelpers(indexes), d.pacer.GetFreeBytes(pacer.KindPush)/freeBytesPerPushGoroutine) {
 		group.Go(pushAssignments)
 	}
 	pushAssignments()
 	group.Wait()
 	return indexes[min(int(takenCount.Load()), len(indexes)):]
+}
+
+// countPushHelpers returns how many further goroutines the assignment updates of the workers with indexes are worth.
+func (d *Dispatcher) countPushHelpers(indexes []uint32) int {
+	// An assignment update weighs 1, and 1 more for each tasksPerPushWeight tasks.
+	const tasksPerPushWeight, pushWeightPerHelper = 100, minParallelPushes / 2
+	fleet, limit := d.config.States.GetLatest().State.Fleet(), min(runtime.GOMAXPROCS(0), len(indexes))-1
+	weight := 0
+	for _, index := range indexes {
+		if weight += 1 + fleet.CountAssignedTasks(index)/tasksPerPushWeight; weight/pushWeightPerHelper >= limit {
+			break
+		}
+	}
+	return min(weight/pushWeightPerHelper, limit)
 }
 
 // pushAssignment sends the latest assignment, unless the stream has already carried it or the worker already runs it.

@@ -47,9 +47,8 @@ type workerStream struct {
 
 	sendMutex sync.Mutex
 	deltaBase delta.Base
-	// sentSpecs holds the sorted hashes of the last assignment update's specs that the stream has carried. It is nil
-	// before the first.
-	sentSpecs []certificate.Hash
+	// sentSpecs is nil before the first assignment update.
+	sentSpecs specSet
 	// sentChangeCounter is that of the last assignment update, previousChangeCounter that of the assignment sent before
 	// it, and acknowledgedChangeCounter the highest in the worker's statuses.
 	sentChangeCounter, previousChangeCounter, acknowledgedChangeCounter uint64

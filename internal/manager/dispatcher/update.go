@@ -1,8 +1,6 @@
 package dispatcher
 
 import (
-	"bytes"
-	"slices"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -60,32 +58,18 @@ func (w *workerStream) isMemberOf(cluster *state.State) bool {
 // buildAssignmentUpdate returns the worker's assignment update in committed. The caller holds sendMutex until it has
 // sent the assignment update.
 func (w *workerStream) buildAssignmentUpdate(committed *statestore.Committed) *workerpb.AssignmentUpdate {
-	update, specs := &workerpb.AssignmentUpdate{Certificate: committed.Certificate}, make([]certificate.Hash, 0, typicalWorkerTasks)
-	fleet := committed.State.Fleet()
+	fleet, update := committed.State.Fleet(), &workerpb.AssignmentUpdate{Certificate: committed.Certificate}
 	update.Assignment, update.Path = fleet.EncodeAssignment(w.index)
-	for taskID, hash := range fleet.ListAssignedTasks(w.index) {
-		if taskID > w.lastStartedTaskID || w.hasSentSpec(*hash) {
-			specs = append(specs, *hash)
+	unsentSpecs := w.sentSpecs.applyAssignment(func(yield func(uint64, *certificate.Hash) bool) {
+		for taskID, hash := range fleet.ListAssignedTasks(w.index) {
+			if w.lastTaskID = max(w.lastTaskID, taskID); !yield(taskID, hash) {
+				return
+			}
 		}
-		w.lastTaskID = max(w.lastTaskID, taskID)
-	}
+	}, w.lastStartedTaskID)
+	update.Specs = fleet.ListTaskSpecs(w.index, unsentSpecs)
 	if changeCounter := fleet.GetChangeCounter(w.index); update.Assignment != nil && changeCounter != w.sentChangeCounter {
 		w.previousChangeCounter, w.sentChangeCounter = w.sentChangeCounter, changeCounter
 	}
-	slices.SortFunc(specs, compareHashes)
-	specs = slices.Compact(specs)
-	unsentSpecs := slices.DeleteFunc(slices.Clone(specs), w.hasSentSpec)
-	update.Specs = committed.State.Fleet().ListTaskSpecs(w.index, unsentSpecs)
-	if w.sentSpecs == nil {
-		w.sentSpecs = []certificate.Hash{}
-	}
-	w.sentSpecs = append(w.sentSpecs[:0], specs...)
 	return update
 }
-
-func (w *workerStream) hasSentSpec(hash certificate.Hash) bool {
-	_, found := slices.BinarySearchFunc(w.sentSpecs, hash, compareHashes)
-	return found
-}
-
-func compareHashes(left, right certificate.Hash) int { return bytes.Compare(left[:], right[:]) }
