@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 )
 
 func TestDirectoryRateGrowsWithTheFleetAndYieldsToCongestion(t *testing.T) {
@@ -22,4 +24,20 @@ func TestDirectoryRateGrowsWithTheFleetAndYieldsToCongestion(t *testing.T) {
 	congestedAt := now
 	require.InEpsilon(t, wholeRate*3/8, allowance.updateRate(workerCount, congestedAt, now.Add(allowanceRecoveryTime/4)), 1e-9)
 	require.InEpsilon(t, wholeRate, allowance.updateRate(workerCount, congestedAt, now.Add(2*allowanceRecoveryTime)), 1e-9)
+}
+
+func TestDirectoryUpdatesOfALargeFleetAreNotDelayed(t *testing.T) {
+	// Each worker polls one manager every 2 s.
+	const workerCount, updateBytes, pollInterval = 20_000, 6000, 2 * time.Second
+	workers := newWorkerRegistry()
+	for index := range uint32(workerCount) {
+		workers.add(&workerStream{index: index})
+	}
+	d := &Dispatcher{workers: workers, pacer: pacer.New(workers.count), resources: newResources(nil)}
+	d.AdaptDirectoryRate()
+	now := time.Now()
+	for range workerCount {
+		now = now.Add(pollInterval / workerCount)
+		require.Zero(t, d.resources.directoryLinkBytes.Charge(struct{}{}, updateBytes, now))
+	}
 }
