@@ -38,7 +38,7 @@ func newMetrics(manager *Manager) *metrics {
 	m.dispatcher.AssignmentReads = m.addCounter("assignment_reads_total", "Reads of an assignment served.")
 	m.dispatcher.AssignmentBytes = m.addCounter("order_bytes_total", "Bytes of the pushed assignments and of the responses to their reads.")
 	m.dispatcher.DirectoryBytes = m.addCounter("directory_bytes_total", "Bytes of the updates of names, endpoints and routes sent to workers.")
-	m.dispatcher.QueuedDirectoryRequests = m.addCounter("queued_directory_requests_total", "Directory requests that waited, because the response was large or above a rate.")
+	m.dispatcher.QueuedDirectoryRequests = m.addCounter("queued_directory_requests_total", "Directory requests that waited or were dropped, because of the size or the rate of the responses.")
 	m.overloadedScans = m.addCounter("overloaded_scans_total", "Liveness scans that postponed reports of unresponsive workers because heartbeat replies were late.")
 	m.dispatcher.DuplicateAgents = m.addCounter("duplicate_agent_refusals_total", "Streams refused because another agent uses the worker's key.")
 	m.dispatcher.Heartbeats = m.addCounter("heartbeats_total", "Heartbeats received.")

@@ -3,34 +3,82 @@ package dispatcher
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"sync"
 	"time"
 
+	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// maxImmediateDirectoryBytes is the size of the proofs up to which the goroutine of a worker's stream builds an update
-// itself, which takes at most about 0.2 ms.
-const maxImmediateDirectoryBytes = 32 << 10
+const (
+	// maxImmediateDirectoryBytes is the size of the proofs up to which a builder sends an update itself, which takes at
+	// most about 0.2 ms.
+	maxImmediateDirectoryBytes = 32 << 10
+	// maxDirectoryPolls bounds the workers whose requests wait for a builder. It is more than the builders serve before
+	// those workers ask other managers.
+	maxDirectoryPolls = 1 << 14
+)
 
-// startDirectoryRequest responds to request, unless the worker's copies are current. It shares no lock or window with
-// assignment updates. A request that is large or above a rate waits in the background, where a newer one replaces it.
+// directoryPoll stands for worker.unreadDirectoryRequest in Dispatcher.directoryPolls.
+type directoryPoll struct {
+	worker   *workerStream
+	requests requestgroup.Group
+}
+
+// startDirectoryRequest passes request to a builder, because the caller may be the one goroutine of a trunk, whose
+// heartbeats must not wait for proofs. A newer request replaces one that waits. Directory updates share no lock or window with
+// assignment updates.
 func (d *Dispatcher) startDirectoryRequest(worker *workerStream, request *workerpb.DirectoryRequest, requests requestgroup.Group) error {
 	if count, size := len(request.Queries), request.SizeVT(); count > directory.MaxQueries || size > maxDirectoryRequestBytes {
 		return fmt.Errorf("the directory request has %d queries and %d bytes, limits %d and %d",
 			count, size, directory.MaxQueries, maxDirectoryRequestBytes)
 	}
-	if d.tryImmediateDirectoryUpdate(worker, request) {
+	if worker.unreadDirectoryRequest.Swap(request) != nil {
 		return nil
+	}
+	select {
+	case d.directoryPolls <- directoryPoll{worker, requests}:
+	default:
+		d.config.Metrics.QueuedDirectoryRequests.Inc()
+		worker.unreadDirectoryRequest.Store(nil)
+	}
+	return nil
+}
+
+// runDirectoryBuilders responds to directory requests on at most half of the processors, until ctx ends.
+func (d *Dispatcher) runDirectoryBuilders(ctx context.Context) {
+	var builders sync.WaitGroup
+	defer builders.Wait()
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		builders.Go(func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case poll := <-d.directoryPolls:
+					d.handleDirectoryPoll(poll)
+				}
+			}
+		})
+	}
+}
+
+// handleDirectoryPoll does not block. A request that is large or above a rate continues on a goroutine of its own.
+func (d *Dispatcher) handleDirectoryPoll(poll directoryPoll) {
+	defer panics.Recover(nil)
+	worker, request := poll.worker, poll.worker.unreadDirectoryRequest.Swap(nil)
+	if d.tryImmediateDirectoryUpdate(worker, request) {
+		return
 	}
 	d.config.Metrics.QueuedDirectoryRequests.Inc()
 	isWaiting := worker.directoryRequest.Swap(request) != nil
-	if !isWaiting && !requests.TryStart(func(ctx context.Context) { d.serveDirectoryRequest(ctx, worker) }) {
+	if !isWaiting && !poll.requests.TryStart(func(ctx context.Context) { d.serveDirectoryRequest(ctx, worker) }) {
 		worker.directoryRequest.Store(nil)
 	}
-	return nil
 }
 
 // tryImmediateDirectoryUpdate reports whether it has responded to request, or found that it needs no response.

@@ -71,6 +71,8 @@ type Dispatcher struct {
 	changedWorkers, bulkWorkers workerSet
 	pushSignal, bulkSignal      wait.Signal
 	pacer                       *pacer.Pacer
+	// directoryPolls holds each worker with an unread directory request once.
+	directoryPolls chan directoryPoll
 
 	// lastProbeID is that of the newest probe of ConfirmTasks.
 	lastProbeID atomic.Uint64
@@ -84,22 +86,24 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	workers := newWorkerRegistry()
 	return &Dispatcher{
-		config:     config,
-		workers:    workers,
-		trunks:     newTrunkRegistry(len(config.Concentrators)),
-		pushSignal: wait.NewSignal(),
-		bulkSignal: wait.NewSignal(),
-		pacer:      pacer.New(workers.count),
-		resources:  newResources(config.Throttling),
-		logReaders: logReaders{grants: map[certificate.PublicKey]*api.LogGrant{}},
+		config:         config,
+		workers:        workers,
+		trunks:         newTrunkRegistry(len(config.Concentrators)),
+		directoryPolls: make(chan directoryPoll, maxDirectoryPolls),
+		pushSignal:     wait.NewSignal(),
+		bulkSignal:     wait.NewSignal(),
+		pacer:          pacer.New(workers.count),
+		resources:      newResources(config.Throttling),
+		logReaders:     logReaders{grants: map[certificate.PublicKey]*api.LogGrant{}},
 	}
 }
 
-// Run pushes assignment updates until ctx ends.
+// Run pushes assignment updates and responds to directory requests until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { d.runPushLoop(ctx) })
 	loops.Go(func() { d.runBulkPushLoop(ctx) })
+	loops.Go(func() { d.runDirectoryBuilders(ctx) })
 	loops.Wait()
 }
 

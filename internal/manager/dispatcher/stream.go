@@ -39,8 +39,8 @@ type workerStream struct {
 	// These belong to the stream's session. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
 
-	// directoryRequest waits for its turn.
-	directoryRequest atomic.Pointer[workerpb.DirectoryRequest]
+	// unreadDirectoryRequest waits for a builder, and directoryRequest for its turn at the rates.
+	unreadDirectoryRequest, directoryRequest atomic.Pointer[workerpb.DirectoryRequest]
 	// earlyRead is the read that waits for the manager's readiness, and queuedRead the one that has passed the read wait
 	// and waits for the pacer.
 	earlyRead, queuedRead atomic.Pointer[workerpb.Heartbeat]
