@@ -9,21 +9,29 @@ import (
 	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 )
 
-func TestDirectoryRateGrowsWithTheFleetAndYieldsToCongestion(t *testing.T) {
-	const workerCount, neededBytesPerSecond = 20_000, 56e6
+func TestDirectoryRateYieldsToCongestionAndRecovers(t *testing.T) {
+	const workerCount, wholeRate = 1000, 1000 * allowanceBytesPerWorker
 	var allowance fleetAllowance
 	now := time.Unix(1000, 0)
-	require.Zero(t, allowance.updateRate(baseRateWorkerCount, time.Time{}, now), "a small fleet has only the base rate")
-	wholeRate := allowance.updateRate(workerCount, time.Time{}, now)
-	require.Greater(t, wholeRate, 2*neededBytesPerSecond)
-
-	for _, divisor := range []float64{2, 4, 8} {
-		now = now.Add(time.Second)
-		require.InEpsilon(t, wholeRate/divisor, allowance.updateRate(workerCount, now, now), 1e-9)
+	var congestedAt, timelyAt time.Time
+	expectFraction := func(expected float64, elapsed time.Duration) {
+		t.Helper()
+		now = now.Add(elapsed)
+		require.InEpsilon(t, expected*wholeRate, allowance.updateRate(workerCount, congestedAt, timelyAt, now), 1e-9)
 	}
-	congestedAt := now
-	require.InEpsilon(t, wholeRate*3/8, allowance.updateRate(workerCount, congestedAt, now.Add(allowanceRecoveryTime/4)), 1e-9)
-	require.InEpsilon(t, wholeRate, allowance.updateRate(workerCount, congestedAt, now.Add(2*allowanceRecoveryTime)), 1e-9)
+	expectFraction(1, 0)
+	for _, fraction := range []float64{0.5, 0.25, 0.125} {
+		timelyAt, congestedAt = now, now.Add(time.Millisecond)
+		expectFraction(fraction, time.Second)
+	}
+	// No probe has been timely since the congestion.
+	expectFraction(0.125, 500*time.Millisecond)
+	timelyAt = now
+	expectFraction(0.225, allowanceRecoveryTime/10)
+	// The last timely probe is too old.
+	expectFraction(0.225, time.Minute)
+	timelyAt = now.Add(time.Minute)
+	expectFraction(1, time.Minute)
 }
 
 func TestDirectoryUpdatesOfALargeFleetAreNotDelayed(t *testing.T) {

@@ -57,7 +57,8 @@ const (
 	// minParallelPushes is the number of assignment updates from which they are spread over all processors.
 	minParallelPushes = 32
 
-	// directoryBytesPerSecond bounds the updates to all workers together, and workerDirectoryBytesPerSecond those to one.
+	// directoryBytesPerSecond bounds the updates to all workers together, unless their fleetAllowance is more, and
+	// workerDirectoryBytesPerSecond those to one.
 	directoryBytesPerSecond       = 16 << 20
 	workerDirectoryBytesPerSecond = 512 << 10
 	// directoryWindowsPerSecond is about half of the link, whose window holds what it delivers in 100 ms.

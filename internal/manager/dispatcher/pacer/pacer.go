@@ -104,11 +104,12 @@ func (p *Pacer) GetWindowBytes() int {
 	return p.windowBytes
 }
 
-// GetDecreaseTime returns when late probes last halved the window, or the zero time.
-func (p *Pacer) GetDecreaseTime() time.Time {
+// GetLinkEvidence returns when late probes last halved the window, and when the newest probe with a timely response was
+// sent. Either can be the zero time.
+func (p *Pacer) GetLinkEvidence() (congestedAt, timelyAt time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.decreasedAt
+	return p.decreasedAt, p.timelySentAt
 }
 
 // Admit calls send once the window has capacity and all earlier callers of kind have returned. It returns false,
