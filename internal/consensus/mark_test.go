@@ -2,8 +2,10 @@ package consensus_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
@@ -65,6 +67,46 @@ func TestUnmarkedBlockWaitsForTheCommitOfItsMarkedParent(t *testing.T) {
 	c.deliverNow(faulty, 0, parent)
 	c.deliverNow(2, 0, child)
 	require.Equal(t, 1, c.members[0].countBlockVotes())
+}
+
+// signMarkedChain returns signer's view-change vote for the chain path, whose upper-case blocks mark absent, and the hash of
+// each of those blocks.
+func (c *cluster) signMarkedChain(signer int, path string) (vote *peerpb.Vote, hashes []certificate.Hash) {
+	var ancestors [][]byte
+	var tip *peerpb.PeerMessage
+	for index, name := range path {
+		tip = c.markBlock(strings.ToLower(path[:index+1]), lo.Ternary[uint8](unicode.IsUpper(name), absent+1, 0), tip)
+		ancestors, hashes = append(ancestors, tip.Block.Header.Header), append(hashes, certificate.HashHeader(tip.Block.Header.Header))
+	}
+	vote = c.members[signer].signer.SignViewChange(1, tip.Block.Header)
+	vote.Ancestors = ancestors[:len(ancestors)-1]
+	return vote, hashes
+}
+
+func TestMarksResolveAForkOfTwoFollowers(t *testing.T) {
+	const undecided, skipped = "undecided", "skipped"
+	for _, test := range []struct{ first, second, expected string }{
+		{"aB", "aX", "a"}, {"AB", "XY", skipped},
+		{"abC", "aXYZ", "abC"}, {"aBc", "aXYZ", "aBc"},
+		{"ab", "ax", undecided}, {"Ab", "Ax", undecided}, {"aBc", "axY", undecided},
+	} {
+		for _, signers := range [][2]int{{0, 2}, {2, 0}} {
+			c := newCluster(t)
+			c.members[0].SetVoting(false)
+			c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: c.signSkip(faulty, 1)})
+			for index, path := range []string{test.first, test.second} {
+				vote, _ := c.signMarkedChain(signers[index], path)
+				c.deliverNow(2, 0, &peerpb.PeerMessage{Vote: vote})
+			}
+			var expected []certificate.Hash
+			if test.expected != undecided && test.expected != skipped {
+				_, hashes := c.signMarkedChain(0, test.expected)
+				expected = hashes[len(hashes)-1:]
+			}
+			require.ElementsMatch(t, expected, c.members[0].ListLockedBlocks(1), "%+v from %v", test, signers)
+			require.Equal(t, test.expected == skipped, c.members[0].View() == 2, "%+v from %v", test, signers)
+		}
+	}
 }
 
 func TestLeaderThatMarksAnAvailableFollowerGetsAComplaint(t *testing.T) {

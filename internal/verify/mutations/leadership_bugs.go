@@ -324,13 +324,13 @@ var leadershipBugs = []plantedBug{
 		name: "policy: the first unmarked branch is dropped", file: "internal/consensus/base.go",
 		original:    "if mayFirstCommit {",
 		replacement: "if false {",
-		test:        "internal/verify/simulation TestUnmarkedBranchOfAForkIsTheBase",
+		test:        "internal/consensus TestMarksResolveAForkOfTwoFollowers",
 	},
 	{
 		name: "policy: the second unmarked branch is dropped", file: "internal/consensus/base.go",
 		original:    "; maySecondCommit {",
 		replacement: "; maySecondCommit && mayFirstCommit {",
-		test:        "internal/verify/simulation TestUnmarkedBranchOfAForkIsTheBase",
+		test:        "internal/consensus TestMarksResolveAForkOfTwoFollowers",
 	},
 	{
 		name: "policy: two unmarked branches give a base", file: "internal/consensus/base.go",

@@ -33,27 +33,6 @@ func TestForkOfMarkedBlocksCausesNoTieDuringARejoin(t *testing.T) {
 	s.requireLiveness()
 }
 
-// A and one other follower have made X final with Z, and A has forgotten that. The base must extend X.
-func TestUnmarkedBranchOfAForkIsTheBase(t *testing.T) {
-	for _, voter := range []int{managerB, managerC} {
-		s := newScenario(t, 0)
-		x, conflicting := s.captureConflictingBlocks()
-		s.network.filter = func(from, to *machine, message *peerpb.PeerMessage) bool {
-			return from.id != managerA || to.id == managerZ || message.Ping != nil
-		}
-		s.runFor(4 * scenarioLatency)
-		s.sendFromFaulty(managerA, &peerpb.PeerMessage{Block: x})
-		s.sendFromFaulty(voter, &peerpb.PeerMessage{Block: x})
-		s.sendFromFaulty(managerB+managerC-voter, s.markBlock(conflicting))
-		s.waitUntil("X is final", time.Second, func() bool { return s.checker.highest.Height == 1 })
-		s.runFor(4 * scenarioLatency)
-		s.loseJournalOfA()
-		s.network.filter = nil
-		s.makeFaultyHonest()
-		s.requireLiveness()
-	}
-}
-
 // The leader still marks the manager that has returned, in blocks that can no longer commit.
 func TestCommitsResumeIfAMarkedManagerHasReturnedAndAnotherFails(t *testing.T) {
 	s := newScenario(t, 0)
