@@ -30,6 +30,7 @@ func newExecuteCommand() *cobra.Command {
 	flags.Uint32Var(&options.FeatureLevel, "feature-level", state.FeatureLevel, "feature `level` of the cluster")
 	flags.DurationVar(&options.BlockInterval, "block-interval", 10*time.Millisecond, "time between two blocks")
 	flags.IntVar(&options.CrashPercent, "crash", 0, "`percent` of the services whose new tasks fail")
+	flags.IntVar(&options.VolumePercent, "volumes", 0, "`percent` of the services whose slots mount a local volume each, with --writers")
 	flags.BoolVar(&options.IsPaced, "paced", false, "start each block at its time, instead of right after its parent")
 	flags.StringVar(&profilePath, "cpu-profile", "", "write a CPU profile of the timed execution to this `file`")
 	flags.StringVar(&heapProfilePath, "heap-profile", "", "write a profile of the heap after the last block to this `file`")

@@ -26,6 +26,8 @@ type Options struct {
 	BlockInterval time.Duration
 	// CrashPercent is the share of the services whose tasks all fail at their start during the run phase.
 	CrashPercent int
+	// VolumePercent is the share of the container services whose slots mount a local volume each.
+	VolumePercent int
 	// IsPaced starts each block at its time in the trace, instead of right after its parent.
 	IsPaced bool
 	// Profile, if set, receives a CPU profile of the timed execution.

@@ -27,11 +27,12 @@ type recording struct {
 // recorder simulates the leader in virtual time.
 type recorder struct {
 	recording
-	state       *state.State
-	clockMs     int64
-	executeTime time.Duration
-	clients     clients
-	reporters   *reporters
+	state         *state.State
+	clockMs       int64
+	executeTime   time.Duration
+	clients       clients
+	reporters     *reporters
+	volumePercent int
 }
 
 func extendDigest(digest certificate.Hash, after *state.State, effects *state.Effects) certificate.Hash {
@@ -77,7 +78,7 @@ func (r *recorder) executeBlock(intervalMs int64, commands ...*api.SignedCommand
 		return fmt.Errorf("block %d executed %d of its %d commands, so the trace exceeds a limit of the cluster",
 			block.Height, len(effects.Results), len(commands))
 	}
-	r.reporters.queueUpdates(r.clockMs, effects)
+	r.reporters.queueUpdates(r.clockMs, next, effects)
 	if r.afterSetup != nil {
 		r.payloads, r.digest = append(r.payloads, payload), extendDigest(r.digest, next, effects)
 	}
@@ -91,6 +92,7 @@ func (r *recorder) executeEvents(intervalMs int64, events []trace.Event) error {
 		if err != nil {
 			return err
 		}
+		addVolume(operation, r.volumePercent)
 		commands = append(commands, r.clients.buildCommand(r.clockMs, event.Operator, event.Region, operation))
 	}
 	return r.executeBlock(intervalMs, commands...)
@@ -120,6 +122,9 @@ func (r *recorder) executeSetup(enrollments []*api.Operation, events []trace.Eve
 			return err
 		}
 	}
+	if err := r.reportStores(r.reporters.fleet); err != nil {
+		return err
+	}
 	for batch := range slices.Chunk(events, setupCommandCount) {
 		if err := r.executeEvents(setupIntervalMs, batch); err != nil {
 			return err
@@ -138,7 +143,7 @@ func recordBlocks(workload *trace.Trace, options Options) (*recording, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recorder{state: genesis, clockMs: startTimeMs, reporters: newReporters(&workload.Fleet)}
+	r := &recorder{state: genesis, clockMs: startTimeMs, reporters: newReporters(&workload.Fleet), volumePercent: options.VolumePercent}
 	r.clients = clients{clusterID: genesis.ClusterID(), managers: genesis.Managers(), sessions: map[[2]string]*session{}}
 	events := lo.Filter(workload.Events, func(event trace.Event, _ int) bool { return event.IsCommand() })
 	setup, run := lo.FilterReject(events, func(event trace.Event, _ int) bool { return event.Phase == trace.PhaseSetup })
