@@ -29,6 +29,8 @@ var (
 	uncheckedPackages = []string{"api", "internal/wire/statepb", "internal/wire/workerpb", "certificate", "internal/secret", "internal/state/stable"}
 	// uncheckedFiles reach no hash: the first reports errors of reading a snapshot, and the state machine does not call the second.
 	uncheckedFiles = []string{"table/stream.go", "taskspec/placeholders.go"}
+	// unsafeFiles may use package unsafe. They convert no pointer to a number, so no address can reach a result.
+	unsafeFiles = regexp.MustCompile(`/internal/state/(prefetch/[^/]+|table/radix)\.go$`)
 )
 
 // determinismChecker finds code whose result can differ between builds or runs.
@@ -93,6 +95,9 @@ func (c *determinismChecker) checkIdentifier(identifier *ast.Ident) {
 		return
 	}
 	symbol, position := object.Pkg().Path()+"."+object.Name(), c.Fset.Position(identifier.Pos())
+	if object.Pkg().Path() == "unsafe" && unsafeFiles.MatchString(position.Filename) {
+		return
+	}
 	if !stableSymbols.MatchString(symbol) || unicodeSymbols.MatchString(symbol) {
 		c.addViolation(identifier, symbol+" can change with its library or with Unicode; see package stable")
 	}

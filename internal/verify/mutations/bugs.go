@@ -177,9 +177,21 @@ var verificationBugs = []plantedBug{
 		test:        "internal/manager TestStateMachineUnderRandomSchedules",
 	},
 	{
-		name: "versions share the end of a list", file: "internal/state/table/tail.go",
-		original:    " || !t.buffer.claimedCount.CompareAndSwap(t.end, t.end+1)",
-		replacement: "",
+		name: "versions share the end of a list", file: "internal/state/table/buffer.go",
+		original:    "!extended[length].isClaimed.CompareAndSwap(false, true)",
+		replacement: "false",
+		test:        "internal/state/table TestSiblingVersionsOfATailKeepTheirOwnItems",
+	},
+	{
+		name: "versions share the unsteady slots of a page", file: "internal/state/table/split_array.go",
+		original:    "clone.full = new(*p.full)",
+		replacement: "clone.full = p.full",
+		test:        "internal/state/table TestSplitArrayAgreesWithAMapAndLeavesOtherVersionsIntact",
+	},
+	{
+		name: "versions share the status of an evicted worker", file: "internal/state/store/worker.go",
+		original:    "\tw.workerDetails = new(*w.workerDetails)\n\tw.Evicted = true",
+		replacement: "\tw.Evicted = true",
 		test:        "internal/state FuzzDiscardedBranchesChangeNoVersion",
 	},
 	{
@@ -192,14 +204,14 @@ var verificationBugs = []plantedBug{
 	// Reports, secrets and membership.
 	{
 		name: "one witness confirms a start", file: "internal/state/status_updates.go",
-		original:    "startedCount >= certificate.Witnesses",
-		replacement: "startedCount >= 1",
+		original:    "claims.getWitnessedFlags()",
+		replacement: "claims.getWitnessedFlags() | (claims[0].flags|claims[1].flags|claims[2].flags|claims[3].flags)&claimStarted",
 		test:        "internal/state TestStatusUpdateNeedsTwoWitnesses",
 	},
 	{
 		name: "one witness confirms a failed health check", file: "internal/state/status_updates.go",
-		original:    "failingCount >= certificate.Witnesses",
-		replacement: "failingCount >= 1",
+		original:    "claims.getWitnessedFlags()",
+		replacement: "claims.getWitnessedFlags() | (claims[0].flags|claims[1].flags|claims[2].flags|claims[3].flags)&claimFailing",
 		test:        "internal/state TestFailingTaskIsNoEndpointOnceTwoWitnessesAgree",
 	},
 	{
