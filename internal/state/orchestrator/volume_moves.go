@@ -152,10 +152,21 @@ func (o objectRules) suspendInstances(move *statepb.MoveRecord) {
 	}
 	for _, id := range o.listMountingTasks(move) {
 		if t := o.store.FindTask(id); t != nil && !t.IsStopping() {
-			o.tasks.stopTaskImmediately(t, move.Cause, api.EndReason_END_REASON_MOVED)
+			o.suspendTask(t, move.Cause)
 		}
 	}
 	o.emitMoveEvent("volume.move-stopping", move, "the tasks stop for the last changes")
+}
+
+// suspendTask stops t. Its slot keeps the task's resources on the source, where it continues if the move is cancelled.
+func (o objectRules) suspendTask(t *store.Task, cause *api.Cause) {
+	s, number, reservation := o.store.EditServiceOf(t), t.Slot, store.NewReservation(store.GetWorkerIndex(t.ID), t.Template)
+	o.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_MOVED)
+	if sl := s.GetSlot(number); reservation != nil && sl != nil && sl.Reservation == nil {
+		next := *sl
+		next.Reservation = reservation
+		o.store.WriteSlot(s, number, &next)
+	}
 }
 
 // listMountingTasks returns the IDs of the tasks that mount an old copy of move.

@@ -35,8 +35,9 @@ func findHighestSlot(s *store.Service) uint32 { return s.FindSlotBelow(math.MaxU
 // did.
 func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32, next store.Slot) bool {
 	if next.Reservation != nil {
-		if w := c.scheduler.FindVolumeAffinity(s.GetSlotRevision(&next), number).Worker; w == nil || w.Index != next.Reservation.GetWorkerIndex() {
-			// An update has dropped the volumes. The caller visits the slot again.
+		affinity := c.scheduler.FindVolumeAffinity(s.GetSlotRevision(&next), number)
+		if w := affinity.Worker; !affinity.IsSuspended && (w == nil || w.Index != next.Reservation.GetWorkerIndex()) {
+			// An update has dropped the volumes, or they have moved. The caller visits the slot again.
 			c.store.DropReservation(s, number)
 			c.store.Queues.Enqueue(s)
 			return true

@@ -57,6 +57,8 @@ type Affinity struct {
 	NeedsPlacement bool
 	// NeedsCurrentRevision is set if the slot's earlier revision may no longer write its volumes.
 	NeedsCurrentRevision bool
+	// IsSuspended is set while a move with data keeps the slot stopped.
+	IsSuspended bool
 	// Preempted holds assigned tasks that must stop.
 	Preempted []*store.Task
 

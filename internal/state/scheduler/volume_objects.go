@@ -78,7 +78,7 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 			return Affinity{IsRestricted: true, NeedsCurrentRevision: true, delayReason: "waiting for the scheduler"}
 		}
 		if sc.store.Catalog.IsSuspended(mount.Key) {
-			return Affinity{IsRestricted: true, delayReason: sc.explainSuspension(mount.Key)}
+			return Affinity{IsRestricted: true, IsSuspended: true, delayReason: sc.explainSuspension(mount.Key)}
 		}
 		if store.IsLost(mount.Instance) {
 			return Affinity{IsRestricted: true, delayReason: sc.describeInstance(mount.Instance)}
