@@ -120,19 +120,23 @@ func (r *Response) hasNetwork(name string) bool {
 // addMissingTaskOwners adds the owners of the tasks that request names, except those that it queries itself. Their proofs
 // must come first, or the worker would take a task for nonexistent.
 func (r *Response) addMissingTaskOwners(request *workerpb.DirectoryRequest) {
-	owners := map[Selection]Query{}
+	// isQueried is nil until the first owner, because most requests name no task.
+	var isQueried map[Selection]bool
 	for _, requested := range request.Queries {
-		if _, isTaskName := ParseTaskName(requested.Name); isTaskName && r.hasNetwork(requested.Scope) {
-			if owner, found := r.source.Fleet.FindTaskOwner(r.convertQuery(requested)); found {
-				owners[owner.Selection] = owner
+		if _, isTaskName := ParseTaskName(requested.Name); !isTaskName || !r.hasNetwork(requested.Scope) {
+			continue
+		}
+		owner, found := r.source.Fleet.FindTaskOwner(r.convertQuery(requested))
+		if found && isQueried == nil {
+			isQueried = make(map[Selection]bool, len(request.Queries))
+			for _, other := range request.Queries {
+				isQueried[r.convertQuery(other).Selection] = true
 			}
 		}
-	}
-	for _, requested := range request.Queries {
-		delete(owners, r.convertQuery(requested).Selection)
-	}
-	for _, owner := range owners {
-		r.queries = append(r.queries, outdatedQuery{walker: owner.newWalker()})
+		if found && !isQueried[owner.Selection] {
+			isQueried[owner.Selection] = true
+			r.queries = append(r.queries, outdatedQuery{walker: owner.newWalker()})
+		}
 	}
 }
 
