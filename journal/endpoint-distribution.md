@@ -36,7 +36,7 @@ verify each update. They do not store it (`KeepsEndpointsInMemory`), because up 
 At a fifth of the peak (400 workers, 80 commands/s, one run of 10 s), a manager sent 867 KB/s of directory updates, and its orders grew from 169 to 211 KB/s.
 Most of an update is probably the path to each changed network, so sharing paths between the proofs of one update is
 the next gain. Updates bypass the pacer's window, so that they never queue in front of an order. On a slow link they could then fill it, so
-their rate is now limited to five of the pacer's windows a second, about half of the link. That limit has not been measured on a saturated link.
+their rate is now limited to five of the pacer's windows a second, about half of the link. That limit has not been measured on a saturated link, and was [too low for a large fleet](bugs/net-43-directory-rate.md).
 
 At the full peak, `scripts/measure --seed N --duration 20s peak networks` on one 32-core AMD EPYC virtual machine gave, without and with networks:
 
@@ -48,3 +48,50 @@ At the full peak, `scripts/measure --seed N --duration 20s peak networks` on one
 
 The target is a rise of at most 5 ms, and the first pair missed it by far. The machine's CPUs waited 237, 18 and 153 s for their host during the three rounds, which may
 explain that pair, but we have not shown it. The agents verified over 90,000 updates in each run. No run had a faulty manager.
+
+## The cost of a poll in a large fleet
+
+At five times the fleet, networks raised the effect p99 to 550 to 675 ms. A worker polls twice a second, so each manager gets 10,000 polls a second at 20,000
+workers. There a poll has 17 queries in 608 bytes, of which 7.7 are outdated, and their proofs take 5.4 KB. Paths to the networks are 3.4 KB of that.
+
+The figures are CPU time for each poll, from profiles of `quorate-lab run` with 1,000 workers and 400 commands/s (`--services-per-network 5`) on a busy
+32-core Xeon, one run each. "Offline" means the polls of 2,000 of 20,000 workers against an executed trace. `BenchmarkPoll` shows the cost without cache misses.
+
+| change | before | after |
+| --- | --- | --- |
+| The verifier follows its copy beside the proof, instead of indexing the whole copy for each proof | agent 875 µs | 540 µs |
+| The manager lists the outdated queries once, and starts no goroutine or timer for a small response | manager 175 µs | 110 µs |
+| Responses reuse their memory, and a node's hot fields are adjacent | 15 KB of garbage; offline 94 µs | 80 bytes; offline 61 µs, and no change in the profile |
+| The agent writes its durable file at 32 KiB/s, or every 30 s | the routes of all workers twice a second | not in the lab, whose agents store nothing |
+
+The proofs did not change: in 30,000 random changes they were identical to those of 0.4.0, and each release verified the other's.
+
+**The roofline.** With all nodes in the cache, the manager needs 17 µs. The rest is cache misses on about 400 nodes. The agent needs 145 µs for three
+signatures and 96 µs for the proofs, so 0.5 core for 1,000 agents is the floor of the lab. A real agent spends 0.1% of a core.
+
+**A wrong guess.** The stream's own goroutine built small responses at first. Behind a concentrator that is one goroutine for all workers, whose heartbeats would
+have waited behind up to a core of proofs. A pool of builders on half of the processors now takes the requests.
+
+### Not built
+
+The shares were counted offline at 20,000 workers.
+
+| option | gain | why not |
+| --- | --- | --- |
+| One path for all proofs of an update | 19% of the bytes | A second proof format. The shared nodes are those in the cache, so the manager would save little time. |
+| A digest of only the worker's subset of a large service | 25% of the proofs, 20% of the bytes | The manager would compute it for most queries, at an estimated 20 µs to save 11. |
+| Sharing the proofs of one block between workers | 31% are identical | Whether two are identical depends on their base heights and subsets, so a lookup costs much of the walk. |
+| Serving a version that is up to 100 ms old, with shared paths | 88% of the paths repeat | Every endpoint would be that much older. |
+| Reusing a verified certificate | next to none | At 250 blocks a second, a poll rarely has the block of the worker's last assignment update. Sharing between the agents of a lab process would only falsify the lab. |
+| Verifying the three signatures as a batch | 47 to 58 µs each become 45 to 50 | Within the noise. |
+| Polling one manager until it fails | none | Each poll already goes to one manager. Silence means "no change", so only the rotation bounds what a faulty one withholds. |
+
+### The limit
+
+At 100,000 workers a manager would spend 3 to 5 cores and 270 MB/s on polls (extrapolated), so concentrators must then build the proofs. They do not yet, and
+directory updates cross the trunk. The design:
+
+- Every 100 ms the manager walks the previous and the current trie together, and sends each concentrator the nodes that differ, the certificate, and the networks that each
+  worker has joined or left. The concentrator checks the root, and gives a `directory.Source` of its copy to `directory.NewResponse`.
+- It passes a request on to the manager if a query names a task or has no digest. The worker accepts the latter only at the height of its assignment, which the copy may lack.
+- It needs the manager's limits for each key, and a faulty manager in the lab must be able to misbehave through it.
