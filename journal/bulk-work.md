@@ -1,7 +1,7 @@
 # Small commands beside bulk work, and what a manager's CPU time buys
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+**Ported to level 5,** with [further changes](bulk-work-at-level-5.md). This entry describes the unreleased commit `caa1d95`, and its figures belong to that
+commit. What it calls level 3 is now level 5.
 
 ## Problem
 

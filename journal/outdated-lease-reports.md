@@ -1,7 +1,7 @@
 # Outdated reports of a missing lease
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+**In the product from level 4** (`Store.IsBypassed`). This entry describes the unreleased commit `caa1d95`, which had the fix at level 3. Its tests and figures
+belong to that commit.
 
 ## Problem
 
