@@ -48,7 +48,7 @@ func (a *Agent) stopReplacedTasks(ctx context.Context, endedAt time.Time) (remai
 		}
 		isKept := true
 		if err == nil {
-			_, isKept = isAssigned(assignment, known.Identity)
+			isKept = isAssigned(assignment, known.Identity)
 		}
 		if isKept {
 			remainingCount++

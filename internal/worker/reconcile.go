@@ -69,14 +69,14 @@ func getIdentity(assigned *workerpb.AssignedTask) driver.Identity {
 }
 
 // isAssigned compares the whole identity, because a cluster restored from a backup may reuse a task ID.
-func isAssigned(assignment *workerpb.Assignment, identity driver.Identity) (hasID, hasIdentity bool) {
+func isAssigned(assignment *workerpb.Assignment, identity driver.Identity) bool {
 	index, found := slices.BinarySearchFunc(assignment.Tasks, identity.ID, func(assigned *workerpb.AssignedTask, id uint64) int {
 		return cmp.Compare(assigned.Id, id)
 	})
-	return found, found && getIdentity(assignment.Tasks[index]) == identity
+	return found && getIdentity(assignment.Tasks[index]) == identity
 }
 
-// matchAssignedTasks records the results of isAssigned in all tasks, in a third of the time of a search for each.
+// matchAssignedTasks sets matchedPass and hasAssignedIdentity of each task whose ID is in assignment.
 func (a *Agent) matchAssignedTasks(assignment *workerpb.Assignment) {
 	a.passNumber++
 	for _, assigned := range assignment.Tasks {

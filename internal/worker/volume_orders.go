@@ -53,7 +53,7 @@ func (a *Agent) recordOrders(assignment *workerpb.Assignment) {
 	}
 	// The outcome of an order supersedes what a task has found.
 	maps.DeleteFunc(a.waitingTasks, func(identity driver.Identity, waiting waitingTask) bool {
-		_, hasIdentity := isAssigned(assignment, identity)
+		hasIdentity := isAssigned(assignment, identity)
 		return !hasIdentity || a.orders.byCopyID[waiting.missingCopyID] != nil
 	})
 }

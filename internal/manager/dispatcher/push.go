@@ -47,7 +47,7 @@ func (d *Dispatcher) runPushLoop(ctx context.Context) {
 	for d.pushSignal.Wait(ctx) {
 		for d.config.States.GetLatest().CanServeReads() && ctx.Err() == nil {
 			queue.addWorkers(d.changedWorkers.drain(), d.config.GetStatus().Index)
-			pending := queue.takeBatch(pushBatchSize)
+			pending := queue.takeBatch()
 			if len(pending) == 0 {
 				break
 			}

@@ -59,8 +59,9 @@ func (q *pushQueue) addWorkers(indexes []uint32, managerIndex int) {
 
 func (q *pushQueue) isEmpty() bool { return len(q.isQueued) == 0 }
 
-// takeBatch removes up to limit workers of the first rank that has any, and a few of each later rank.
-func (q *pushQueue) takeBatch(limit int) (batch []uint32) {
+// takeBatch removes up to pushBatchSize workers of the first rank that has any, and a few of each later rank.
+func (q *pushQueue) takeBatch() (batch []uint32) {
+	limit := pushBatchSize
 	for rank, indexes := range q.byRank {
 		count := min(limit, len(indexes))
 		if len(batch) == 0 && count > 0 {

@@ -15,7 +15,7 @@ func listPushOrder(indexes []uint32, managerIndex int) (order []uint32) {
 	queue.addWorkers(indexes, managerIndex)
 	queue.addWorkers(indexes, managerIndex)
 	for !queue.isEmpty() {
-		order = append(order, queue.takeBatch(pushBatchSize)...)
+		order = append(order, queue.takeBatch()...)
 	}
 	return order
 }
@@ -47,7 +47,7 @@ func TestNoRankOfPushesStarves(t *testing.T) {
 	var served []uint32
 	for range indexes {
 		queue.addWorkers(primaries, 0)
-		served = append(served, queue.takeBatch(pushBatchSize)...)
+		served = append(served, queue.takeBatch()...)
 	}
 	require.ElementsMatch(t, indexes, lo.Uniq(served))
 }

@@ -187,7 +187,7 @@ func (s *Server) buildPage(
 		hasher.Write(tasks.Bytes())
 		built.digest, built.nextToken = [sha256.Size]byte(hasher.Sum(nil)), result.NextPageToken
 		if isSent {
-			built.encoded = append(encoded, tasks.Bytes()...)
+			built.encoded = bytes.Join([][]byte{encoded, tasks.Bytes()}, nil)
 		}
 	}
 	resources := s.getResources(query)
