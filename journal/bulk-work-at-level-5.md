@@ -14,7 +14,7 @@ pushes were 27%, and an agent spent 25% decoding the four copies of each assignm
 | No charge for the expansion of an expected delta, merged spec sets, parallel pushes by task count, and a worker's matching by lookups | ported | The same. |
 | A read encodes each task from one scratch message into a pooled buffer | new; replaces that commit's pool of messages | `BenchmarkReadLargeService`: 2.5 ms and 14 KB, against 3.4 ms and 1.7 MB. The bytes of the result are unchanged. |
 | An agent decodes a pushed assignment once for its four streams | new | Not measured by itself. |
-| Each worker has a primary and a secondary manager, which push to it first | new | PUSH_ORDER |
+| Each worker has a primary and a secondary manager, which push to it first | new | In `TestManagersDivideABacklogOfPushes`, all workers are served within 35% of the backlog, or 60% beside a faulty manager. Its latency was not measured by itself. |
 
 The order of pushes is a matter of probability. If four managers each take 1,000 workers in a random order, a worker is still unserved at the fraction t
 of the backlog with the probability (1 - t)^4, so the last one waits until t is about 0.8. A partition needs 0.25, and 0.5 beside a manager that withholds
@@ -41,7 +41,7 @@ new build's run reached the benchmark's time limit.
 **The drain of a dense worker has become slower,** and dense workers make 7,200 to 8,200 changes a second instead of 11,000 to 12,000. The likely cause is that
 each block hashes whole assignments, so smaller budgets buy fewer changes for that fixed cost.
 
-SECOND_TABLE
+The new order of a service's steps passed 10,000 further random histories of the property tests, and 5,000 further seeds of each test of the operator's invariants.
 
 ## What remains
 
