@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -156,4 +157,22 @@ func TestManagerBelowLevel5CatchesUpOnMarkedBlocks(t *testing.T) {
 	}
 	c.stepMember(absent)
 	require.Len(t, lagging.commits, len(commits))
+}
+
+// The faulty manager lets views fail during the outage, which doubles the timeouts, and stops when the marked one returns.
+func TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneCappedTimeout(t *testing.T) {
+	c := newCluster(t)
+	c.runLoad(time.Second)
+	c.members[absent].isDown = true
+	c.runLoad(300 * time.Millisecond)
+	c.dropFaultyMessages()
+	signer, view := c.members[faulty].signer, c.members[0].View()
+	for range 10 * time.Second / tick {
+		for c.runTick(); view <= c.members[0].View(); view++ {
+			c.sendMessage(faulty, &peerpb.PeerMessage{Complaints: []*peerpb.Vote{signer.SignComplaint(view)}, Vote: signer.SignSkipVote(view)}, 0, 0, 2)
+		}
+	}
+	c.restartMember(absent)
+	c.members[faulty].isDown = true
+	c.requireCommit(leadership.DefaultMaxTimeout+time.Second, 0, 2)
 }

@@ -303,6 +303,12 @@ var leadershipBugs = []plantedBug{
 		test:        "internal/consensus TestManagerDoesNotVoteForABlockThatMarksIt",
 	},
 	{
+		name: "policy: blocks that mark a returned manager have no cap on their timeout", file: "internal/consensus/leadership/timeout.go",
+		original:    " progress.MarkedPeers&^unavailable != 0 ||",
+		replacement: "",
+		test:        "internal/consensus TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneCappedTimeout",
+	},
+	{
 		name: "policy: any mark spares the comparison", file: "internal/consensus/compare.go",
 		original:    "c.listAbsentFollowers(current.view)&^getMarkedPeers(&proposed.header) != 0",
 		replacement: "c.listAbsentFollowers(current.view) != 0 && proposed.header.Mark == 0",
