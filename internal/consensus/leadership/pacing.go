@@ -49,9 +49,25 @@ func (p *Policy) pauseAfterExecution(now time.Time, executed *Block) {
 	pacing.nextProposalAt = getLatest(pacing.nextProposalAt, now.Add(pause))
 }
 
-// RecordBacklog records that peer has blockCount certified blocks that it has not executed.
-func (p *Policy) RecordBacklog(peer int, blockCount uint64) {
-	p.peers[peer].backlogBlockCount = blockCount
+// RecordBacklog records that peer has blockCount certified blocks that it has not executed, and that its GetClaimedBacklog
+// is relayedBlockCount.
+func (p *Policy) RecordBacklog(peer int, blockCount, relayedBlockCount uint64) {
+	p.peers[peer].backlogBlockCount, p.peers[peer].relayedBlockCount = blockCount, relayedBlockCount
+}
+
+// GetClaimedBacklog returns the highest backlog that a follower has claimed to this manager. The leader also counts the
+// claims that followers relay, so it pauses whenever one of them does. They do not, so no claim circulates.
+func (p *Policy) GetClaimedBacklog(now time.Time) (blockCount uint64) {
+	for peer := range p.peers {
+		if peer == p.view.leader || now.Sub(p.network.links[peer].lastSeenAt) >= pingTimeout {
+			continue
+		}
+		blockCount = max(blockCount, p.peers[peer].backlogBlockCount)
+		if p.view.leader == p.self {
+			blockCount = max(blockCount, p.peers[peer].relayedBlockCount)
+		}
+	}
+	return blockCount
 }
 
 // GetNextExecutionTime returns from when this manager may execute another block for a vote.
@@ -61,14 +77,8 @@ func (p *Policy) GetNextExecutionTime() time.Time { return p.view.pacing.nextExe
 // faulty leader could propose until that follower needs seconds to catch up, and then leave all commits to it. An honest
 // leader pauses too, so a false claim of a lag builds no queue, and costs at most a third of the throughput.
 func (p *Policy) pauseForLaggingPeers(now time.Time, cost time.Duration) {
-	var blockCount uint64
-	for peer := range p.peers {
-		if peer != p.view.leader && now.Sub(p.network.links[peer].lastSeenAt) < pingTimeout {
-			blockCount = max(blockCount, p.peers[peer].backlogBlockCount)
-		}
-	}
 	// The pause begins at a lag of half a stall timeout, and is complete at a whole one.
-	lag := float64(blockCount) * cost.Seconds() / stallTimeout.Seconds()
+	lag := float64(p.GetClaimedBacklog(now)) * cost.Seconds() / stallTimeout.Seconds()
 	share := min(2*lag-1, 1)
 	if share <= 0 {
 		return

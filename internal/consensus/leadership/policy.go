@@ -52,7 +52,8 @@ type peerRecord struct {
 	// turnaround is the moving average of its response time as the leader.
 	turnaround time.Duration
 	// backlogBlockCount is the number of certified blocks that it had not executed at its last ping.
-	backlogBlockCount uint64
+	// relayedBlockCount is the result of GetClaimedBacklog in that ping.
+	backlogBlockCount, relayedBlockCount uint64
 	// absenceReports is indexed by the reported manager.
 	absenceReports [certificate.ManagerCount]absenceReport
 	// starvedAt is when it last requested many blocks of one view as a follower.

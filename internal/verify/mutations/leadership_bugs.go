@@ -368,4 +368,10 @@ var leadershipBugs = []plantedBug{
 		replacement: "false &&",
 		test:        "internal/verify/simulation TestAbsenceIsReportedAtOnce",
 	},
+	{
+		name: "policy: a leader ignores relayed claims of a lag", file: "internal/consensus/leadership/pacing.go",
+		original:    "blockCount = max(blockCount, p.peers[peer].relayedBlockCount)",
+		replacement: "_ = peer",
+		test:        "internal/verify/lab/virtual TestFalseClaimOfALagBuildsNoQueue",
+	},
 }

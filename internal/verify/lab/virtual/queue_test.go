@@ -63,9 +63,11 @@ func TestLeaderCannotLeaveASlowerFollowerBehind(t *testing.T) {
 
 func TestFalseClaimOfALagBuildsNoQueue(t *testing.T) {
 	t.Parallel()
-	strategy := newComplainingStrategy()
-	strategy.Follower.ClaimsLag = true
-	result := runWithBacklog(t, *strategy, 1, 20*time.Second, [...]adversary.Milliseconds{6, 6, 6, 6})
-	require.Zero(t, result.CountDepositions(0b1101), "depositions")
-	requireRange(t, "p99", result.P99, 60, 130)
+	for faulty, hidesLag := range map[int]bool{1: false, 3: true} {
+		strategy := newComplainingStrategy()
+		strategy.Follower.ClaimsLag, strategy.Follower.HidesLagFromLeader = true, hidesLag
+		result := runWithBacklog(t, *strategy, faulty, 20*time.Second, [...]adversary.Milliseconds{6, 6, 6, 6})
+		require.Zero(t, result.CountDepositions(listHonest(faulty)), "depositions")
+		requireRange(t, "p99", result.P99, 60, 130)
+	}
 }
