@@ -158,7 +158,9 @@ func (st *Store) publishRoute(w *Worker, previous *WorkerStatus) {
 	if key := w.Spec.GetKey(); st.subnetOffset == 0 && len(key) >= 2 {
 		st.subnetOffset = MaxNarrowWorkers + uint32(binary.BigEndian.Uint16(key))
 	}
-	st.publishRouteGroup(w.Index / routesPerLeaf)
+	if !st.isLoading() {
+		st.publishRouteGroup(w.Index / routesPerLeaf)
+	}
 }
 
 func (st *Store) publishRouteGroup(group uint32) {

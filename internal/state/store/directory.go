@@ -84,7 +84,11 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 	if st.IsBelowLevel4() {
 		attachments = level3Attachments
 	}
-	st.Block.SearchCost += SlotWriteCost * (s.publication.endpoints.setEndpoint(attachments, key, value) - 1)
+	if st.isLoading() {
+		st.addLoadedEndpoint(s, loadedEndpoint{attachments, key, value})
+	} else {
+		st.Block.SearchCost += SlotWriteCost * (s.publication.endpoints.setEndpoint(attachments, key, value) - 1)
+	}
 	s.publication.hasChanged = true
 	if endpoint.Hostname == "" {
 		return
@@ -126,10 +130,15 @@ func (st *Store) writeHostname(name directory.Selection, key string, value []byt
 func (tr *trees) writeNames(serviceKey string, all []directory.Selection, value []byte, endpoints *directory.Node) {
 	var names *directory.Node
 	for index, name := range all {
+		write := nameWrite{name.Name, serviceKey, value, endpoints}
+		if tr.pendingUpdate != nil {
+			tr.pendingUpdate.addWrite(name.Scope, write)
+			continue
+		}
 		if index == 0 || all[index-1].Scope != name.Scope {
 			names = tr.Directory.FindNested(name.Scope)
 		}
-		names = names.Set(name.Name, nil, names.FindNested(name.Name).Set(serviceKey, value, endpoints))
+		names = write.applyTo(names)
 		if index == len(all)-1 || all[index+1].Scope != name.Scope {
 			tr.Directory = tr.Directory.Set(name.Scope, nil, names)
 		}

@@ -27,18 +27,14 @@ func (st *Store) RepublishDirectory() {
 			st.EditService(index).publication.endpoints = nil
 		}
 	}
-	nextGroup := uint32(0)
 	for _, w := range st.Workers.Ascend(0) {
 		for t := range w.Tasks.All() {
 			if t.Template.hasEndpoint {
 				st.publishEndpoint(st.EditServiceOf(t), t, t)
 			}
 		}
-		if group := w.Index / routesPerLeaf; group >= nextGroup && runsContainers(w.Spec) {
-			st.publishRouteGroup(group)
-			nextGroup = group + 1
-		}
 	}
+	st.publishAllRoutes()
 	st.republishNames()
 	st.ReleasePreviousRange()
 }

@@ -236,7 +236,7 @@ func (st *Store) SetVolumeLocations(template *Template, number uint32, w *Worker
 	if st.IsBelowLevel3() || !st.IsBelowLevel4() || template.Global {
 		return
 	}
-	st.markSlotAffinityChanged(template.ServiceName, number)
+	st.markSlotAffinityChanged(st.LookUpService(template.ServiceName), number)
 	for _, volume := range template.Data.LocalVolumes {
 		st.setLocation(makeSlotPrefix(template.ServiceName, number)+volume.hash, template, w)
 	}

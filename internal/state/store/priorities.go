@@ -86,7 +86,7 @@ func (st *Store) indexPendingService(s *Service, isPending bool) {
 	st.countPendingService(s, -1)
 	s.pendingRank = rank
 	st.countPendingService(s, 1)
-	if !st.Log.isDisabled && !st.IsBelowLevel5() {
+	if !st.isLoading() && !st.IsBelowLevel5() {
 		s.PreemptionClockMs, s.LacksVictims = int64(CountIf(rank != rankNone))*(st.ClockMs+PreemptionDelayMs), false
 	}
 }

@@ -96,7 +96,7 @@ func (st *Store) WriteTask(previous, record *Task) (next *Task) {
 	subject := previous
 	if record != nil {
 		subject, record.serviceIndex = record, GetServiceIndex(record.Template.ServiceID)
-		if record.UpdatedAtMs == st.TimeMs && (record.IsStopping() || !record.IsReady()) && !st.IsBelowLevel4() && !st.Log.isDisabled {
+		if record.UpdatedAtMs == st.TimeMs && (record.IsStopping() || !record.IsReady()) && !st.IsBelowLevel4() && !st.isLoading() {
 			record.UpdatedClockMs = st.ClockMs
 		}
 	}
@@ -147,7 +147,7 @@ func (st *Store) WriteTask(previous, record *Task) (next *Task) {
 	}
 	st.getVolumeModel().noteTaskWrite(s, w, previous, next)
 	if !subject.Template.Global {
-		st.markSlotAffinityChanged(subject.Template.ServiceName, subject.Slot)
+		st.markSlotAffinityChanged(s, subject.Slot)
 	}
 	st.publishEndpoint(s, subject, next)
 	st.Log.logTask(subject.ID, next)

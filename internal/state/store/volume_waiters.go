@@ -51,17 +51,18 @@ func (v *volumes) AdvanceScan() (waiter SlotReference, awaitedWorker uint32, fou
 	return waiter, uint32(key >> (ServiceIndexBits + SlotNumberBits)), found
 }
 
-// markSlotAffinityChanged sets Block.HasAffinityChange if the slot with number of the service serviceName is unplaced.
-func (st *Store) markSlotAffinityChanged(serviceName string, number uint32) {
-	if st.Volumes.waiters.Len() == 0 {
+// markSlotAffinityChanged sets Block.HasAffinityChange if the slot with number is unplaced in s or, if s has been removed, in
+// the service that has its name. s may be nil.
+func (st *Store) markSlotAffinityChanged(s *Service, number uint32) {
+	if st.Volumes.waiters.Len() == 0 || st.Block.HasAffinityChange {
 		return
 	}
-	index, found := st.ServicesByName.Get(serviceName)
-	if !found {
-		return
+	if s != nil && s.Removed {
+		s = st.LookUpService(s.GetName())
 	}
-	if sl := st.Services.Get(index).GetSlot(number); sl != nil && sl.Phase == PhaseUnplaced {
-		st.Block.HasAffinityChange = true
+	if s != nil && s.PhaseCounts[PhaseUnplaced] > 0 {
+		sl := s.GetSlot(number)
+		st.Block.HasAffinityChange = sl != nil && sl.Phase == PhaseUnplaced
 	}
 }
 

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/wire/directory"
+)
+
+// Estimates by which the work on the directory is divided among processors. They affect no result.
+const (
+	endpointsSealCostUs = 3
+	scopeUpdateCostUs   = 6
+	// directoryJobItemCount is the number of services or scopes in one job.
+	directoryJobItemCount = 16
+)
+
+// directoryUpdate collects what the end of a block writes to the directory, which in a fleet with networks would be half of
+// the executing thread's work. Each service's endpoints and each scope are independent of the others, so jobs update them.
+type directoryUpdate struct {
+	// unsealed holds the endpoints of services, whose tries have no node in common.
+	unsealed []serviceEndpoints
+	// scopes is in the order of the first write to each, and scopeIndexes has their positions by name.
+	scopes       []scopeWrites
+	scopeIndexes map[string]int
+}
+
+// scopeWrites holds the writes to one scope, in their order.
+type scopeWrites struct {
+	scope  string
+	writes []nameWrite
+}
+
+// nameWrite sets the leaf with serviceKey under name.
+type nameWrite struct {
+	name, serviceKey string
+	value            []byte
+	endpoints        *directory.Node
+}
+
+func (w *nameWrite) applyTo(names *directory.Node) *directory.Node {
+	return names.Set(w.name, nil, names.FindNested(w.name).Set(w.serviceKey, w.value, w.endpoints))
+}
+
+func (u *directoryUpdate) addWrite(scope string, write nameWrite) {
+	index, found := u.scopeIndexes[scope]
+	if !found {
+		if u.scopeIndexes == nil {
+			u.scopeIndexes = map[string]int{}
+		}
+		index, u.scopes = len(u.scopes), append(u.scopes, scopeWrites{scope: scope})
+		u.scopeIndexes[scope] = index
+	}
+	u.scopes[index].writes = append(u.scopes[index].writes, write)
+}
+
+// sealEndpoints is serviceEndpoints.Seal, which it leaves to apply unless that may merge sets.
+func (u *directoryUpdate) sealEndpoints(endpoints *serviceEndpoints, height uint64) {
+	if len(*endpoints) == 1 {
+		u.unsealed = append(u.unsealed, *endpoints)
+	} else {
+		endpoints.Seal(height)
+	}
+}
+
+func (u *directoryUpdate) estimateCostUs() int {
+	return len(u.unsealed)*endpointsSealCostUs + len(u.scopes)*scopeUpdateCostUs
+}
+
+// apply returns root with the writes, sealed in the block at height.
+func (u *directoryUpdate) apply(root *directory.Node, height uint64) *directory.Node {
+	// Several scopes may refer to the endpoints of one service, so all endpoints are sealed first.
+	runInChunks(len(u.unsealed), endpointsSealCostUs, func(index int) { u.unsealed[index].Seal(height) })
+	edits := make([]directory.NestedEdit, len(u.scopes))
+	runInChunks(len(u.scopes), scopeUpdateCostUs, func(index int) {
+		edit := root.BeginEdit(u.scopes[index].scope)
+		for _, write := range u.scopes[index].writes {
+			edit.Nested = write.applyTo(edit.Nested)
+		}
+		edit.Nested.Seal(height)
+		edits[index] = edit
+	})
+	root = root.ApplyEdits(edits)
+	root.Seal(height)
+	return root
+}
+
+// runInChunks calls run for each index below itemCount, on several processors if that pays, and waits for the calls.
+func runInChunks(itemCount, itemCostUs int, run func(index int)) {
+	var jobs parallel.Group
+	for start := 0; start < itemCount; start += directoryJobItemCount {
+		end := min(start+directoryJobItemCount, itemCount)
+		jobs.Add((end-start)*itemCostUs, func() {
+			for index := start; index < end; index++ {
+				run(index)
+			}
+		})
+	}
+	jobs.Wait()
+}
+
+// loadedEndpoint is an endpoint that has been read from a snapshot, and that its service does not have yet.
+type loadedEndpoint struct {
+	attachments []directory.Selection
+	key         string
+	value       []byte
+}
+
+// addLoadedEndpoint defers an endpoint of s to loadDirectory. A snapshot lists tasks by worker, and in that order each
+// insertion would miss the caches.
+func (st *Store) addLoadedEndpoint(s *Service, endpoint loadedEndpoint) {
+	index, byService := int(s.GetIndex()), &st.Block.loadedEndpoints
+	if index >= len(*byService) {
+		*byService = slices.Grow(*byService, index+1)[:index+1]
+	}
+	(*byService)[index] = append((*byService)[index], endpoint)
+}
+
+// loadDirectory publishes the endpoints and the routes of a snapshot.
+func (st *Store) loadDirectory() {
+	const serviceCostUs = 10
+	runInChunks(len(st.Block.loadedEndpoints), serviceCostUs, func(index int) {
+		for _, endpoint := range st.Block.loadedEndpoints[index] {
+			st.Services.Get(uint32(index)).publication.endpoints.setEndpoint(endpoint.attachments, endpoint.key, endpoint.value)
+		}
+	})
+	st.publishAllRoutes()
+}
+
+// publishAllRoutes publishes each group of routes that has a container worker.
+func (st *Store) publishAllRoutes() {
+	nextGroup := uint32(0)
+	for _, w := range st.Workers.Ascend(0) {
+		if group := w.Index / routesPerLeaf; group >= nextGroup && runsContainers(w.Spec) {
+			st.publishRouteGroup(group)
+			nextGroup = group + 1
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package directory
+
+import (
+	"bytes"
+	"slices"
+)
+
+// NestedEdit replaces the trie under one key. Several edits of one trie can be prepared concurrently.
+type NestedEdit struct {
+	// Nested begins as the trie under the key, or nil. The caller replaces it.
+	Nested   *Node
+	previous *Node
+	key      string
+	target   path
+}
+
+// BeginEdit returns an edit of key, whose leaf has no value.
+func (n *Node) BeginEdit(key string) NestedEdit {
+	target := computePath(key)
+	nested := n.findNested(key, &target)
+	return NestedEdit{Nested: nested, previous: nested, key: key, target: target}
+}
+
+// ApplyEdits is Set for edits that began in n, and that have distinct keys. It copies each branch above the leaves that
+// remain only once. It overwrites edits.
+func (n *Node) ApplyEdits(edits []NestedEdit) *Node {
+	var insertionsAndDeletions []NestedEdit
+	replacements := edits[:0]
+	for _, edit := range edits {
+		switch {
+		case edit.Nested == edit.previous:
+		case edit.Nested == nil || edit.previous == nil:
+			insertionsAndDeletions = append(insertionsAndDeletions, edit)
+		default:
+			replacements = append(replacements, edit)
+		}
+	}
+	slices.SortStableFunc(replacements, func(left, right NestedEdit) int { return bytes.Compare(left.target[:], right.target[:]) })
+	n = n.replaceNested(replacements)
+	for _, edit := range insertionsAndDeletions {
+		n = n.Set(edit.key, nil, edit.Nested)
+	}
+	return n
+}
+
+// replaceNested applies edits of keys that n has, sorted by their paths.
+func (n *Node) replaceNested(edits []NestedEdit) *Node {
+	if len(edits) == 0 {
+		return n
+	}
+	if n.kind == kindLeaf {
+		return &Node{kind: kindLeaf, leafCount: 1, Key: n.Key, Nested: edits[0].Nested}
+	}
+	leftCount, _ := slices.BinarySearchFunc(edits, 1, func(edit NestedEdit, side int) int { return int(edit.target.getSide(n.bit)) - side })
+	children := [2]*Node{n.children[0].replaceNested(edits[:leftCount]), n.children[1].replaceNested(edits[leftCount:])}
+	return &Node{kind: kindBranch, bit: n.bit, leafCount: n.leafCount, children: children}
+}
