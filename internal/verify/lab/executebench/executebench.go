@@ -170,7 +170,10 @@ func (r *Report) measureSnapshot(final *state.State) error {
 	}
 	r.SnapshotMiB, r.SnapshotWriteMs = float64(encoded.Len())/(1<<20), trace.ToMilliseconds(time.Since(startedAt))
 	startedAt = time.Now()
-	_, err := state.ReadSnapshot(&encoded)
+	loaded, err := state.ReadSnapshot(&encoded)
 	r.SnapshotLoadMs = trace.ToMilliseconds(time.Since(startedAt))
+	if err == nil && loaded.AssignmentsRoot() != final.AssignmentsRoot() {
+		return errors.New("the state from the snapshot has another assignments root than the one that wrote it")
+	}
 	return err
 }

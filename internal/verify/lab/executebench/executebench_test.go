@@ -50,3 +50,31 @@ func TestLevel2DigestsMatchTheRelease(t *testing.T) {
 		})
 	}
 }
+
+// The digest comes from release 0.4.0. These blocks and this snapshot update the directory on several processors.
+func TestLevel4DigestWithNetworksMatchesTheRelease(t *testing.T) {
+	report := runFleet(t, Options{FeatureLevel: 4}, func(options *generator.Options) { options.ServicesPerNetwork = 5 })
+	require.Equal(t, "74e4ff061ecae89c", report.Digest[:16])
+}
+
+func TestFleetWithVolumesMakesProgressAndReloads(t *testing.T) {
+	addContainers := func(options *generator.Options) { options.WriterCount, options.ServicesPerNetwork = 1, 5 }
+	plain := runFleet(t, Options{FeatureLevel: 5}, addContainers)
+	withVolumes := runFleet(t, Options{FeatureLevel: 5, VolumePercent: 20}, addContainers)
+	require.Greater(t, withVolumes.SnapshotMiB, 1.1*plain.SnapshotMiB)
+	require.Greater(t, withVolumes.TaskChangeCount, plain.TaskChangeCount*3/4)
+}
+
+func runFleet(t *testing.T, options Options, configure func(*generator.Options)) *Report {
+	generatorOptions, err := generator.GetPreset("peak")
+	require.NoError(t, err)
+	generatorOptions.Workers, generatorOptions.Tasks = 1500, 12_000
+	generatorOptions.Duration, generatorOptions.CommandRate = 1500*time.Millisecond, 1500
+	configure(&generatorOptions)
+	workload, err := generator.Generate(generatorOptions)
+	require.NoError(t, err)
+	options.BlockInterval, options.MeasuresSnapshot = 20*time.Millisecond, true
+	report, err := Run(workload, options)
+	require.NoError(t, err)
+	return report
+}
