@@ -111,14 +111,14 @@ func (l *workerLoads) GetLoadLevel(wordIndex uint32) uint32 {
 	return uint32(l.rows[int(wordIndex)*l.rowSize+fieldLevel])
 }
 
-// getFreeResources returns the current free resources of the workers in a word, and whether the index has them.
-func (st *Store) getFreeResources(wordIndex uint32) (free *freeResources, isIndexed bool) {
+// getFreeResources returns the current free resources of the workers in a word.
+func (st *Store) getFreeResources(wordIndex uint32) *freeResources {
 	loads := &st.WorkerSets.workerLoads
 	indexed, stale := loads.free.Get(wordIndex), bitmap.Word{Index: wordIndex, Bits: loads.getRow(wordIndex)[fieldStale]}
 	if stale.Bits == 0 {
-		return indexed, true
+		return indexed
 	}
-	free = &freeResources{}
+	free := &freeResources{}
 	if indexed != nil {
 		*free = *indexed
 	}
@@ -128,15 +128,15 @@ func (st *Store) getFreeResources(wordIndex uint32) (free *freeResources, isInde
 			free.memoryMiB.setAmount(w.Index%bitmap.WordSize, w.Free.MemoryMiB)
 		}
 	}
-	return free, false
+	return free
 }
 
 // IndexFreeResources makes later calls of FilterByResources for these workers cheap. It writes the store.
 func (st *Store) IndexFreeResources(workers bitmap.Set) {
 	loads := &st.WorkerSets.workerLoads
 	for _, word := range workers {
-		if free, isIndexed := st.getFreeResources(word.Index); !isIndexed {
-			loads.free.Set(word.Index, free)
+		if loads.getRow(word.Index)[fieldStale] != 0 {
+			loads.free.Set(word.Index, st.getFreeResources(word.Index))
 			loads.editRow(word.Index, 0)[fieldStale] = 0
 		}
 	}
@@ -145,7 +145,7 @@ func (st *Store) IndexFreeResources(workers bitmap.Set) {
 // FilterByResources clears, in place, the workers that lack the CPU or the memory of demand.
 func (st *Store) FilterByResources(workers bitmap.Set, demand Resources) {
 	for index, word := range workers {
-		free, _ := st.getFreeResources(word.Index)
+		free := st.getFreeResources(word.Index)
 		fitting := free.cpuMillis.getPlanes().SelectAtLeast(word.Bits, demand.CPUMillis)
 		if fitting != 0 {
 			fitting = free.memoryMiB.getPlanes().SelectAtLeast(fitting, demand.MemoryMiB)
