@@ -29,6 +29,8 @@ type Progress struct {
 type timeout struct {
 	startedAt, dueAt, expiresAt time.Time
 	reason                      string
+	// needsVotes means that the wait also depends on the followers.
+	needsVotes bool
 }
 
 // CheckLeader reports whether this manager should complain about the current view. If not, wakeAt is when to check
@@ -57,7 +59,10 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 		}
 		if !now.Before(next) {
 			p.complain(current.reason)
-			p.recordLeaderDelay(now, current.startedAt, current.expiresAt.Sub(current.dueAt), 0)
+			// While a manager is unavailable, the faulty one can hold a commit for as long as it has made the timeout.
+			if !current.needsVotes || p.ListUnavailablePeers(now) == 0 {
+				p.recordLeaderDelay(now, current.startedAt, current.expiresAt.Sub(current.dueAt), 0)
+			}
 		} else if wakeAt.IsZero() || next.Before(wakeAt) {
 			wakeAt = next
 		}
@@ -98,7 +103,7 @@ func (p *Policy) getBlockTimeout(progress *Progress) timeout {
 	}
 	delay := min(p.getBlockDelay(progress.Head.cost, 0), p.maxTimeout)
 	limit := min(p.extendDelay(delay, progress.FailedViewCount), p.maxTimeout)
-	return timeout{since, since.Add(delay), since.Add(limit), "a block did not arrive in time"}
+	return timeout{since, since.Add(delay), since.Add(limit), "a block did not arrive in time", false}
 }
 
 // getCommitTimeout returns a long timeout, because a commit also depends on the followers. A leader that delays it
@@ -109,7 +114,7 @@ func (p *Policy) getCommitTimeout(now time.Time, progress *Progress) timeout {
 	}
 	delay, limit := p.getCommitDelay(now, progress)
 	since := getLatest(p.view.uncommittedSince, p.view.timedFrom)
-	return timeout{since, since.Add(delay), since.Add(limit), "its blocks did not commit"}
+	return timeout{since, since.Add(delay), since.Add(limit), "its blocks did not commit", true}
 }
 
 // getDrainTimeout bounds the age of the oldest uncommitted vote, and of the oldest work that no block holds. Each commit
@@ -124,7 +129,7 @@ func (p *Policy) getDrainTimeout(now time.Time, progress *Progress) timeout {
 	}
 	_, limit := p.getCommitDelay(now, progress)
 	dueAt := getLatest(since, p.view.timedFrom).Add(drainTimeout)
-	return timeout{since, dueAt, dueAt.Add(limit), "its blocks committed too slowly"}
+	return timeout{since, dueAt, dueAt.Add(limit), "its blocks committed too slowly", true}
 }
 
 // getCommitDelay returns after how long a commit is due, and after how long it has failed.
@@ -152,5 +157,5 @@ func (p *Policy) getTermTimeout(progress *Progress) timeout {
 	if !hasOverrun || progress.Head == nil || p.view.startedAt.IsZero() || p.view.leader == p.self {
 		return timeout{}
 	}
-	return timeout{end, end, end.Add(stallTimeout), "it did not end its term"}
+	return timeout{end, end, end.Add(stallTimeout), "it did not end its term", false}
 }

@@ -135,3 +135,20 @@ func TestOverdueTimeMayGrowWithThatOfAnotherLeader(t *testing.T) {
 	f.startTerm(2)
 	require.Equal(t, 30, f.countSparseDelays())
 }
+
+// Manager 3 is faulty. While manager 2 restarts, it withholds its votes, and lengthens the timeouts with late probes.
+func TestCommitTimeoutsDuringAnOutageGiveTheFaultyManagerNoTolerance(t *testing.T) {
+	f := newFixture(0)
+	f.startTerm(1)
+	f.delayProbes(3, 2, 500*millisecond)
+	f.SetConnected(2, false)
+	for range 2 {
+		f.startTerm(1)
+		f.advanceTime(delayPeriodLength)
+		f.RecordVote(f.now, true)
+		require.Greater(t, f.measureTimeout(Progress{HasUncommittedVote: true}), time.Second)
+		f.leaveView(0, 3)
+	}
+	f.SetConnected(2, true)
+	require.Equal(t, newFixture(0).stallLeader(3), f.stallLeader(3))
+}
