@@ -1,7 +1,7 @@
 # Tasks and slots in shared buffers
 
-**Not in the product.** This entry describes the unreleased commit `caa1d95`, which failed a simulator test. Its tests and figures belong to that commit. A fix
-that was taken over has an entry of its own.
+The figures of this entry belong to the unreleased commit `caa1d95`. Its changes have been ported, apart from hashing the write log during the block. Steady slots are kept without
+pointers instead of in buffers. [manager-heap](manager-heap.md) has today's figures.
 
 ## Problem
 
