@@ -94,6 +94,15 @@ type testTask struct {
 	offlineRestart *api.RestartPolicy
 }
 
+// getGPUMask gives the task the lowest GPUs. It is 0 for a malformed spec.
+func (task testTask) getGPUMask() uint64 {
+	spec := &api.TaskSpec{}
+	if spec.UnmarshalVT(task.spec) != nil {
+		return 0
+	}
+	return 1<<spec.Gpus - 1
+}
+
 func createTasks(ids ...uint64) []testTask {
 	var tasks []testTask
 	for _, id := range ids {
@@ -110,7 +119,7 @@ func (a authority) createAssignmentUpdates(checkpoint certificate.Checkpoint, co
 	for _, task := range tasks {
 		hash := certificate.HashTaskSpec(task.spec)
 		assignment.Tasks = append(assignment.Tasks, &workerpb.AssignedTask{
-			Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:], OfflineRestart: task.offlineRestart,
+			Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:], OfflineRestart: task.offlineRestart, GpuMask: task.getGPUMask(),
 		})
 		if !slices.ContainsFunc(specs, func(spec []byte) bool { return slices.Equal(spec, task.spec) }) {
 			specs = append(specs, task.spec)

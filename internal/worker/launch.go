@@ -38,17 +38,18 @@ func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlot
 	a.lacksSpec = false
 	usedFetches, occupiedSources := map[*secretFetch]bool{}, a.listOccupiedSources()
 	isOccupiedSource := func(source string) bool { return slices.Contains(occupiedSources, source) }
-	hasReleasedTask := a.hasReleasedTask()
+	hasReleasedTask, occupiedGPUMask := a.hasReleasedTask(), a.getOccupiedGPUMask()
 	for _, assigned := range assignment.Tasks {
 		known, isAuthorized := a.tasks[assigned.Id], true
+		awaitsExit := hasReleasedTask || assigned.GpuMask&occupiedGPUMask != 0
 		switch {
 		case known == nil:
-			isAuthorized = a.admitTask(assignment, assigned, hasReleasedTask || occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
+			isAuthorized = a.admitTask(assignment, assigned, awaitsExit || occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
 		case known.phase != phasePrepared || known.isOmitted || known.request == nil:
 		case assigned.Held:
 			a.recordStatus(driver.Status{TaskID: known.ID, Prepared: true})
 		case !a.mayMountVolumes(assignment, assigned, known.request.Spec):
-		case !hasReleasedTask && !occupiedSlots[known.getSlot()] && !slices.ContainsFunc(known.WritableSources, isOccupiedSource):
+		case !awaitsExit && !occupiedSlots[known.getSlot()] && !slices.ContainsFunc(known.WritableSources, isOccupiedSource):
 			isAuthorized = a.startTask(assignment, known)
 		}
 		if !isAuthorized {
@@ -88,6 +89,7 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 	}
 	// The entry exists before the start, because the driver may report an exit before Start returns.
 	admitted := &task{Record: driver.NewRecord(identity, driver.Status{TaskID: identity.ID}, request.Spec)}
+	admitted.GPUMask = assigned.GpuMask
 	a.tasks[identity.ID] = admitted
 	isAuthorized := true
 	switch {

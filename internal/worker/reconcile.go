@@ -248,6 +248,17 @@ func (a *Agent) listOccupiedSources() (sources []string) {
 	return sources
 }
 
+// getOccupiedGPUMask returns the GPUs of the omitted tasks that run or are being started. After a restore or a new join, the
+// managers do not know such a task, and so assign its GPUs again.
+func (a *Agent) getOccupiedGPUMask() (mask uint64) {
+	for _, known := range a.tasks {
+		if known.isOmitted && (known.phase == phaseStarting || known.isRunning()) {
+			mask |= known.GPUMask
+		}
+	}
+	return mask
+}
+
 // getOccupiedSlots returns the slots in which an omitted task runs or is being started, and whether there is one of the
 // latter.
 func (a *Agent) getOccupiedSlots() (slots map[slotKey]bool, isStartingOmittedTask bool) {

@@ -120,6 +120,8 @@ type Record struct {
 	WritableSources []string
 	// WritesSharedVolume is set if a writable mount has the scope shared, or an unknown one.
 	WritesSharedVolume bool
+	// GPUMask is that of the Task. A driver whose tasks cannot use GPUs may omit it.
+	GPUMask uint64
 }
 
 // NewRecord returns the record of a task with spec, which may be nil.

@@ -40,3 +40,10 @@ func TestContainerSeesOnlyItsOwnGPUs(t *testing.T) {
 	require.Error(t, checkGPUDevices([]string{"/dev/a", "/dev/a"}))
 	require.Error(t, checkGPUDevices([]string{"a"}))
 }
+
+func TestAdoptedTaskHasItsGPUs(t *testing.T) {
+	e, request := newFakeEngine(t), createTask(1)
+	request.GPUMask = 0b101
+	e.launchTask(request)
+	require.Equal(t, request.GPUMask, e.restartAgent()[0].GPUMask)
+}

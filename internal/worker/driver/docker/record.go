@@ -47,6 +47,8 @@ type record struct {
 	Volumes []string `json:"volumes,omitempty"`
 	// WritesSharedVolume is the result of driver.WritesSharedVolume. Releases up to 0.3.0 omit it.
 	WritesSharedVolume *bool `json:"writes_shared_volume,omitempty"`
+	// GPUMask is that of driver.Task.
+	GPUMask uint64 `json:"gpu_mask,omitempty"`
 	// HasInitGate is set if the gate remains as the container's init.
 	HasInitGate bool `json:"has_init_gate,omitempty"`
 	// BootID and EngineInstance are those with which the container was started or, in saveRecord's copy, last seen

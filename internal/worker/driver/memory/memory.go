@@ -52,6 +52,7 @@ func (d *Driver) Start(task driver.Task) driver.Status {
 	record, found := d.records[task.ID]
 	if !found {
 		record = driver.NewRecord(task.Identity, driver.Status{TaskID: task.ID, Started: true, Healthy: true}, task.Spec)
+		record.GPUMask = task.GPUMask
 		d.records[task.ID] = record
 		d.volumes.addVolumes(task.Spec)
 	}
