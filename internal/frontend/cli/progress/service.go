@@ -135,6 +135,11 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 		current.description += fmt.Sprintf(", %d updated (awaiting promotion)", service.UpdatedTasks)
 		current.warning = fmt.Sprintf("only %d of %d replicas of service %s have revision %d and its secret versions: %s",
 			service.UpdatedTasks, desired, service.Spec.GetName(), service.Revision, service.RolloutMessage)
+		if service.UpdatedTasks >= desired {
+			// UpdatedTasks compares task specs, so it includes the tasks that a change of the placement has yet to move.
+			current.warning = fmt.Sprintf("the update of service %s to revision %d awaits its promotion: %s",
+				service.Spec.GetName(), service.Revision, service.RolloutMessage)
+		}
 	} else if goal.followsRollout() {
 		current.completed = service.UpdatedTasks + completedCount
 	}
