@@ -141,7 +141,7 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 		stack.Secrets = append(stack.Secrets, secret)
 	}
 	slices.SortFunc(stack.Secrets, func(left, right Secret) int { return cmp.Compare(left.Name, right.Name) })
-	defaults, err := project.readStackDefaults()
+	defaults, err := project.readStackDefaults(notices)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,12 @@ var OfflineRestarts = map[string]api.OfflineRestart{
 	"none": api.OfflineRestart_OFFLINE_RESTART_NONE, "process": api.OfflineRestart_OFFLINE_RESTART_PROCESS,
 }
 
+// outageKeysByLetters maps each top-level setting, without keySeparators, to its key.
+var (
+	outageKeysByLetters = map[string]string{"offlinerestart": "offline_restart", "autorebalance": "auto_rebalance"}
+	keySeparators       = strings.NewReplacer("-", "", "_", "")
+)
+
 // SetAutoRebalance omits the default, so that stating it makes no revision and needs no feature level.
 func SetAutoRebalance(service *api.ServiceSpec, isEnabled bool) {
 	if service.AutoRebalance = nil; !isEnabled {
@@ -50,13 +56,33 @@ func applyOutageSetting(service *api.ServiceSpec, name, text string) error {
 }
 
 // readStackDefaults returns a spec with the settings of the top-level extensionKey. Its other keys may hold anchors.
-func (p *project) readStackDefaults() (*api.ServiceSpec, error) {
+func (p *project) readStackDefaults(notices *noticeSet) (*api.ServiceSpec, error) {
 	defaults := &api.ServiceSpec{}
 	settings, _ := p.Extensions[extensionKey].(mapping)
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		if err := applyOutageSetting(defaults, name, fmt.Sprint(settings[name])); err != nil {
+		var err error
+		_, isMapping := settings[name].(mapping)
+		switch expected, isSetting := outageKeysByLetters[keySeparators.Replace(strings.ToLower(name))]; {
+		case name == expected:
+			err = applyOutageSetting(defaults, name, fmt.Sprint(settings[name]))
+		case isSetting:
+			err = fmt.Errorf("unknown key, expected %s", expected)
+		case !isMapping && !p.hasServiceWithSetting(name):
+			notices.add("only offline_restart and auto_rebalance have an effect in a top-level "+extensionKey+", so state these in each service", name)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s.%s: %w", extensionKey, name, err)
 		}
 	}
 	return defaults, nil
+}
+
+// hasServiceWithSetting reports whether the extensionKey of a service has name, as it does if it is an alias of the top-level one.
+func (p *project) hasServiceWithSetting(name string) bool {
+	for _, service := range p.Services {
+		if settings, _ := service.Extensions[extensionKey].(mapping); settings[name] != nil {
+			return true
+		}
+	}
+	return false
 }

@@ -30,3 +30,18 @@ func TestInvalidOutageSettingsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestTopLevelSettingWithoutEffectIsReported(t *testing.T) {
+	for _, key := range []string{"offline-restart", "offlineRestart", "Auto_Rebalance"} {
+		_, err := loadBesideFiles(t, "x-quorate: {"+key+": false}\nservices: {a: {image: a}}")
+		require.ErrorContains(t, err, "x-quorate."+key+": unknown key, expected ")
+	}
+	stack, err := loadBesideFiles(t, "x-quorate: {canaries: 1, priority: low, anchors: {a: 1}}\nservices: {a: {image: a}}")
+	require.NoError(t, err)
+	require.Len(t, stack.Notices, 1)
+	require.Regexp(t, "top-level x-quorate.*: canaries, priority$", stack.Notices[0])
+
+	stack, err = loadBesideFiles(t, "x-quorate: &settings {canaries: 1}\nservices: {a: {image: a, x-quorate: *settings}, b: {image: a}}")
+	require.NoError(t, err)
+	require.Empty(t, stack.Notices)
+}
