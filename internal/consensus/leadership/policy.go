@@ -88,6 +88,8 @@ type viewRecord struct {
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
 	// after it.
 	votedAt, uncommittedSince time.Time
+	// returnedAt is since when the leader has found each marked follower available again, or zero.
+	returnedAt [certificate.ManagerCount]time.Time
 	// longestCost is this manager's longest execution in the view.
 	longestCost time.Duration
 	// fullWindowAt is the last time at which uncommitted blocks may have kept the leader from proposing.

@@ -19,6 +19,10 @@ type Progress struct {
 	MarkedPeers uint32
 	// OldestVotedAt is when this manager voted for the oldest block that has not committed, or zero.
 	OldestVotedAt time.Time
+	// OldestMarkedAt is when this manager, as the leader, voted for the oldest uncommitted block with a mark, or zero. That
+	// block marks MarkedPeer.
+	OldestMarkedAt time.Time
+	MarkedPeer     int
 	// IsRejoinWaiting means that a rejoining manager needs the view to end.
 	IsRejoinWaiting bool
 	// FailedViewCount is by how many views the last commit is older than a choice of a successor explains.
@@ -44,6 +48,7 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 	}
 	timeouts := [...]timeout{
 		p.getBlockTimeout(progress), p.getCommitTimeout(now, progress), p.getDrainTimeout(now, progress), p.getTermTimeout(progress),
+		p.updateMarkTimeout(now, progress),
 	}
 	for _, current := range timeouts {
 		if current.reason == "" {
