@@ -12,7 +12,6 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/consensus/leadership"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -160,7 +159,7 @@ func TestManagerBelowLevel5CatchesUpOnMarkedBlocks(t *testing.T) {
 }
 
 // The faulty manager lets views fail during the outage, which doubles the timeouts, and stops when the marked one returns.
-func TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneCappedTimeout(t *testing.T) {
+func TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneShortTimeout(t *testing.T) {
 	c := newCluster(t)
 	c.runLoad(time.Second)
 	c.members[absent].isDown = true
@@ -174,5 +173,5 @@ func TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneCappedTimeout(t *testing.T
 	}
 	c.restartMember(absent)
 	c.members[faulty].isDown = true
-	c.requireCommit(leadership.DefaultMaxTimeout+time.Second, 0, 2)
+	c.requireCommit(600*time.Millisecond, 0, 2)
 }

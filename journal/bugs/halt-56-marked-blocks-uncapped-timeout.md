@@ -6,7 +6,7 @@ Found by a reviewer of the code (a model), before any release had [marks](../abs
 
 **Cause.** The commit timeout has no cap while a follower is unavailable, because the pending blocks commit as soon as either manager is back. That is false for blocks that mark the one that is back: they need another view.
 
-| outage | first commit after it at level 4 | with marks | with the fix |
+| outage | first commit after it at level 4 | with marks | with the first fix |
 | ---: | ---: | ---: | ---: |
 | 2 s | 0.3 s | 5.5 s | 4.0 s |
 | 10 s | 0.2 s | 19.6 s | 1.6 s |
@@ -14,8 +14,8 @@ Found by a reviewer of the code (a model), before any release had [marks](../abs
 
 These are four cores in virtual time. Nothing ran on real processes.
 
-**Fix.** The cap of 4 s applies while an uncommitted block of the view marks an available manager. The next leader does not mark that one, so the faulty manager cannot use this to lengthen the uncommitted chain.
+**First fix.** The cap of 4 s applied while an uncommitted block of the view marked an available manager. The longest wait in these runs was then 5.6 s.
 
-**Test.** `TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneCappedTimeout` in `internal/consensus`.
+**Fix.** The timeout of [HALT-48](halt-48-returned-marked-follower.md) replaces that cap, and failed views do not double it. The first commit follows outages of 1 to 40 s after 0.32 to 0.35 s.
 
-**What remains.** Such an outage can end up to one capped timeout later than without marks, plus the next views' timeouts. The longest wait in these runs was 5.6 s.
+**Test.** `TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneShortTimeout` in `internal/consensus`.

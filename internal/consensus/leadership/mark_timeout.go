@@ -6,11 +6,14 @@ import (
 )
 
 // A follower that has returned can vote neither for the blocks that mark it nor for their descendants in the view. Those
-// need both other followers, of which one may be faulty, and that one can raise the commit timeout to seconds by delaying
-// its probes. The leader therefore resigns after a timeout that no single follower can raise.
+// need all three other managers, of which one may be faulty. That one can raise the commit timeout to seconds, by delaying its
+// probes or letting views fail during the absence. The others therefore complain after a timeout that it cannot raise.
+
+const markTimeoutReason = "its blocks did not commit without a marked manager that has returned"
 
 // updateMarkTimeout records whether progress.MarkedPeer has returned, and returns the timeout for the commit of the oldest
-// block that marks it. Like all timeouts, it doubles with each failed view.
+// block that marks it. It doubles with each expiry since the last commit, or a faulty manager could end every view by
+// alternating its own availability.
 func (p *Policy) updateMarkTimeout(now time.Time, progress *Progress) timeout {
 	if progress.OldestMarkedAt.IsZero() {
 		p.view.returnedAt = [len(p.view.returnedAt)]time.Time{}
@@ -21,6 +24,8 @@ func (p *Policy) updateMarkTimeout(now time.Time, progress *Progress) timeout {
 	for peer := range p.peers {
 		if peer != p.self && peer != marked {
 			unmarked = append(unmarked, peer)
+		}
+		if peer != p.view.leader && peer != marked {
 			isReportedByBoth = isReportedByBoth && p.HasReportedUnavailable(peer, marked)
 		}
 	}
@@ -30,10 +35,10 @@ func (p *Policy) updateMarkTimeout(now time.Time, progress *Progress) timeout {
 	}
 	p.view.returnedAt[marked] = cmp.Or(p.view.returnedAt[marked], now)
 	since := getLatest(progress.OldestMarkedAt, p.view.returnedAt[marked], p.view.timedFrom)
-	delay := 2*p.network.longestRoundTrip + costFactor*p.view.longestCost
+	delay := min(2*p.network.longestRoundTrip+costFactor*p.view.longestCost, p.maxTimeout)
 	commonDelay := min(p.peers[unmarked[0]].linkDelays.getRecurringDelay(now), p.peers[unmarked[1]].linkDelays.getRecurringDelay(now))
-	limit := doubleDuration(delay+stallTimeout+toleranceFactor*commonDelay, progress.FailedViewCount)
-	return timeout{since, since.Add(delay), since.Add(limit), "its blocks did not commit without a marked manager that has returned"}
+	limit := min(doubleDuration(delay+stallTimeout+toleranceFactor*commonDelay, p.markTimeoutCount), p.maxTimeout)
+	return timeout{since, since.Add(delay), since.Add(limit), markTimeoutReason, true}
 }
 
 // getRecurringDelay returns the longest delay of the second worst period.

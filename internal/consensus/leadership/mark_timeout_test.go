@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// measureMarkTimeout returns after how long manager 0 resigns over a block that marks manager 3, up to 10 s.
+// measureMarkTimeout returns after how long manager 0 complains about a block that marks manager 3, up to 10 s.
 func (f *fixture) measureMarkTimeout(failedViewCount uint64) time.Duration {
 	start := f.now
 	progress := Progress{OldestMarkedAt: f.now.Add(-time.Second), MarkedPeer: 3, FailedViewCount: failedViewCount}
@@ -20,7 +20,7 @@ func (f *fixture) measureMarkTimeout(failedViewCount uint64) time.Duration {
 	return f.now.Sub(start)
 }
 
-func TestNoSingleFollowerRaisesTheTimeoutOfAMarkedBlock(t *testing.T) {
+func TestNoSingleManagerRaisesTheTimeoutOfAMarkedBlock(t *testing.T) {
 	const base, delay = 120*millisecond + stallTimeout, 200 * millisecond
 	for name, test := range map[string]struct {
 		delayedPeers    []int
@@ -31,7 +31,7 @@ func TestNoSingleFollowerRaisesTheTimeoutOfAMarkedBlock(t *testing.T) {
 		"no delay":                       {expected: base},
 		"one follower and the marked":    {delayedPeers: []int{1, 3}, expected: base},
 		"both unmarked followers":        {delayedPeers: []int{1, 2}, expected: base + toleranceFactor*delay},
-		"two failed views":               {failedViewCount: 2, expected: 4 * base},
+		"two failed views":               {failedViewCount: 2, expected: base},
 		"both followers still report it": {isAbsent: true, expected: 10 * time.Second},
 	} {
 		f := newFixture(0)
@@ -44,5 +44,20 @@ func TestNoSingleFollowerRaisesTheTimeoutOfAMarkedBlock(t *testing.T) {
 		f.startTerm(0)
 		f.reportAbsence(test.isAbsent)
 		require.Equal(t, test.expected, f.measureMarkTimeout(test.failedViewCount), name)
+	}
+}
+
+func TestTimeoutOfAMarkedBlockDoublesWithEachExpiryUntilACommit(t *testing.T) {
+	const base = 120*millisecond + stallTimeout
+	for _, leader := range []int{0, 1} {
+		f := newFixture(0)
+		for _, expected := range []time.Duration{base, 2 * base, 4 * base, 8 * base, 16 * base, DefaultMaxTimeout} {
+			f.EnterView(f.now, leader, false)
+			require.Equal(t, expected, f.measureMarkTimeout(0), "leader %d", leader)
+			f.leaveView(0, 2)
+		}
+		f.EnterView(f.now, leader, false)
+		f.RecordCommit(f.now, &Block{}, f.now, f.now)
+		require.Equal(t, base, f.measureMarkTimeout(0), "leader %d, after a commit", leader)
 	}
 }

@@ -30,6 +30,8 @@ type Policy struct {
 	// successor is the choice of this manager as the leader, until the next term starts, and otherwise NoPeer.
 	successor int
 	tolerance tolerance
+	// markTimeoutCount is the number of views since the last commit in which the timeout of a marked block has expired.
+	markTimeoutCount uint64
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
@@ -88,7 +90,7 @@ type viewRecord struct {
 	// votedAt is the time of the last block vote. uncommittedSince is the later of the last commit and the first vote
 	// after it.
 	votedAt, uncommittedSince time.Time
-	// returnedAt is since when the leader has found each marked follower available again, or zero.
+	// returnedAt is since when this manager has found each marked follower available again, or zero.
 	returnedAt [certificate.ManagerCount]time.Time
 	// longestCost is this manager's longest execution in the view.
 	longestCost time.Duration

@@ -15,12 +15,10 @@ type Progress struct {
 	// IsWindowFull means that the leader may have to wait for a commit before it proposes.
 	IsWindowFull       bool
 	HasUncommittedVote bool
-	// MarkedPeers has a bit for each manager that an uncommitted block of the view marks.
-	MarkedPeers uint32
 	// OldestVotedAt is when this manager voted for the oldest block that has not committed, or zero.
 	OldestVotedAt time.Time
-	// OldestMarkedAt is when this manager, as the leader, voted for the oldest uncommitted block with a mark, or zero. That
-	// block marks MarkedPeer.
+	// OldestMarkedAt is when this manager voted for the oldest uncommitted block that marks a follower, or zero.
+	// MarkedPeer is that follower.
 	OldestMarkedAt time.Time
 	MarkedPeer     int
 	// IsRejoinWaiting means that a rejoining manager needs the view to end.
@@ -142,10 +140,8 @@ func (p *Policy) getCommitDelay(now time.Time, progress *Progress) (delay, limit
 	delay = min(2*p.network.longestRoundTrip+costFactor*p.view.longestCost+p.getMargin(), p.maxTimeout)
 	limit = p.extendDelay(delay, progress.FailedViewCount)
 	// While a follower is unavailable, the leader is honest and its blocks will commit, or two managers have failed and
-	// another view would only lengthen the uncommitted chain. But a follower that has returned can vote only in another view
-	// if those blocks mark it.
-	unavailable := p.ListUnavailablePeers(now)
-	if unavailable == 0 || progress.MarkedPeers&^unavailable != 0 || !p.IsAvailable(now, p.view.leader) {
+	// another view would only lengthen the uncommitted chain. updateMarkTimeout covers the blocks that mark a follower.
+	if p.ListUnavailablePeers(now) == 0 || !p.IsAvailable(now, p.view.leader) {
 		limit = min(limit, p.maxTimeout)
 	}
 	// The leader's own complaint ends the view by itself, so it waits for those of the followers first.

@@ -303,10 +303,10 @@ var leadershipBugs = []plantedBug{
 		test:        "internal/consensus TestManagerDoesNotVoteForABlockThatMarksIt",
 	},
 	{
-		name: "policy: blocks that mark a returned manager have no cap on their timeout", file: "internal/consensus/leadership/timeout.go",
-		original:    " progress.MarkedPeers&^unavailable != 0 ||",
+		name: "policy: blocks that mark a returned manager have no timeout of their own", file: "internal/consensus/leadership/timeout.go",
+		original:    "p.updateMarkTimeout(now, progress),",
 		replacement: "",
-		test:        "internal/consensus TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneCappedTimeout",
+		test:        "internal/consensus TestMarkedBlocksOfAnOutageDelayTheNextCommitByOneShortTimeout",
 	},
 	{
 		name: "policy: any mark spares the comparison", file: "internal/consensus/compare.go",
