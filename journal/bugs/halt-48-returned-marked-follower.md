@@ -7,7 +7,7 @@ These are the longest commit gaps in ms, on real processes with the `small` pres
 
 | 0.4.0 | with marks | with marks, without the pause | fixed |
 | --- | --- | --- | --- |
-| 93, 80, 86 | 3,895, 3,331, 3,314 | 78 | 280, 258 |
+| 93, 80, 86 | 3,895, 3,331, 3,314 | 78 | 77, 260, 229 |
 
 **Cause.** A follower votes neither for a block that marks it nor for its descendants in that view, so only a view change lets it help again. That waited for the commit timeout, which includes
 the jitter and the [tolerance](../leader-tolerance.md) of any one follower. The faulty follower raised both, up to 4 s. Before marks, no view change was needed, and a long timeout cost nothing.
