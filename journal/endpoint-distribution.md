@@ -72,6 +72,18 @@ signatures and 96 µs for the proofs, so 0.5 core for 1,000 agents is the floor 
 **A wrong guess.** The stream's own goroutine built small responses at first. Behind a concentrator that is one goroutine for all workers, whose heartbeats would
 have waited behind up to a core of proofs. A pool of builders on half of the processors now takes the requests.
 
+### Five times the fleet on one machine
+
+Three alternating runs of 12 s on a quiet 32-core AMD EPYC, seed 4611, `--multiple 5 --services-per-network 5`. The second commit had the allowance of NET-43 without its backoff.
+
+| commit | endpoint updates | a manager's directory, MB/s | its cores | the agents' cores | effect p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 5724338a | 79,000 to 97,000 | up to 10.6, which is its limit | 2.9 to 3.1 | 14 | 434, 566, 4,240 |
+| 73ec3201 | 382,000 to 427,000 | 22 to 29 | 2.6 to 3.0 | 14.5 | 1,166, 3,023, 10,104 |
+
+Both saturate the agents' processors, so neither shows the product's latency. The earlier figures were low because three quarters of the updates were never sent. The worst run of the
+second commit had five violations, whose text was not kept. The target of 150 ms has not been shown, and needs separate machines with at least 2.5 cores for 1,000 agents (estimated).
+
 ### Not built
 
 The shares were counted offline at 20,000 workers.

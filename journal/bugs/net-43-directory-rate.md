@@ -8,9 +8,13 @@ Found by calculation in a design review of large fleets, and in the lab (models)
 assignment updates, which are a quarter of the directory's bytes. The limit was thus 10 MiB/s, the need of about 3,700 workers at the peak workload. After one pause had halved the
 window, it did not return to its size, and 1,000 workers exceeded the limit.
 
-**Fix.** The limit is at least an allowance of 10 KiB/s for each worker. That halves when the pacer's probes are late, and returns within 10 s while they are timely.
+**Fix.** The limit is at least an allowance of 10 KiB/s for each worker. It is withdrawn when the pacer's probes are late, and returns within 4 s while they are timely.
+If they are late again before it has returned, that takes 32 s, and then 256 s.
 `quorate_manager_queued_directory_requests_total` counts the requests that wait.
 
 **Tests.** `TestDirectoryUpdatesOfALargeFleetAreNotDelayed` and `TestDirectoryRateYieldsToCongestionAndRecovers`.
 
-**Cost.** On a link that cannot carry the directory, the rate now rises until probes are late, again and again, where it stayed at half of the link. That has not been measured.
+**What failed.** The first fix halved the allowance, and restored it at a fixed pace of 3 s. With 600 workers on managers' links of 15 Mbit/s, which cannot carry the directory,
+the effect p99 was 4.8 and 9.1 s. It is 0.42 s without an allowance, and 0.44 s with the backoff (one run each).
+
+**What remains.** Commands have priority, so endpoints still arrive late while a link or the workers' processors are overloaded, and for up to 80 s afterwards at the peak workload's need.

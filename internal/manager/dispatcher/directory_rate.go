@@ -5,31 +5,46 @@ import "time"
 const (
 	// allowanceBytesPerWorker is the whole rate of a fleetAllowance for each worker, in a second. The peak workload needs 3 KB.
 	allowanceBytesPerWorker = 10 << 10
-	// allowanceRecoveryTime is how long a fleetAllowance takes to rise from nothing to its whole rate.
-	allowanceRecoveryTime = 10 * time.Second
+	// A fleetAllowance rises from nothing to its whole rate in minRecoveryTime. The part that the peak workload needs thus
+	// returns within the default stop delay after a pause. Each congestion that follows a rise multiplies that time by
+	// recoveryBackoffFactor, up to maxRecoveryTime, so that a link which is too slow is seldom congested.
+	minRecoveryTime       = 4 * time.Second
+	maxRecoveryTime       = 256 * time.Second
+	recoveryBackoffFactor = 8
 	// maxTimelyProbeAge is how long a timely probe counts as evidence that the link is not congested.
 	maxTimelyProbeAge = 2 * time.Second
 )
 
 // fleetAllowance is a rate of directory updates that grows with the fleet. The pacer's window alone cannot supply that:
-// it grows only with assignment updates, which are a fraction of the directory's bytes. The allowance halves when the
-// pacer finds the link congested, and rises linearly while probes are timely. The zero value is the whole rate.
+// it grows only with assignment updates, which are a fraction of the directory's bytes. The allowance is withdrawn when
+// the pacer finds the link congested, and rises linearly while probes are timely. The zero value is the whole rate.
 type fleetAllowance struct {
 	// withheldFraction is the part of the whole rate that congestion has removed.
 	withheldFraction float64
-	updatedAt        time.Time
+	// recoveryTime is that of the rise in progress, or 0 at the whole rate.
+	recoveryTime time.Duration
+	// hasRisen is set once the allowance has been more than the window's rate since the last congestion.
+	hasRisen  bool
+	updatedAt time.Time
 }
 
-// updateRate returns the bytes per second from now on. congestedAt and timelyAt are the results of pacer.GetLinkEvidence.
-func (a *fleetAllowance) updateRate(workerCount int, congestedAt, timelyAt, now time.Time) float64 {
+// updateRate returns the bytes per second from now on, which are at least windowRate. congestedAt and timelyAt are the
+// results of pacer.GetLinkEvidence.
+func (a *fleetAllowance) updateRate(workerCount int, windowRate float64, congestedAt, timelyAt, now time.Time) float64 {
 	switch {
 	case congestedAt.After(a.updatedAt):
-		a.withheldFraction = (1 + a.withheldFraction) / 2
+		if a.hasRisen {
+			a.recoveryTime *= recoveryBackoffFactor
+		}
+		a.withheldFraction, a.hasRisen, a.recoveryTime = 1, false, min(max(a.recoveryTime, minRecoveryTime), maxRecoveryTime)
+	case a.withheldFraction == 0:
+		a.recoveryTime = 0
 	case timelyAt.After(congestedAt) && now.Sub(timelyAt) <= maxTimelyProbeAge:
-		a.withheldFraction = max(0, a.withheldFraction-float64(now.Sub(a.updatedAt))/float64(allowanceRecoveryTime))
+		a.withheldFraction = max(0, a.withheldFraction-float64(now.Sub(a.updatedAt))/float64(a.recoveryTime))
 	}
-	a.updatedAt = now
-	return (1 - a.withheldFraction) * float64(workerCount) * allowanceBytesPerWorker
+	allowedRate := (1 - a.withheldFraction) * float64(workerCount) * allowanceBytesPerWorker
+	a.updatedAt, a.hasRisen = now, a.hasRisen || allowedRate > windowRate
+	return max(windowRate, allowedRate)
 }
 
 // AdaptDirectoryRate keeps directory updates within the link's capacity, as far as the pacer has measured that. It is not
@@ -38,7 +53,7 @@ func (d *Dispatcher) AdaptDirectoryRate() {
 	congestedAt, timelyAt := d.pacer.GetLinkEvidence()
 	now := time.Now()
 	windowRate := float64(min(directoryWindowsPerSecond*d.pacer.GetWindowBytes(), directoryBytesPerSecond))
-	bytesPerSecond := max(windowRate, d.resources.directoryAllowance.updateRate(d.workers.count(), congestedAt, timelyAt, now))
+	bytesPerSecond := d.resources.directoryAllowance.updateRate(d.workers.count(), windowRate, congestedAt, timelyAt, now)
 	d.resources.directoryLinkBytes.SetLimits(getDirectoryLinkLimits(bytesPerSecond), now)
 	d.resources.directoryBytes.SetLimits(getDirectoryKeyLimits(bytesPerSecond), now)
 }

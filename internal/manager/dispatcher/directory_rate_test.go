@@ -10,28 +10,43 @@ import (
 )
 
 func TestDirectoryRateYieldsToCongestionAndRecovers(t *testing.T) {
-	const workerCount, wholeRate = 1000, 1000 * allowanceBytesPerWorker
+	const workerCount, wholeRate, windowFraction = 1000, 1000 * allowanceBytesPerWorker, 0.1
 	var allowance fleetAllowance
 	now := time.Unix(1000, 0)
 	var congestedAt, timelyAt time.Time
 	expectFraction := func(expected float64, elapsed time.Duration) {
 		t.Helper()
 		now = now.Add(elapsed)
-		require.InEpsilon(t, expected*wholeRate, allowance.updateRate(workerCount, congestedAt, timelyAt, now), 1e-9)
+		require.InEpsilon(t, expected*wholeRate, allowance.updateRate(workerCount, windowFraction*wholeRate, congestedAt, timelyAt, now), 1e-9)
+	}
+	congestLink := func() {
+		t.Helper()
+		congestedAt = now.Add(time.Millisecond)
+		expectFraction(windowFraction, time.Second)
+	}
+	expectRise := func(expected float64, elapsed time.Duration) {
+		t.Helper()
+		timelyAt = now.Add(elapsed)
+		expectFraction(expected, elapsed)
 	}
 	expectFraction(1, 0)
-	for _, fraction := range []float64{0.5, 0.25, 0.125} {
-		timelyAt, congestedAt = now, now.Add(time.Millisecond)
-		expectFraction(fraction, time.Second)
-	}
-	// No probe has been timely since the congestion.
-	expectFraction(0.125, 500*time.Millisecond)
-	timelyAt = now
-	expectFraction(0.225, allowanceRecoveryTime/10)
+	// Without a rise between them, these count as one congestion.
+	congestLink()
+	congestLink()
+	// No probe has been timely since.
+	expectFraction(windowFraction, time.Second)
+	expectRise(0.25, minRecoveryTime/4)
 	// The last timely probe is too old.
-	expectFraction(0.225, time.Minute)
-	timelyAt = now.Add(time.Minute)
-	expectFraction(1, time.Minute)
+	expectFraction(0.25, time.Minute)
+
+	for _, recoveryTime := range []time.Duration{recoveryBackoffFactor * minRecoveryTime, maxRecoveryTime, maxRecoveryTime} {
+		congestLink()
+		expectRise(0.5, recoveryTime/2)
+	}
+	expectRise(1, maxRecoveryTime)
+	expectRise(1, time.Second)
+	congestLink()
+	expectRise(0.5, minRecoveryTime/2)
 }
 
 func TestDirectoryUpdatesOfALargeFleetAreNotDelayed(t *testing.T) {
