@@ -17,4 +17,7 @@ If they are late again before it has returned, that takes 32 s, and then 256 s.
 **What failed.** The first fix halved the allowance, and restored it at a fixed pace of 3 s. With 600 workers on managers' links of 15 Mbit/s, which cannot carry the directory,
 the effect p99 was 4.8 and 9.1 s. It is 0.42 s without an allowance, and 0.44 s with the backoff (one run each).
 
+On 20 machines at ten times the fleet, that first fix gave an effect p99 of 36 s: most probes were late, and a few timely ones kept the allowance. It is therefore also withdrawn
+while more than half of the recent probes are late (`TestMostlyLateProbesShowCongestionDespiteTimelyOnes`). That rule has not been measured under load.
+
 **What remains.** Commands have priority, so endpoints still arrive late while a link or the workers' processors are overloaded, and for up to 80 s afterwards at the peak workload's need.

@@ -72,6 +72,7 @@ type Pacer struct {
 	timelySentAt time.Time
 	lateWorkers  map[uint32]struct{}
 	decreasedAt  time.Time
+	lateness     lateness
 }
 
 // New returns a pacer for a fleet whose size countWorkers reports.
@@ -104,11 +105,14 @@ func (p *Pacer) GetWindowBytes() int {
 	return p.windowBytes
 }
 
-// GetLinkEvidence returns when late probes last halved the window, and when the newest probe with a timely response was
-// sent. Either can be the zero time.
+// GetLinkEvidence returns when late probes last halved the window or were too frequent, and when the newest probe with a
+// timely response was sent. Either can be the zero time.
 func (p *Pacer) GetLinkEvidence() (congestedAt, timelyAt time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.lateness.exceededAt.After(p.decreasedAt) {
+		return p.lateness.exceededAt, p.timelySentAt
+	}
 	return p.decreasedAt, p.timelySentAt
 }
 
@@ -167,6 +171,7 @@ func (p *Pacer) RecordReply(id uint64) {
 
 	roundTrip := now.Sub(echoed.sentAt)
 	p.minRoundTrip, p.respondedAt = min(roundTrip, p.minRoundTrip+now.Sub(p.respondedAt)/roundTripDecayDivisor), now
+	p.lateness.recordProbe(p.isLate(echoed, now), now)
 	if !echoed.sentAt.Before(p.timelySentAt) {
 		if p.isLate(echoed, now) {
 			p.lateWorkers[echoed.worker] = struct{}{}
@@ -205,6 +210,7 @@ func (p *Pacer) updateWindow() {
 			}
 		}
 		p.inFlightBytes[sent.kind] -= sent.byteCount
+		p.lateness.recordProbe(true, now)
 		return true
 	})
 	switch {
