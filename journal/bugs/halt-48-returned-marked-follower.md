@@ -13,10 +13,10 @@ These are the longest commit gaps in ms, on real processes with the `small` pres
 the jitter and the [tolerance](../leader-tolerance.md) of any one follower. The faulty follower raised both, up to 4 s. Before marks, no view change was needed, and a long timeout cost nothing.
 
 **Fix.** A manager complains if a marked follower is available again and the oldest marked block does not commit within two round trips, three executions and 45 ms. Only delays that both other unmarked managers
-have had extend that. It doubles with each of its own expiries until a commit, up to 4 s, so a faulty manager that alternates its own availability cannot stop commits. My first version doubled it with each failed view,
+have had extend that. It doubles with each of its own [recent expiries](halt-58-marked-faulty-manager-bypasses-tolerance.md), up to 4 s, so a faulty manager that alternates its own availability cannot stop commits. My first version doubled it with each failed view,
 and ran only at the leader, which left [HALT-56](halt-56-marked-blocks-uncapped-timeout.md).
 
 **Tests.** `TestCommitsResumeSoonAfterAMarkedFollowerReturns` in `internal/consensus` and `TestNoSingleManagerRaisesTheTimeoutOfAMarkedBlock` in its `leadership` package. The first one's limit of 400 ms was a wrong guess:
 it omitted one ping interval and the view of the faulty successor. It is 600 ms, and the pause was 3 to 4 s.
 
-**Cost.** The return still costs one view change, and excludes an honest leader. A faulty manager that gets itself marked and then returns can have the leader deposed during a longer stall of a single honest manager.
+**Cost.** The return still costs one view change, and excludes an honest leader.

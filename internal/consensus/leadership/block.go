@@ -101,7 +101,7 @@ func (p *Policy) RecordVote(now time.Time, isOldest bool) {
 // RecordCommit records the commit of block, which is of the current view. leaderVotedAt is when the leader's vote for
 // it arrived, or now if that has not. certifiedAt is when this manager first held a certificate that covers it.
 func (p *Policy) RecordCommit(now time.Time, block *Block, leaderVotedAt, certifiedAt time.Time) {
-	p.view.uncommittedSince, p.markTimeoutCount = now, 0
+	p.view.uncommittedSince = now
 	if pacing := &p.view.pacing; p.view.leader == p.self {
 		pacing.uncommittedTimes = pacing.uncommittedTimes[min(1, len(pacing.uncommittedTimes)):]
 	} else if p.self != NoPeer {

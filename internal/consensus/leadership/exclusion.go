@@ -9,9 +9,6 @@ import (
 // LeaveView records the end of the current view. complainers says which managers have complained about it, and
 // isDeposed that their complaints sufficed to end it.
 func (p *Policy) LeaveView(now time.Time, complainers [certificate.ManagerCount]bool, isDeposed bool) {
-	if p.view.complaint == markTimeoutReason {
-		p.markTimeoutCount++
-	}
 	if !isDeposed {
 		// The leader has ended its view before complaints could.
 		if now.Sub(p.view.stalledAt) <= p.network.longestRoundTrip {

@@ -2,6 +2,7 @@ package leadership
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -12,8 +13,8 @@ import (
 const markTimeoutReason = "its blocks did not commit without a marked manager that has returned"
 
 // updateMarkTimeout records whether progress.MarkedPeer has returned, and returns the timeout for the commit of the oldest
-// block that marks it. It doubles with each expiry since the last commit, or a faulty manager could end every view by
-// alternating its own availability.
+// block that marks it. It doubles with each expiry for that follower within memory. Otherwise a faulty one could alternate
+// its own availability, and have each stall of one honest manager end a view.
 func (p *Policy) updateMarkTimeout(now time.Time, progress *Progress) timeout {
 	if progress.OldestMarkedAt.IsZero() {
 		p.view.returnedAt = [len(p.view.returnedAt)]time.Time{}
@@ -37,7 +38,9 @@ func (p *Policy) updateMarkTimeout(now time.Time, progress *Progress) timeout {
 	since := getLatest(progress.OldestMarkedAt, p.view.returnedAt[marked], p.view.timedFrom)
 	delay := min(2*p.network.longestRoundTrip+costFactor*p.view.longestCost, p.maxTimeout)
 	commonDelay := min(p.peers[unmarked[0]].linkDelays.getRecurringDelay(now), p.peers[unmarked[1]].linkDelays.getRecurringDelay(now))
-	limit := min(doubleDuration(delay+stallTimeout+toleranceFactor*commonDelay, p.markTimeoutCount), p.maxTimeout)
+	expiries := &p.peers[marked].markExpiries
+	*expiries = slices.DeleteFunc(*expiries, func(expiredAt time.Time) bool { return now.Sub(expiredAt) >= memory })
+	limit := min(doubleDuration(delay+stallTimeout+toleranceFactor*commonDelay, uint64(len(*expiries))), p.maxTimeout)
 	return timeout{since, since.Add(delay), since.Add(limit), markTimeoutReason, true}
 }
 

@@ -47,7 +47,7 @@ func TestNoSingleManagerRaisesTheTimeoutOfAMarkedBlock(t *testing.T) {
 	}
 }
 
-func TestTimeoutOfAMarkedBlockDoublesWithEachExpiryUntilACommit(t *testing.T) {
+func TestTimeoutOfAMarkedBlockDoublesWithEachExpiryForAMinute(t *testing.T) {
 	const base = 120*millisecond + stallTimeout
 	for _, leader := range []int{0, 1} {
 		f := newFixture(0)
@@ -55,9 +55,11 @@ func TestTimeoutOfAMarkedBlockDoublesWithEachExpiryUntilACommit(t *testing.T) {
 			f.EnterView(f.now, leader, false)
 			require.Equal(t, expected, f.measureMarkTimeout(0), "leader %d", leader)
 			f.leaveView(0, 2)
+			f.EnterView(f.now, leader, false)
+			f.RecordCommit(f.now, &Block{}, f.now, f.now)
 		}
+		f.advanceTime(memory)
 		f.EnterView(f.now, leader, false)
-		f.RecordCommit(f.now, &Block{}, f.now, f.now)
-		require.Equal(t, base, f.measureMarkTimeout(0), "leader %d, after a commit", leader)
+		require.Equal(t, base, f.measureMarkTimeout(0), "leader %d, after a minute", leader)
 	}
 }

@@ -30,8 +30,6 @@ type Policy struct {
 	// successor is the choice of this manager as the leader, until the next term starts, and otherwise NoPeer.
 	successor int
 	tolerance tolerance
-	// markTimeoutCount is the number of views since the last commit in which the timeout of a marked block has expired.
-	markTimeoutCount uint64
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
@@ -58,6 +56,8 @@ type peerRecord struct {
 	backlogBlockCount, relayedBlockCount uint64
 	// absenceReports is indexed by the reported manager.
 	absenceReports [certificate.ManagerCount]absenceReport
+	// markExpiries holds when the timeout of a block that marks it has expired within memory.
+	markExpiries []time.Time
 	// starvedAt is when it last requested many blocks of one view as a follower.
 	starvedAt time.Time
 

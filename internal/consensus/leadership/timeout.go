@@ -62,6 +62,10 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 		}
 		if !now.Before(next) {
 			p.complain(current.reason)
+			if current.reason == markTimeoutReason {
+				marked := &p.peers[progress.MarkedPeer]
+				marked.markExpiries = append(marked.markExpiries, now)
+			}
 			// While a manager is unavailable, the faulty one can hold a commit for as long as it has made the timeout.
 			if !current.needsVotes || p.ListUnavailablePeers(now) == 0 {
 				p.recordLeaderDelay(now, current.startedAt, current.expiresAt.Sub(current.dueAt), 0)
