@@ -211,7 +211,7 @@ func FuzzBatch(f *testing.F) {
 			var next frame
 			next, batch, err = parseFrame(batch)
 			if err == nil {
-				err = manager.receiveFrame(next, &Manager{Accept: func(*Stream, *streampb.StreamOpening) Handler { return discardingHandler{}} })
+				err = manager.receiveFrame(next, &Manager{Accept: func(*Stream, *streampb.StreamOpening) Handler { return discardingHandler{} }})
 			}
 		}
 		manager.endStreams()
