@@ -1,4 +1,4 @@
-# NET-43: the rate of directory updates starved the endpoints of a large fleet
+# NET-43: the rate of directory updates starved the endpoints of a large fleet (partly fixed)
 
 Found by calculation in a design review of large fleets, and in the lab (models).
 
@@ -18,6 +18,6 @@ If they are late again before it has returned, that takes 32 s, and then 256 s.
 the effect p99 was 4.8 and 9.1 s. It is 0.42 s without an allowance, and 0.44 s with the backoff (one run each).
 
 On 20 machines at ten times the fleet, that first fix gave an effect p99 of 36 s: most probes were late, and a few timely ones kept the allowance. It is therefore also withdrawn
-while more than half of the recent probes are late (`TestMostlyLateProbesShowCongestionDespiteTimelyOnes`). That rule has not been measured under load.
+while more than half of the recent probes are late (`TestMostlyLateProbesShowCongestionDespiteTimelyOnes`). With that rule the p99 was 1.0 s, but [most requests still waited](../ten-times-at-level-5.md).
 
 **What remains.** Commands have priority, so endpoints still arrive late while a link or the workers' processors are overloaded, and for up to 80 s afterwards at the peak workload's need.
