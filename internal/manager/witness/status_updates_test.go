@@ -29,8 +29,14 @@ func newReporter(t *testing.T, taskCount uint32) *reporter {
 	r := &reporter{T: t, chain: managertest.NewChain(t), witness: New(), sequence: 1}
 	r.key = addWorker(r.chain, "north-0")
 	r.lagging = r.chain.State
-	for _, change := range deployService(r.chain, taskCount).TaskChanges {
-		r.taskIDs = append(r.taskIDs, change.TaskID)
+	// A large service exceeds the budget of one block.
+	for changes := deployService(r.chain, taskCount).TaskChanges; len(changes) > 0; changes = r.chain.Execute(state.Block{}).TaskChanges {
+		for _, change := range changes {
+			r.taskIDs = append(r.taskIDs, change.TaskID)
+		}
+		if len(r.taskIDs) >= int(taskCount) {
+			break
+		}
 	}
 	return r
 }
