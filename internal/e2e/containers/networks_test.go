@@ -34,7 +34,7 @@ func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
 		})
 	}
 	f.waitUntil("the ingress port on loopback", func() bool { return canConnect("/proc/1/ns/net", "127.0.0.1:8181") })
-	for _, other := range []containerNetwork{create("local", "worker1", "--network b"), create("remote", "worker2", "--network b"), create("plain", "worker1", "")} {
+	for _, other := range []containerNetwork{create("local", "worker1", "--network b"), create("remote", "worker2", "--network b"), create("unattached", "worker1", "")} {
 		if canConnect(other.namespace, server.address+":80") || canConnect(server.namespace, other.address+":80") || other.resolveName("server") != nil {
 			t.Errorf("%s and %s share no network, and one reaches the other", other.address, server.address)
 		}
