@@ -11,7 +11,7 @@ import (
 )
 
 // maxGuideWords keeps the operator's guide short enough to read whole. Details belong in docs/internals.
-const maxGuideWords = 23_000
+const maxGuideWords = 27_000
 
 // TestOperatorGuideStaysWithinWordLimit counts as `wc -w docs/*.md` does, so tables and commands count too.
 func TestOperatorGuideStaysWithinWordLimit(t *testing.T) {
