@@ -17,8 +17,8 @@ var (
 	ErrRefused = errors.New("refused")
 	// ErrUnknown matches the error of a command that was sent and has no receipt. It may have applied, or apply later.
 	ErrUnknown = errors.New("outcome unknown")
-	// ErrUnknownKey matches the refusal of a key that three managers do not know: it was removed or suspended, has
-	// expired, or was never added. A retry does not help. The error's text has the cause that each manager gives.
+	// ErrUnknownKey matches the refusal of a key that three managers, or a verified read, do not know: it was removed or
+	// suspended, has expired, or was never added. A retry does not help. The error's text has the cause that they give.
 	ErrUnknownKey = errors.New("the key belongs to no operator and no valid join token")
 	// ErrOverloaded matches the refusal of a command for which the managers have granted no credit.
 	ErrOverloaded = errors.New("overloaded")

@@ -66,7 +66,7 @@ func (c *Client) GetEventCheckpoint(ctx context.Context) (checkpoint *api.Export
 		if result.Code == api.ResultCode_RESULT_CODE_INVALID {
 			return errors.New("the event history has checkpoints only from feature level 2")
 		} else if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
-			return &RejectedError{Code: result.Code, Message: result.Message}
+			return c.newQueryError(result)
 		}
 		checkpoint = &api.ExportCheckpoint{History: result.EventHistory, Proof: certified.proof, Reconfigurations: current.trust.ListReconfigurationsSince(1)}
 		_, err = certificate.VerifyEventCheckpoint(current.trust, checkpoint)

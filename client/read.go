@@ -67,7 +67,11 @@ func (c *Client) readPages(ctx context.Context, current *epoch, query *api.Query
 			return nil, 0, fmt.Errorf("decode the query result: %w", err)
 		}
 		if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
-			return nil, page.height, &RejectedError{Code: result.Code, Message: result.Message}
+			err := c.newQueryError(result)
+			if errors.Is(err, ErrRefused) {
+				return nil, 0, err
+			}
+			return nil, page.height, err
 		}
 		if err := checkEventFilters(query, result.Events); err != nil {
 			return nil, page.height, err

@@ -77,7 +77,7 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	operator, kind := signer.operator, query.GetKind()
 	switch {
 	case !found:
-		return nil, rejection.New(denied, "key %s %sis not an operator of this cluster", reader, s.ExplainInactiveKey(reader))
+		return nil, rejection.New(denied, "key %s %s%s", reader, s.ExplainInactiveKey(reader), api.UnknownReaderReason)
 	case operator.GetBackupOnly() && kind != api.QueryKind_QUERY_KIND_CLUSTER:
 		return nil, rejection.New(denied, "operator %q may only take backups", operator.Name)
 	case operator == nil && kind != api.QueryKind_QUERY_KIND_COMMAND:
