@@ -153,7 +153,7 @@ A review of `caa1d95` froze one concentrator beside a faulty manager, and all 20
 | Are the addresses stored? | No. | A restarted agent pays one more handshake. That may matter when 100,000 start at once. |
 | Does the manager restart its own timeouts? | No. | Its claim and the faulty manager's are only two of the three that an eviction needs. |
 
-`TestFailedConcentratorBesideAFaultyManagerEvictsNoWorker` has four failures, each with one and with two concentrators. Without the flag, workers go down in both cases with a cut trunk. The other six
+The tests of `checkFailureBesideAFaultyManager` have four failures, each with one and with two concentrators. Without the flag, workers go down in both cases with a cut trunk. The other six
 pass without it, because the workers move while their leases last. With a cut trunk beside a faulty manager, they lack a lease for up to 20 s: a concentrator cannot tell that from a restart.
 
 Epoll in the concentrator is not built.

@@ -134,6 +134,9 @@ func newClusterAtLevel(t testing.TB, level uint32) *cluster {
 	return c
 }
 
+// executeBlock reads the clock only for longestBlock, on which no test depends.
+//
+//test:deterministic
 func (c *cluster) executeBlock(reports []Report, commands ...*Command) (effects *Effects) {
 	start := time.Now()
 	c.state, effects = c.state.Execute(Block{Height: c.state.Height() + 1, Reports: reports, Commands: commands})

@@ -68,82 +68,95 @@ func (s withholdingStream) Send(message api.Message) {
 	}
 }
 
-func TestFailedConcentratorBesideAFaultyManagerEvictsNoWorker(t *testing.T) {
+// concentratorFailure is what happens to the concentrator that serves all workers.
+type concentratorFailure struct {
+	isKilled, losesTrunk, losesWorkers bool
+	// maxOutage is how long a worker may lack its lease.
+	maxOutage time.Duration
+}
+
+// Each failure has a test of its own, because the race detector runs virtual time on one thread for each process.
+func TestKilledConcentratorEvictsNoWorker(t *testing.T) {
+	checkFailureBesideAFaultyManager(t, concentratorFailure{isKilled: true})
+}
+
+func TestFrozenConcentratorEvictsNoWorker(t *testing.T) {
+	checkFailureBesideAFaultyManager(t, concentratorFailure{losesTrunk: true, losesWorkers: true})
+}
+
+func TestConcentratorCutOffFromItsManagerEvictsNoWorker(t *testing.T) {
+	checkFailureBesideAFaultyManager(t, concentratorFailure{losesTrunk: true, maxOutage: 25 * time.Second})
+}
+
+func TestConcentratorCutOffFromItsWorkersEvictsNoWorker(t *testing.T) {
+	checkFailureBesideAFaultyManager(t, concentratorFailure{losesWorkers: true, maxOutage: time.Second})
+}
+
+func checkFailureBesideAFaultyManager(t *testing.T, failure concentratorFailure) {
 	t.Parallel()
 	const workerCount, faultyIndex = 6, 2
-	for name, failure := range map[string]struct {
-		isKilled, losesTrunk, losesWorkers bool
-		// maxOutage is how long a worker may lack its lease.
-		maxOutage time.Duration
-	}{
-		"killed":                   {isKilled: true},
-		"frozen":                   {losesTrunk: true, losesWorkers: true},
-		"cut off from its manager": {losesTrunk: true, maxOutage: 25 * time.Second},
-		"cut off from its workers": {losesWorkers: true, maxOutage: time.Second},
-	} {
-		for concentratorCount := 1; concentratorCount <= 2; concentratorCount++ {
-			t.Run(fmt.Sprintf("%s, one of %d", name, concentratorCount), func(t *testing.T) {
-				t.Parallel()
-				testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
-					var isTrunkCut, areWorkersCut atomic.Bool
-					var changeCount atomic.Int64
-					c := start(testcluster.Options{
-						Workers: workerCount, Concentrators: concentratorCount,
-						WrapConcentrated: func(connection net.Conn, isTrunk bool) net.Conn {
-							return cutConnection{connection, map[bool]*atomic.Bool{true: &isTrunkCut, false: &areWorkersCut}[isTrunk]}
-						},
-						ConfigureManager: func(index int, config *manager.Config) {
-							if index != faultyIndex {
-								config.OnCommit = func(commit manager.Commit) { changeCount.Add(int64(len(commit.Effects.TaskChanges))) }
-								return
-							}
-							config.Network, config.Concentrators = withholdingNetwork{config.Network}, nil
-							config.EditReport = func(report *statepb.Report) { report.UnresponsiveWorkers = []uint32{0, 1, 2, 3, 4, 5} }
-						},
-					})
-					owner := c.Managers[0]
-					failed := owner.Concentrators[0]
-					for _, other := range owner.Concentrators[1:] {
-						other.Stop()
-						c.WaitUntil(func(context.Context) error {
-							return lo.Validate(failed.CountWorkers() == workerCount, "not all workers have moved to the first concentrator")
-						})
-						require.NoError(t, other.Start())
-					}
-					deployService(c, 2*workerCount, &api.TaskSpec{})
-					time.Sleep(15 * time.Second)
-					require.Equal(t, workerCount, failed.CountWorkers())
-
-					changeCount.Store(0)
-					isTrunkCut.Store(failure.losesTrunk)
-					areWorkersCut.Store(failure.losesWorkers)
-					if failure.isKilled {
-						failed.Stop()
-					}
-					const pollInterval = 250 * time.Millisecond
-					outages := make([]time.Duration, workerCount)
-					for range 75 * time.Second / pollInterval {
-						time.Sleep(pollInterval)
-						for index, worker := range c.Workers {
-							if worker.CheckReady() != nil {
-								outages[index] += pollInterval
-							}
+	for concentratorCount := 1; concentratorCount <= 2; concentratorCount++ {
+		t.Run(fmt.Sprintf("one of %d", concentratorCount), func(t *testing.T) {
+			t.Parallel()
+			testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+				var isTrunkCut, areWorkersCut atomic.Bool
+				var changeCount atomic.Int64
+				c := start(testcluster.Options{
+					Workers: workerCount, Concentrators: concentratorCount,
+					WrapConcentrated: func(connection net.Conn, isTrunk bool) net.Conn {
+						return cutConnection{connection, map[bool]*atomic.Bool{true: &isTrunkCut, false: &areWorkersCut}[isTrunk]}
+					},
+					ConfigureManager: func(index int, config *manager.Config) {
+						if index != faultyIndex {
+							config.OnCommit = func(commit manager.Commit) { changeCount.Add(int64(len(commit.Effects.TaskChanges))) }
+							return
 						}
-						workers, err := c.Client.ListWorkers(t.Context())
-						require.NoError(t, err)
-						for _, worker := range workers {
-							require.False(t, worker.Down, "worker %s is down", worker.Spec.Name)
-						}
-					}
-					require.Zero(t, changeCount.Load(), "task changes")
-					for _, outage := range outages {
-						require.LessOrEqual(t, outage, failure.maxOutage)
-					}
-					deployService(c, 3*workerCount, &api.TaskSpec{})
-					isTrunkCut.Store(false)
-					areWorkersCut.Store(false)
+						config.Network, config.Concentrators = withholdingNetwork{config.Network}, nil
+						config.EditReport = func(report *statepb.Report) { report.UnresponsiveWorkers = []uint32{0, 1, 2, 3, 4, 5} }
+					},
 				})
+				owner := c.Managers[0]
+				failed := owner.Concentrators[0]
+				for _, other := range owner.Concentrators[1:] {
+					other.Stop()
+					c.WaitUntil(func(context.Context) error {
+						return lo.Validate(failed.CountWorkers() == workerCount, "not all workers have moved to the first concentrator")
+					})
+					require.NoError(t, other.Start())
+				}
+				deployService(c, 2*workerCount, &api.TaskSpec{})
+				time.Sleep(15 * time.Second)
+				require.Equal(t, workerCount, failed.CountWorkers())
+
+				changeCount.Store(0)
+				isTrunkCut.Store(failure.losesTrunk)
+				areWorkersCut.Store(failure.losesWorkers)
+				if failure.isKilled {
+					failed.Stop()
+				}
+				const pollInterval = 250 * time.Millisecond
+				outages := make([]time.Duration, workerCount)
+				for range 75 * time.Second / pollInterval {
+					time.Sleep(pollInterval)
+					for index, worker := range c.Workers {
+						if worker.CheckReady() != nil {
+							outages[index] += pollInterval
+						}
+					}
+					workers, err := c.Client.ListWorkers(t.Context())
+					require.NoError(t, err)
+					for _, worker := range workers {
+						require.False(t, worker.Down, "worker %s is down", worker.Spec.Name)
+					}
+				}
+				require.Zero(t, changeCount.Load(), "task changes")
+				for _, outage := range outages {
+					require.LessOrEqual(t, outage, failure.maxOutage)
+				}
+				deployService(c, 3*workerCount, &api.TaskSpec{})
+				isTrunkCut.Store(false)
+				areWorkersCut.Store(false)
 			})
-		}
+		})
 	}
 }

@@ -1,7 +1,7 @@
 // Command stages runs the tests of the repository in three stages. scripts/test calls it from the repository's root, and
 // docs/internals/testing.md describes the stages and how a test is assigned to them.
 //
-//	stages [-stage 1,2,3] [-run PATTERN] [-plan] [./PACKAGE ...] [flags of go test]
+//	stages [-stage 1,2,3] [-run PATTERN] [-plan | -compile | -record] [./PACKAGE ...] [flags of go test]
 package main
 
 import (
@@ -34,18 +34,29 @@ func runStages(arguments []string) (hasPassed bool, err error) {
 		}
 		tests = append(tests, options.selectTests(moduleTests)...)
 	}
+	recorded, err := parseDurations(recordedDurations)
+	if err != nil {
+		return false, err
+	}
 	coreCount := runtime.GOMAXPROCS(0)
-	jobs := options.selectJobs(planJobs(tests, coreCount))
+	jobs := options.selectJobs(planJobs(tests, recorded, coreCount))
 	if len(jobs) == 0 {
 		return false, fmt.Errorf("the arguments %q select no test", arguments)
 	}
 	if options.printsPlan {
 		for _, planned := range jobs {
-			fmt.Printf("stage %d: %s\n", planned.stage, planned.formatCommand(options))
+			fmt.Printf("stage %d, about %.0f s: %s\n", planned.stage, planned.seconds, planned.formatCommand(options))
 		}
+		return true, nil
+	}
+	if options.onlyCompiles {
+		compileTests(jobs)
 		return true, nil
 	}
 	results := newResults(os.Stdout, options.isVerbose)
 	runJobs(jobs, options, coreCount, results)
-	return results.printSummary(os.Getenv("CI") != ""), nil
+	if options.recordsDurations {
+		err = writeDurations(recorded, results.measured, tests)
+	}
+	return results.printSummary(os.Getenv("CI") != ""), err
 }

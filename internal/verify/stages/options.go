@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,7 +22,11 @@ type options struct {
 	testPattern    *regexp.Regexp
 	subtestPattern string
 	printsPlan     bool
-	isVerbose      bool
+	// onlyCompiles fills the build cache and runs no test.
+	onlyCompiles bool
+	// recordsDurations rewrites recordedDurations.
+	recordsDurations bool
+	isVerbose        bool
 	// testFlags go to each `go test`.
 	testFlags []string
 }
@@ -48,6 +53,10 @@ func parseOptions(arguments []string) (options, error) {
 			parsed.testPattern, err = regexp.Compile(testPattern)
 		case argument == "-plan":
 			parsed.printsPlan = true
+		case argument == "-compile":
+			parsed.onlyCompiles = true
+		case argument == "-record":
+			parsed.recordsDurations = true
 		case argument == "-v":
 			parsed.isVerbose = true
 		case strings.HasPrefix(argument+"/", "./"+benchModule+"/"):
@@ -60,6 +69,9 @@ func parseOptions(arguments []string) (options, error) {
 		if err != nil {
 			return parsed, fmt.Errorf("invalid value of %s: %w", name, err)
 		}
+	}
+	if parsed.recordsDurations && (len(parsed.patterns) > 0 || parsed.testPattern.String()+parsed.subtestPattern != "") {
+		return parsed, errors.New("-record needs whole stages: omit the packages and -run")
 	}
 	if len(parsed.patterns) == 0 {
 		parsed.patterns = map[string][]string{".": {"./..."}, benchModule: {"./..."}}

@@ -19,13 +19,10 @@ const (
 	// The cores that a job reserves. Those on wall time get slack, because their timeouts expire if they share a core.
 	deterministicCoreCount = 2
 	wallTimeCoreCount      = 4
-	// A package's deterministic tests are divided among jobs of about maxJobCost, because most of them are sequential.
-	maxJobCost = 300
-	// The estimated costs of a test, which are raceDetectorCostFactor times higher under the race detector.
-	unitTestCost           = 1
-	clusterTestCost        = 20
-	raceDetectorCostFactor = 5
-	jobTimeout             = "20m"
+	// A package's tests are divided among jobs of about these durations, so that no package alone delays the end of its stage.
+	deterministicJobSeconds = 60
+	wallTimeJobSeconds      = 180
+	jobTimeout              = "20m"
 )
 
 // buildMode selects how a test binary is compiled.
@@ -52,9 +49,11 @@ type job struct {
 	coreCount int
 	// parallelCount is the value of -parallel, or 0 for its default.
 	parallelCount int
-	// cost is the sum of its tests' estimateCost.
-	cost int
+	// seconds is the sum of its tests' estimateSeconds.
+	seconds float64
 }
+
+func (j job) usesWallTime() bool { return j.stage == wallTimeStage }
 
 // listRunModes returns each way in which t runs. There is at least one.
 func (t test) listRunModes() (modes []runMode) {
@@ -81,12 +80,8 @@ func (t test) listRunModes() (modes []runMode) {
 	return modes
 }
 
-func (t test) estimateCost(mode runMode) int {
-	return lo.Ternary(t.traits.has(usesCluster|usesSystem), clusterTestCost, unitTestCost) * lo.Ternary(mode.hasRaceDetector, raceDetectorCostFactor, 1)
-}
-
 // planJobs returns the jobs for tests on a machine with coreCount cores, in the order of their start.
-func planJobs(tests []test, coreCount int) (jobs []job) {
+func planJobs(tests []test, recorded durations, coreCount int) (jobs []job) {
 	groups := map[runMode][]test{}
 	for _, planned := range tests {
 		for _, mode := range planned.listRunModes() {
@@ -94,7 +89,7 @@ func planJobs(tests []test, coreCount int) (jobs []job) {
 		}
 	}
 	for mode, group := range groups {
-		template, jobCount := job{runMode: mode, coreCount: deterministicCoreCount}, 1
+		template := job{runMode: mode, coreCount: deterministicCoreCount}
 		switch {
 		case mode.isAlone:
 			template.coreCount = coreCount
@@ -104,27 +99,32 @@ func planJobs(tests []test, coreCount int) (jobs []job) {
 			template.coreCount, template.parallelCount = 1, 1
 		}
 		template.coreCount = min(template.coreCount, coreCount)
-		if mode.stage != wallTimeStage {
-			totalCost := lo.SumBy(group, func(member test) int { return member.estimateCost(mode) })
-			jobCount = min(1+totalCost/maxJobCost, coreCount/template.coreCount)
-		}
-		shards := slices.Repeat([]job{template}, jobCount)
-		for index, member := range group {
-			shard := &shards[index%jobCount]
-			shard.testNames = append(shard.testNames, member.name)
-			shard.cost += member.estimateCost(mode)
-		}
-		jobs = append(jobs, shards...)
+		jobs = append(jobs, divideTests(template, group, recorded, coreCount/template.coreCount)...)
 	}
 	// Long jobs start first, so that the stage does not end with one of them.
 	slices.SortFunc(jobs, func(left, right job) int {
 		return cmp.Or(
-			cmp.Compare(left.stage, right.stage),
+			cmp.Compare(lo.Ternary(left.usesWallTime(), 1, 0), lo.Ternary(right.usesWallTime(), 1, 0)),
 			cmp.Compare(lo.Ternary(left.isAlone, 1, 0), lo.Ternary(right.isAlone, 1, 0)),
-			cmp.Compare(right.cost, left.cost),
+			cmp.Compare(right.seconds, left.seconds),
 			cmp.Compare(left.formatCommand(options{}), right.formatCommand(options{})))
 	})
 	return jobs
+}
+
+// divideTests returns at most maxJobCount copies of template that hold tests, and take about equally long.
+func divideTests(template job, tests []test, recorded durations, maxJobCount int) []job {
+	estimateSeconds := func(member test) float64 { return recorded.estimateSeconds(member, template.runMode) }
+	jobSeconds := lo.Ternary(template.usesWallTime(), wallTimeJobSeconds, deterministicJobSeconds)
+	shards := slices.Repeat([]job{template}, min(1+int(lo.SumBy(tests, estimateSeconds))/jobSeconds, maxJobCount, len(tests)))
+	slices.SortStableFunc(tests, func(left, right test) int { return cmp.Compare(estimateSeconds(right), estimateSeconds(left)) })
+	for _, member := range tests {
+		_, index := lo.MinIndexBy(shards, func(left, right job) bool { return left.seconds < right.seconds })
+		shards[index].testNames = append(shards[index].testNames, member.name)
+		shards[index].seconds += estimateSeconds(member)
+	}
+	// An empty list of names would be no valid pattern.
+	return slices.DeleteFunc(shards, func(shard job) bool { return len(shard.testNames) == 0 })
 }
 
 // listArguments returns the arguments of go for subcommand.

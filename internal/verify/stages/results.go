@@ -16,7 +16,11 @@ import (
 )
 
 // event is one line of `go test -json`. Test is empty in an event of the whole package.
-type event struct{ Action, Test, Output string }
+type event struct {
+	Action, Test, Output string
+	// Elapsed is in seconds.
+	Elapsed float64
+}
 
 // results prints the output of each job as `go test` would, and collects the outcomes of all stages.
 type results struct {
@@ -24,13 +28,14 @@ type results struct {
 	output    io.Writer
 	isVerbose bool
 	failures  []string
+	measured  durations
 	// skipReasons and hasRun are keyed by a package's path and the name of a test or subtest.
 	skipReasons map[string]string
 	hasRun      map[string]bool
 }
 
 func newResults(output io.Writer, isVerbose bool) *results {
-	return &results{output: output, isVerbose: isVerbose, skipReasons: map[string]string{}, hasRun: map[string]bool{}}
+	return &results{output: output, isVerbose: isVerbose, measured: durations{}, skipReasons: map[string]string{}, hasRun: map[string]bool{}}
 }
 
 func (r *results) printLine(format string, arguments ...any) {
@@ -63,6 +68,7 @@ func (r *results) recordJob(finished job, o options, output []byte, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.printEvents(events, outcomes)
+	r.measured.addJob(finished.runMode, events)
 	lastLogs, isExpectedFailure := map[string]string{}, map[string]bool{}
 	for _, parsed := range events {
 		if line := strings.TrimSpace(parsed.Output); line != "" && !strings.HasPrefix(line, "--- ") {

@@ -21,7 +21,7 @@ func TestStagesFollowFromTheCodeThatATestRefersTo(t *testing.T) {
 	tests, err := loadTests(sampleModule, []string{"./..."})
 	require.NoError(t, err)
 	actual := map[string][]string{}
-	for _, planned := range planJobs(tests, 8) {
+	for _, planned := range planJobs(tests, nil, 8) {
 		for _, name := range planned.testNames {
 			if !strings.HasPrefix(name, "TestOutcome") {
 				actual[name] = append(actual[name], describeMode(planned.runMode))
@@ -46,15 +46,44 @@ func TestStagesFollowFromTheCodeThatATestRefersTo(t *testing.T) {
 }
 
 func TestShardsHoldEachTestOnce(t *testing.T) {
-	tests := lo.Times(20, func(index int) test {
+	tests := lo.Times(100, func(index int) test {
 		return test{name: fmt.Sprint("Test", index), traits: usesVirtualTime | usesCluster}
 	})
 	for _, coreCount := range []int{1, 2, 32} {
-		jobs := options{stages: []int{raceDetectorStage}}.selectJobs(planJobs(tests, coreCount))
+		jobs := options{stages: []int{raceDetectorStage}}.selectJobs(planJobs(tests, nil, coreCount))
 		require.Equal(t, coreCount > 1, len(jobs) > 1, "%d jobs on %d cores", len(jobs), coreCount)
 		names := lo.FlatMap(jobs, func(planned job, _ int) []string { return planned.testNames })
 		require.ElementsMatch(t, lo.Map(tests, func(member test, _ int) string { return member.name }), names)
 	}
+}
+
+func TestRecordedDurationsDivideAndOrderTheJobs(t *testing.T) {
+	recorded, err := parseDurations("100 race p TestA\n40 race p TestB\n30 race p TestC\n20 plain p TestC\n150 race p TestD\n140 race p TestE\n")
+	require.NoError(t, err)
+	var tests []test
+	for name, declared := range map[string]traits{"TestA": 0, "TestB": 0, "TestC": 0, "TestD": usesSystem, "TestE": usesSystem} {
+		tests = append(tests, test{packagePath: "p", name: name, traits: declared})
+	}
+	actual := lo.Map(planJobs(tests, recorded, 32), func(planned job, _ int) string {
+		return fmt.Sprint(describeMode(planned.runMode), slices.Sorted(slices.Values(planned.testNames)))
+	})
+	require.Equal(t, []string{"2 race[TestA]", "2 race[TestB]", "2 race[TestC]", "1[TestA TestB TestC]", "3 race[TestD]", "3 race[TestE]"}, actual)
+
+	_, err = parseDurations("race p TestA\n")
+	require.ErrorContains(t, err, "expected SECONDS")
+	_, err = parseDurations(recordedDurations)
+	require.NoError(t, err)
+}
+
+func TestDurationOfAJobIsDividedAmongItsParallelTests(t *testing.T) {
+	measured := durations{}
+	measured.addJob(runMode{packagePath: "p"}, []event{
+		{Action: "pass", Test: "TestA/first", Elapsed: 30}, {Action: "pass", Test: "TestA/second", Elapsed: 30}, {Action: "pass", Test: "TestA"},
+		{Action: "fail", Test: "TestB", Elapsed: 19}, {Action: "pass", Test: "TestC", Elapsed: 1}, {Action: "fail", Elapsed: 40},
+	})
+	measured["plain p TestDeleted"] = 10
+	tests := lo.Map([]string{"TestC", "TestB", "TestA"}, func(name string, _ int) test { return test{packagePath: "p", name: name} })
+	require.Equal(t, "30 plain p TestA\n10 plain p TestB\n", measured.formatLines(tests))
 }
 
 func TestSummaryListsFailuresAndTestsThatNeverRan(t *testing.T) {
@@ -90,7 +119,7 @@ func TestOptionsSeparatePackagesFromTheFlagsOfGoTest(t *testing.T) {
 	require.Equal(t, map[string][]string{".": {"./client/..."}, "bench": {"./..."}}, parsed.patterns)
 	require.Equal(t, []string{"TestA", "/inner"}, []string{parsed.testPattern.String(), parsed.subtestPattern})
 	require.Equal(t, []string{"-count", "2"}, parsed.testFlags)
-	for _, arguments := range []string{"-stage 4", "-stage", "-run ("} {
+	for _, arguments := range []string{"-stage 4", "-stage", "-run (", "-record ./client", "-record -run TestA"} {
 		_, err := parseOptions(strings.Fields(arguments))
 		require.Error(t, err, arguments)
 	}
