@@ -76,6 +76,8 @@ type checker struct {
 	byID     map[history.ID]*command
 	tasks    map[uint64]*task
 	agents   []agent
+	// leaseGainTimes holds each time at which a synthetic worker gained a lease.
+	leaseGainTimes []clock.Time
 	// firstDrains maps a worker's name to the first command that drained it.
 	firstDrains map[string]*command
 }

@@ -36,29 +36,48 @@ func (c *checker) findEffectTime(changed *task, isStart bool) clock.Time {
 	return c.agents[changed.Worker].findUpdate(changed.removed.Height)
 }
 
-// findLastEffects returns, for each command that changed tasks, when the last change took effect.
-func (c *checker) findLastEffects() map[*command]clock.Time {
-	type serviceBlock struct {
-		service string
-		block   *block
-	}
-	lastEffects, lastServiceEffects := map[*command]clock.Time{}, map[serviceBlock]clock.Time{}
+// findLastEffects returns, for each command that changed tasks, when the last change took effect, and the same for the
+// changes on workers that are not synthetic.
+func (c *checker) findLastEffects() (onAll, onAgents map[*command]clock.Time) {
+	var all, agents []timedChange
 	for _, agreed := range c.blocks {
 		for _, change := range agreed.Changes {
 			sent, changed := c.byID[change.Command], c.tasks[change.ID]
 			if change.Cause != api.CauseKind_CAUSE_KIND_COMMAND || sent == nil || changed == nil || sent.event.Phase != trace.PhaseRun {
 				continue
 			}
-			at := c.findEffectTime(changed, change.IsStart)
-			if c.timeline.isCutOff(c.getWorkerEndpoint(change.Worker), agreed.committedAt, at) {
+			timed := timedChange{sent: sent, service: change.Service, block: agreed, at: c.findEffectTime(changed, change.IsStart)}
+			if c.timeline.isCutOff(c.getWorkerEndpoint(change.Worker), agreed.committedAt, timed.at) {
 				c.report.LeftOut.CutOffTaskChanges++
 				continue
 			}
-			lastEffects[sent] = max(lastEffects[sent], at)
-			if sent.event.Service == change.Service {
-				key := serviceBlock{change.Service, agreed}
-				lastServiceEffects[key] = max(lastServiceEffects[key], at)
+			if all = append(all, timed); c.report.SyntheticWorkers > 0 && !c.agents[changed.Worker].isSynthetic {
+				agents = append(agents, timed)
 			}
+		}
+	}
+	return c.findLastChanges(all), c.findLastChanges(agents)
+}
+
+// timedChange is a task change of the command sent, which took effect at the time at.
+type timedChange struct {
+	sent    *command
+	service string
+	block   *block
+	at      clock.Time
+}
+
+func (c *checker) findLastChanges(changes []timedChange) map[*command]clock.Time {
+	type serviceBlock struct {
+		service string
+		block   *block
+	}
+	lastEffects, lastServiceEffects := map[*command]clock.Time{}, map[serviceBlock]clock.Time{}
+	for _, change := range changes {
+		lastEffects[change.sent] = max(lastEffects[change.sent], change.at)
+		if change.sent.event.Service == change.service {
+			key := serviceBlock{change.service, change.block}
+			lastServiceEffects[key] = max(lastServiceEffects[key], change.at)
 		}
 	}
 	// The commands for one service in one block are reconciled together, so each waits for all their changes.
@@ -102,8 +121,9 @@ func summarizeGroups(samples map[string][]float64) map[string]Latency {
 }
 
 func (c *checker) measureLatencies() {
-	report, lastEffects := c.report, c.findLastEffects()
-	var acks, effects, reads []float64
+	report := c.report
+	lastEffects, lastAgentEffects := c.findLastEffects()
+	var acks, effects, agentEffects, reads []float64
 	byType, byRegion, byOperator := map[string][]float64{}, map[string][]float64{}, map[string][]float64{}
 	bySecond := make([][]float64, c.Workload.Duration()/time.Second+1)
 	othersBySecond := make([][]float64, len(bySecond))
@@ -120,6 +140,9 @@ func (c *checker) measureLatencies() {
 		}
 		effect := getLatencyMs(sent.dueAt, max(respondedAt, lastEffects[sent]))
 		acks, effects = append(acks, getLatencyMs(sent.dueAt, respondedAt)), append(effects, effect)
+		if at, found := lastAgentEffects[sent]; found {
+			agentEffects = append(agentEffects, getLatencyMs(sent.dueAt, max(respondedAt, at)))
+		}
 		byType[sent.event.Type] = append(byType[sent.event.Type], effect)
 		byRegion[sent.region] = append(byRegion[sent.region], effect)
 		byOperator[sent.operator] = append(byOperator[sent.operator], effect)
@@ -143,7 +166,7 @@ func (c *checker) measureLatencies() {
 	}
 	report.AckMs, report.EffectMs, report.ReadMs = summarizeLatency(acks), summarizeLatency(effects), summarizeLatency(reads)
 	report.EffectMsByType, report.EffectMsByRegion, report.EffectMsByOperator = summarizeGroups(byType), summarizeGroups(byRegion), summarizeGroups(byOperator)
-	report.OtherEffectMs = summarizeLatency(slices.Concat(othersBySecond...))
+	report.OtherEffectMs, report.AgentEffectMs = summarizeLatency(slices.Concat(othersBySecond...)), summarizeLatency(agentEffects)
 	for second, sample := range bySecond {
 		report.OtherEffectMsBySecond = append(report.OtherEffectMsBySecond, summarizeLatency(othersBySecond[second]))
 		report.EffectMsBySecond = append(report.EffectMsBySecond, summarizeLatency(sample))

@@ -56,11 +56,11 @@ type read struct {
 	*history.Read
 }
 
-// listRecords yields each record of the components of kind, with its time on the reference clock.
-func (c *checker) listRecords(kind history.Kind) iter.Seq2[*source, history.Record] {
+// listRecords yields each record of the components of kinds, with its time on the reference clock.
+func (c *checker) listRecords(kinds ...history.Kind) iter.Seq2[*source, history.Record] {
 	return func(yield func(*source, history.Record) bool) {
 		for _, s := range c.sources {
-			if s.Kind != kind {
+			if !slices.Contains(kinds, s.Kind) {
 				continue
 			}
 			for record := range s.listRecords() {

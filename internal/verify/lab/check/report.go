@@ -29,6 +29,10 @@ type Report struct {
 	TasksMovedWithoutCause   int             `json:"tasks_moved_without_cause"`
 	Managers                 []ManagerReport `json:"managers"`
 
+	// SyntheticWorkers had no agent. If there are any, AgentEffectMs is EffectMs for the task changes on the other workers.
+	SyntheticWorkers int     `json:"synthetic_workers,omitempty"`
+	AgentEffectMs    Latency `json:"agent_effect_ms,omitzero"`
+
 	WorstBusyOperatorEffectP99Ms float64            `json:"worst_busy_operator_effect_p99_ms"`
 	ViolationCounts              map[Rule]int       `json:"violation_counts"`
 	SetupCommands                Outcomes           `json:"setup_commands"`
@@ -153,6 +157,8 @@ type FaultReport struct {
 	ReadyMs float64 `json:"ready_ms,omitempty"`
 	// ReconnectMs counts from the fault's end until each manager has all workers connected.
 	ReconnectMs float64 `json:"reconnect_ms,omitempty"`
+	// LeaseMs counts from the fault's end until the last synthetic worker has regained its lease.
+	LeaseMs float64 `json:"lease_ms,omitempty"`
 }
 
 func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }
@@ -175,6 +181,13 @@ func (r *Report) FormatSummary() string {
 		r.Commands.Sent, r.Commands.Applied, r.Commands.Rejected, r.Commands.Refused, r.Commands.Unknown, r.CommandsPerSecond, r.TaskChangesPerSecond)
 	for i, latency := range []Latency{r.AckMs, r.EffectMs, r.ReadMs} {
 		text += fmt.Sprintf("%-10s p50 %.1f, p99 %.1f, max %.1f ms\n", []string{"ack", "effect", "read"}[i], latency.P50, latency.P99, latency.Max)
+	}
+	if setup := r.SetupCommands; setup.Rejected+setup.Unknown > 0 {
+		text += fmt.Sprintf("WARNING    the setup is incomplete: of its commands, %d were rejected and %d have no result\n", setup.Rejected, setup.Unknown)
+	}
+	if r.SyntheticWorkers > 0 {
+		text += fmt.Sprintf("SYNTHETIC  %d workers had no agent; effect on the agents alone: p50 %.1f, p99 %.1f, max %.1f ms, of %d commands\n",
+			r.SyntheticWorkers, r.AgentEffectMs.P50, r.AgentEffectMs.P99, r.AgentEffectMs.Max, r.AgentEffectMs.Count)
 	}
 	text += fmt.Sprintf("cluster    setup %.2f s, longest commit gap %.0f ms, %.0f blocks/s, converged %t\n", r.SetupSeconds, r.LongestCommitGapMs, r.BlocksPerSecond, r.Converged)
 	for index, manager := range r.Managers[:certificate.ManagerCount] {

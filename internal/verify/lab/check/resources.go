@@ -87,7 +87,7 @@ func (c *checker) measureResources() {
 		c.measureManager(index, window)
 	}
 	for _, s := range c.sources {
-		if s.Kind == history.KindFleet || s.Kind == history.KindReplay || s.Kind == history.KindConcentrator {
+		if s.Kind != history.KindManager && s.Kind != history.KindSupervisor {
 			cpuSeconds, _, _, _ := measureIncreases(s, window)
 			report.LabCPUCores[string(s.Kind)] = roundToThousandths(report.LabCPUCores[string(s.Kind)] + cpuSeconds/seconds)
 		}
@@ -144,6 +144,7 @@ func (c *checker) measureRecovery(fault *timedFault) FaultReport {
 	for _, index := range fault.Target.ListManagers(&c.Workload.Fleet) {
 		report.ReadyMs = max(report.ReadyMs, getLatencyMs(fault.end, c.timeline.findReadyTime(index, fault.end)))
 	}
+	report.LeaseMs = c.measureLeaseRecovery(fault)
 	for index := range certificate.ManagerCount {
 		hasAllWorkers := func(sample *history.Sample) bool { return sample.ConnectedWorkers >= uint64(len(c.workers)) }
 		// A manager that never lost a worker has nothing to recover.
@@ -153,4 +154,20 @@ func (c *checker) measureRecovery(fault *timedFault) FaultReport {
 		}
 	}
 	return report
+}
+
+// measureLeaseRecovery returns the time from the end of fault until the last synthetic worker gained a lease before the next fault.
+func (c *checker) measureLeaseRecovery(fault *timedFault) (recoveryMs float64) {
+	window := interval{start: fault.end, end: clock.Never}
+	for _, other := range c.timeline.faults {
+		if other.start > fault.end {
+			window.end = min(window.end, other.start)
+		}
+	}
+	for _, at := range c.leaseGainTimes {
+		if window.contains(at) {
+			recoveryMs = max(recoveryMs, getLatencyMs(fault.end, at))
+		}
+	}
+	return recoveryMs
 }

@@ -32,8 +32,8 @@ type task struct {
 
 // agent is what one worker did.
 type agent struct {
-	isRecorded bool
-	running    map[uint64]bool
+	isRecorded, isSynthetic bool
+	running                 map[uint64]bool
 	// updates holds the assignment updates that raised the height that the worker had acted on.
 	updates []assignmentUpdate
 }
@@ -65,7 +65,7 @@ func (c *checker) checkTasks() {
 		}
 	}
 	c.agents = make([]agent, len(c.workers))
-	for s, record := range c.listRecords(history.KindFleet) {
+	for s, record := range c.listRecords(history.KindFleet, history.KindSynthetic) {
 		if record.Worker != nil {
 			c.applyWorkerEvent(s, record.Time, record.Worker)
 		}
@@ -151,9 +151,14 @@ func (c *checker) findTask(worker int, id uint64, action string) *task {
 func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.WorkerEvent) {
 	a := &c.agents[event.Worker]
 	if !a.isRecorded {
-		a.isRecorded, a.running = true, map[uint64]bool{}
+		a.isRecorded, a.isSynthetic, a.running = true, s.Kind == history.KindSynthetic, map[uint64]bool{}
+		if a.isSynthetic {
+			c.report.SyntheticWorkers++
+		}
 	}
 	switch {
+	case event.HasGainedLease:
+		c.leaseGainTimes = append(c.leaseGainTimes, at)
 	case event.Listing != nil:
 		c.report.EndpointUpdates += event.EndpointUpdates
 		clear(a.running)

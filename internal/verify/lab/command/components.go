@@ -18,6 +18,10 @@ func addPlanFlag(flags *pflag.FlagSet, directory *string) {
 	flags.StringVar(directory, "plan", "", "the `directory` that prepare wrote")
 }
 
+func addAgentsFlag(flags *pflag.FlagSet, agentCount *int) {
+	flags.IntVar(agentCount, "agents", 0, "run only this `number` of workers as agents, and the others as synthetic workers (needs --concentrators)")
+}
+
 // newComponentCommand returns a command with the flags that all components share.
 func newComponentCommand(name, description string, options *component.Options, run func(*cobra.Command) error) *cobra.Command {
 	command := &cobra.Command{
@@ -57,6 +61,7 @@ func newPrepareCommand() *cobra.Command {
 	flags.StringSliceVar(&options.ManagerAddresses, "managers", nil, "`host:port` of managers 0 to 3, followed by those of any spare managers")
 	flags.StringSliceVar(&options.ConcentratorAddresses, "concentrators", nil, "`host:port` of each concentrator; number N belongs to manager N mod 4")
 	flags.StringVar(&options.ClockAddress, "clock", "", "UDP `host:port` at which the primary replay serves the reference time")
+	addAgentsFlag(flags, &options.AgentCount)
 	flags.BoolVar(&options.AddDelay, "add-delay", false, "add the trace's round_trip_ms to each link")
 	return markRequired(command, "plan", "managers", "clock")
 }
@@ -96,6 +101,17 @@ func newFleetCommand() *cobra.Command {
 	flags.StringVar(&options.DataDirectory, "data-directory", "", "`directory` for the agents' data, which a restart reuses")
 	flags.StringArrayVar(&options.Faults, "fault", nil, "a `crash` of tasks: crash-tasks:TARGET@START+DURATION")
 	return markRequired(command, "data-directory")
+}
+
+func newSyntheticCommand() *cobra.Command {
+	var options component.Options
+	var number int
+	command := newComponentCommand("synthetic", "Run one fleet of a plan's synthetic workers until SIGTERM", &options,
+		func(command *cobra.Command) error {
+			return component.RunSyntheticFleet(command.Context(), options, number)
+		})
+	command.Flags().IntVar(&number, "number", 0, "which synthetic fleet to run, counted from 0")
+	return markRequired(command, "number")
 }
 
 func newReplayCommand() *cobra.Command {

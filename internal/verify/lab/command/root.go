@@ -30,7 +30,7 @@ func Main() int {
 	root.AddCommand(
 		newDemoCommand(), newGenerateCommand(), newRunCommand(), newMatrixCommand(), newSearchCommand(), newCoreCommand(),
 		newPrepareCommand(), newManagerCommand(), newConcentratorCommand(), newFleetCommand(), newReplayCommand(), newReplaceManagerCommand(), newCheckCommand(),
-		newExecuteCommand(),
+		newSyntheticCommand(), newExecuteCommand(),
 	)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "quorate-lab:", err)
@@ -48,7 +48,7 @@ func markRequired(command *cobra.Command, names ...string) *cobra.Command {
 
 func addDiagnosticFlags(flags *pflag.FlagSet, level *slog.Level, profile *bool) {
 	flags.TextVar(level, "log-level", slog.LevelWarn, "least `level` that the components log: debug, info, warn or error")
-	flags.BoolVar(profile, "profile", false, "write a CPU profile of the run phase and a heap profile next to each history")
+	flags.BoolVar(profile, "profile", false, "write CPU profiles of the setup and the run phase, and a heap profile next to each history")
 }
 
 func addLoadFlags(flags *pflag.FlagSet, load *replay.Load) {

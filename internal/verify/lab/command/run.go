@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/lab/check"
 	"github.com/quorate/quorate/internal/verify/lab/component"
 	"github.com/quorate/quorate/internal/verify/lab/history"
+	"github.com/quorate/quorate/internal/verify/lab/pin"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/verify/lab/supervisor"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
@@ -30,6 +31,8 @@ func addRunFlags(flags *pflag.FlagSet, options *supervisor.Options) {
 	flags.StringVar(&options.Directory, "data-directory", "", "`directory` under which the managers keep their data (default: the temporary directory)")
 	flags.StringVar(&options.WorkerDirectory, "worker-directory", "", "`directory` under which the agents keep their data (default: that of the managers)")
 	flags.IntVar(&options.Concentrators, "concentrators", 0, "the `number` of concentrators of each manager")
+	addAgentsFlag(flags, &options.AgentCount)
+	flags.IntVar(&options.ManagerCoreCount, "manager-cores", pin.DefaultManagerCoreCount, "the `number` of cores to which each manager is pinned")
 	flags.BoolVar(&options.UsesPackets, "packets", false, "run each component in a network namespace, and emulate the network at packet level (needs root)")
 	flags.Float64Var(&options.LossPercent, "loss", 0, "with --packets, drop this `percent` of the packets in each direction")
 	flags.DurationVar(&options.Jitter, "jitter", 0, "with --packets, add up to this much to each round trip")

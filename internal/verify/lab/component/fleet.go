@@ -65,7 +65,7 @@ func RunFleet(ctx context.Context, options FleetOptions) error {
 		return fmt.Errorf("the slice is %d, expected at least 0 and less than the slice count %d", options.Slice, options.SliceCount)
 	}
 	return Run(ctx, options.Options, Identity{Kind: history.KindFleet, Name: options.Name()}, func(ctx context.Context, p *Process) error {
-		workers := p.Plan.Fleet.ListWorkers()
+		workers := p.Plan.ListAgents()
 		if options.Region != "" {
 			if !slices.Contains(p.Plan.Fleet.Regions, options.Region) {
 				return fmt.Errorf("region %q is not one of %q", options.Region, p.Plan.Fleet.Regions)

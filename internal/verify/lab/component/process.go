@@ -40,7 +40,7 @@ type Options struct {
 	IsSupervised bool
 	// Faults are in the syntax of trace.ParseFault. The component applies them to itself.
 	Faults []string
-	// Profile writes a CPU profile of the run phase, and a heap profile, next to the history.
+	// Profile writes CPU profiles of the setup and of the run phase, and a heap profile, next to the history.
 	Profile  bool
 	LogLevel slog.Level
 }
@@ -156,22 +156,32 @@ func readPeakRSS() int64 {
 	return int64(status.VmHWM >> 10)
 }
 
-// writeProfiles profiles the CPU from the start of the run phase until the supervisor or ctx ends it.
-func (p *Process) writeProfiles(ctx context.Context) error {
-	if p.Wait(ctx, func(c *Conditions) bool { return c.RunStart != 0 }) != nil {
-		return nil
-	}
-	prefix := strings.TrimSuffix(p.History.Path, "history")
-	cpuFile, err := os.Create(prefix + "cpu.pprof")
+// writeCPUProfile profiles the CPU until isOver holds or ctx ends.
+func (p *Process) writeCPUProfile(ctx context.Context, path string, isOver func(*Conditions) bool) error {
+	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	defer cpuFile.Close()
-	if err := pprof.StartCPUProfile(cpuFile); err != nil {
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
 		return err
 	}
-	_ = p.Wait(ctx, func(c *Conditions) bool { return c.AreFaultsOver })
-	pprof.StopCPUProfile()
+	defer pprof.StopCPUProfile()
+	_ = p.Wait(ctx, isOver)
+	return nil
+}
+
+// writeProfiles profiles the CPU before the run phase, and from then on until the supervisor or ctx ends it.
+func (p *Process) writeProfiles(ctx context.Context) error {
+	prefix := strings.TrimSuffix(p.History.Path, "history")
+	if p.GetRunStart() == 0 {
+		if err := p.writeCPUProfile(ctx, prefix+"setup.pprof", func(c *Conditions) bool { return c.RunStart != 0 }); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	if err := p.writeCPUProfile(ctx, prefix+"cpu.pprof", func(c *Conditions) bool { return c.AreFaultsOver }); err != nil {
+		return err
+	}
 	heapFile, err := os.Create(prefix + "heap.pprof")
 	if err != nil {
 		return err

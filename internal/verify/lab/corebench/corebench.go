@@ -92,7 +92,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	var processes [certificate.ManagerCount]*replicaProcess
 	var configs [certificate.ManagerCount]replicaConfig
-	coreSets := pin.DivideCores()
+	coreSets := pin.DivideCores(pin.DefaultManagerCoreCount)
 	for index := range processes {
 		configs[index] = replicaConfig{Index: index, KeyDirectory: cluster.KeyDirectories[index], DataDirectory: cluster.DataDirectories[index]}
 		if options.ProfileDirectory != "" {

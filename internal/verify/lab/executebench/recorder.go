@@ -78,6 +78,13 @@ func (r *recorder) executeBlock(intervalMs int64, commands ...*api.SignedCommand
 		return fmt.Errorf("block %d executed %d of its %d commands, so the trace exceeds a limit of the cluster",
 			block.Height, len(effects.Results), len(commands))
 	}
+	if r.afterSetup == nil {
+		for _, result := range effects.Results {
+			if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
+				return fmt.Errorf("block %d of the setup phase has a command with the result %v: %s", block.Height, result.Code, result.Message)
+			}
+		}
+	}
 	r.reporters.queueUpdates(r.clockMs, next, effects)
 	if r.afterSetup != nil {
 		r.payloads, r.digest = append(r.payloads, payload), extendDigest(r.digest, next, effects)

@@ -50,6 +50,7 @@ const (
 	KindManager      Kind = "manager"
 	KindConcentrator Kind = "concentrator"
 	KindFleet        Kind = "fleet"
+	KindSynthetic    Kind = "synthetic"
 	KindReplay       Kind = "replay"
 	KindSupervisor   Kind = "supervisor"
 )
@@ -306,6 +307,8 @@ type WorkerEvent struct {
 	Exited  uint64 `json:"exited,omitempty"`
 	// OrderHeight is the height of an assignment update that the agent has verified and acted on.
 	OrderHeight uint64 `json:"order_height,omitempty"`
+	// HasGainedLease is recorded only by synthetic workers.
+	HasGainedLease bool `json:"has_gained_lease,omitempty"`
 	// Listing is taken from the driver when an agent starts, and when the component ends.
 	Listing *Listing `json:"listing,omitempty"`
 	// EndpointUpdates accompanies Listing, and counts the verified changes of endpoints since the previous one.

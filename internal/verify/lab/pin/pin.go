@@ -7,15 +7,16 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// Each manager is pinned to coresPerManager cores, if at least minOtherCores remain for the other processes.
 const (
-	coresPerManager = 4
-	minOtherCores   = 4
+	// DefaultManagerCoreCount is the number of cores of a manager in the published figures.
+	DefaultManagerCoreCount = 4
+	// The managers are pinned only if at least minOtherCores remain for the other processes.
+	minOtherCores = 4
 )
 
 // DivideCores returns the cores of each manager index, followed by those of all other components.
 // All are nil if this process may use too few cores.
-func DivideCores() (sets [certificate.ManagerCount + 1]*unix.CPUSet) {
+func DivideCores(coresPerManager int) (sets [certificate.ManagerCount + 1]*unix.CPUSet) {
 	var available unix.CPUSet
 	if unix.SchedGetaffinity(0, &available) != nil || available.Count() < certificate.ManagerCount*coresPerManager+minOtherCores {
 		return sets

@@ -34,6 +34,8 @@ type Options struct {
 	ManagerAddresses []string `json:"manager_addresses"`
 	// ConcentratorAddresses may be empty. A concentrator's position here is its number. See GetConcentratorOwner.
 	ConcentratorAddresses []string `json:"concentrator_addresses,omitempty"`
+	// AgentCount, if not 0, is the number of workers with an agent. The others are synthetic.
+	AgentCount int `json:"agent_count,omitempty"`
 	// ClockAddress is the UDP address at which the primary replay serves the reference time.
 	// It is empty if all components run on one machine.
 	ClockAddress string `json:"clock_address,omitempty"`
@@ -117,6 +119,9 @@ func PrepareWithExecutable(executable, directory string, workload *trace.Trace, 
 }
 
 func (p *Plan) save(workload *trace.Trace, options Options) error {
+	if err := checkSyntheticWorkers(workload, options); err != nil {
+		return err
+	}
 	faults := workload.ListFaults()
 	p.Options = options
 	p.BlocksLinks = slices.ContainsFunc(faults, func(event trace.Event) bool {
@@ -211,6 +216,15 @@ func (p *Plan) ListConcentrators(managerNumber int) (concentrators []dispatcher.
 			key := p.DeriveConcentratorKey(number).Public()
 			concentrators = append(concentrators, dispatcher.Concentrator{Address: address, Key: key})
 		}
+	}
+	if len(concentrators) == 0 {
+		return nil
+	}
+	// A synthetic fleet accepts no connection, so the agents that are referred to it get the address of a real concentrator.
+	realCount := len(concentrators)
+	for number := range p.ListSyntheticFleets() {
+		key := p.DeriveSyntheticKey(number, managerNumber).Public()
+		concentrators = append(concentrators, dispatcher.Concentrator{Address: concentrators[number%realCount].Address, Key: key})
 	}
 	return concentrators
 }

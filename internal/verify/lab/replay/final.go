@@ -3,6 +3,7 @@ package replay
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -68,41 +69,68 @@ func (r *replay) waitUntilSettled(ctx context.Context, isSetup bool) error {
 	}
 }
 
-// readFinalState reads the state in four queries. It starts again if a command commits between them.
+// readFinalState reads the tasks between two reads of all that commands set, and starts again if those differ. The count of
+// commands cannot show that the state is constant, because a faulty manager's colluding client keeps sending rejected ones.
 func (r *replay) readFinalState(ctx context.Context) (final *history.Final, err error) {
 	err = retryUntil(ctx, 2*stallTimeout, func(ctx context.Context) error {
 		start := clock.Now()
-		kinds := []api.QueryKind{
-			api.QueryKind_QUERY_KIND_CLUSTER, api.QueryKind_QUERY_KIND_TASKS, api.QueryKind_QUERY_KIND_SERVICES,
-			api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_SECRETS, api.QueryKind_QUERY_KIND_CLUSTER,
+		before, err := r.readSettings(ctx)
+		if err != nil {
+			return err
 		}
-		results, heights := make([]*api.QueryResult, len(kinds)), make([]uint64, len(kinds))
-		for i, kind := range kinds {
-			var err error
-			if results[i], heights[i], err = r.readWithRetries(ctx, kind); err != nil {
-				return err
-			}
+		result, height, err := r.readWithRetries(ctx, api.QueryKind_QUERY_KIND_TASKS)
+		if err != nil {
+			return err
 		}
-		if before, after := results[0].Cluster.GetCommandCount(), results[5].Cluster.GetCommandCount(); before != after {
-			return fmt.Errorf("the command count rose from %d to %d during the reads", before, after)
+		if final, err = r.readSettings(ctx); err != nil {
+			return err
 		}
-		final = r.summarizeState(results[1].Tasks, results[2].Services, results[3].Workers, results[4].Secrets)
-		final.Height, final.Latency = heights[1], clock.Now()-start
+		if !slices.Equal(before.Services, final.Services) || !slices.Equal(before.Secrets, final.Secrets) || !slices.Equal(before.DrainedWorkers, final.DrainedWorkers) {
+			return fmt.Errorf("the services, secrets or drained workers changed during the read of the tasks at height %d", height)
+		}
+		r.addTasks(final, result.Tasks)
+		final.Height, final.Latency = height, clock.Now()-start
 		return nil
 	})
 	return final, err
 }
 
-func (r *replay) summarizeState(tasks []*api.TaskInfo, services []*api.ServiceInfo, workers []*api.WorkerInfo, secrets []*api.SecretInfo) *history.Final {
-	final := &history.Final{PendingTasks: map[string]uint32{}, OutdatedTasks: map[string]int{}}
-	indexes := r.Plan.Fleet.IndexWorkers()
-	images := map[string]string{}
-	for _, service := range services {
-		images[service.Spec.GetName()] = service.Spec.GetTask().GetImage()
+// readSettings returns the state without its tasks.
+func (r *replay) readSettings(ctx context.Context) (*history.Final, error) {
+	var results []*api.QueryResult
+	for _, kind := range []api.QueryKind{api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_WORKERS, api.QueryKind_QUERY_KIND_SECRETS} {
+		result, _, err := r.readWithRetries(ctx, kind)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	final, indexes := &history.Final{PendingTasks: map[string]uint32{}, OutdatedTasks: map[string]int{}}, r.Plan.Fleet.IndexWorkers()
+	for _, service := range results[0].Services {
 		final.Services = append(final.Services, summarizeService(service))
 		if service.PendingTasks > 0 {
 			final.PendingTasks[service.Spec.GetName()] = service.PendingTasks
 		}
+	}
+	for _, worker := range results[1].Workers {
+		index := indexes.Find(worker.Spec.GetName())
+		if worker.Availability == api.Availability_AVAILABILITY_DRAIN {
+			final.DrainedWorkers = append(final.DrainedWorkers, index)
+		}
+		if worker.Down {
+			final.DownWorkers = append(final.DownWorkers, index)
+		}
+	}
+	for _, secret := range results[2].Secrets {
+		final.Secrets = append(final.Secrets, secret.Name)
+	}
+	return final, nil
+}
+
+func (r *replay) addTasks(final *history.Final, tasks []*api.TaskInfo) {
+	indexes, images := r.Plan.Fleet.IndexWorkers(), map[string]string{}
+	for _, service := range final.Services {
+		images[service.Name] = service.Image
 	}
 	for _, task := range tasks {
 		if !task.Assigned {
@@ -113,17 +141,4 @@ func (r *replay) summarizeState(tasks []*api.TaskInfo, services []*api.ServiceIn
 			final.OutdatedTasks[task.Service]++
 		}
 	}
-	for _, worker := range workers {
-		index := indexes.Find(worker.Spec.GetName())
-		if worker.Availability == api.Availability_AVAILABILITY_DRAIN {
-			final.DrainedWorkers = append(final.DrainedWorkers, index)
-		}
-		if worker.Down {
-			final.DownWorkers = append(final.DownWorkers, index)
-		}
-	}
-	for _, secret := range secrets {
-		final.Secrets = append(final.Secrets, secret.Name)
-	}
-	return final
 }

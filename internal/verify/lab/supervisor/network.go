@@ -23,6 +23,8 @@ type NetworkOptions struct {
 	ManagerMegabits float64
 	// Concentrators is the number of concentrators of each of the first four managers. It excludes UsesPackets.
 	Concentrators int
+	// AgentCount is plan.Options.AgentCount.
+	AgentCount int
 }
 
 // packetNetwork holds the hosts of a run. supervisor.mutex guards it once the run has started.
@@ -51,10 +53,13 @@ func (s *supervisor) openNetwork() (plan.Options, error) {
 	if s.Concentrators < 0 || (s.Concentrators > 0 && s.UsesPackets) {
 		return plan.Options{}, fmt.Errorf("--concentrators is %d, expected at least 0, and 0 with --packets", s.Concentrators)
 	}
+	if s.AgentCount != 0 && s.UsesPackets {
+		return plan.Options{}, errors.New("--agents excludes --packets")
+	}
 	if s.UsesPackets {
 		return s.openPacketNetwork()
 	}
-	options := plan.Options{AddDelay: !s.NoDelay}
+	options := plan.Options{AddDelay: !s.NoDelay, AgentCount: s.AgentCount}
 	if s.LossPercent != 0 || s.Jitter != 0 || s.ManagerMegabits != 0 {
 		return options, errors.New("loss, jitter and a bandwidth limit need --packets")
 	}

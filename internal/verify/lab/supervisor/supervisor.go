@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,8 @@ type Options struct {
 	Directory, OutputDirectory, WorkerDirectory string
 	Driver                                      string
 	NoDelay, NoPin, Profile                     bool
+	// ManagerCoreCount is the number of cores to which each manager is pinned. 0 selects the default.
+	ManagerCoreCount int
 	// LogLevel is that of the components. Logger gets the run's progress.
 	LogLevel slog.Level
 	Logger   *slog.Logger
@@ -63,6 +66,8 @@ type supervisor struct {
 	replays  []*componentProcess
 	// concentrators is indexed by number. No fault targets them.
 	concentrators []*componentProcess
+	// syntheticFleets stand for concentrators too, so they apply the pauses of their workers themselves.
+	syntheticFleets []*componentProcess
 	// replacement is the component of the latest manager replacement, or nil.
 	replacement *componentProcess
 	packets     packetNetwork
@@ -81,12 +86,15 @@ func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Pla
 	if err := errors.Join(component.CheckDriver(options.Driver), options.Validate()); err != nil {
 		return nil, err
 	}
+	if options.ManagerCoreCount < 0 {
+		return nil, fmt.Errorf("--manager-cores is %d, expected at least 1", options.ManagerCoreCount)
+	}
 	s := &supervisor{
 		Options: options, workload: workload, stages: make(chan history.Stage, 16), statuses: make(chan managerStatus, 64),
 		conditions: component.Conditions{SpareIndexes: map[int]int{}},
 	}
 	if !options.NoPin {
-		s.cores = pin.DivideCores()
+		s.cores = pin.DivideCores(cmp.Or(options.ManagerCoreCount, pin.DefaultManagerCoreCount))
 	}
 	planOptions, err := s.openNetwork()
 	if s.packets.Network != nil {
@@ -194,7 +202,7 @@ func (s *supervisor) listComponents() []*componentProcess {
 	if s.replacement != nil {
 		components = append(components, s.replacement)
 	}
-	return slices.Concat(components, s.concentrators, s.replays)
+	return slices.Concat(components, s.syntheticFleets, s.concentrators, s.replays)
 }
 
 func (s *supervisor) startManagersAndReplay() error {
@@ -217,8 +225,8 @@ func (s *supervisor) startManagersAndReplay() error {
 // startFleets gives each region its own processes, so that a pause of a region is a real SIGSTOP.
 func (s *supervisor) startFleets() error {
 	counts := map[string]int{}
-	for _, group := range s.plan.Fleet.Workers {
-		counts[group.Region] += group.Count
+	for _, agent := range s.plan.ListAgents() {
+		counts[agent.Region]++
 	}
 	for region, count := range counts {
 		options := component.FleetOptions{Region: region, SliceCount: (count + agentsPerProcess - 1) / agentsPerProcess}
@@ -239,6 +247,16 @@ func (s *supervisor) startFleets() error {
 			}
 			s.fleets = append(s.fleets, fleetProcess{componentProcess: started, region: region})
 		}
+	}
+	for number := range s.plan.ListSyntheticFleets() {
+		started, err := s.startComponent(componentConfig{
+			name: component.GetSyntheticName(number), arguments: []string{"synthetic", "--number", strconv.Itoa(number)},
+			cores: s.cores[certificate.ManagerCount], onNotification: func(component.Notification) {},
+		})
+		if err != nil {
+			return err
+		}
+		s.syntheticFleets = append(s.syntheticFleets, started)
 	}
 	return nil
 }
