@@ -17,7 +17,7 @@ The chosen layout costs a smaller cluster nothing: its IDs, its proofs and its h
 by two levels above its old root, so the change rehashes no assignment. Workers verify a path of any length, as they must already when the directory appears.
 
 At 7,500 starts a second, an ID with 18 index bits passes 2^53 after 53 days in any layout. A cluster of that size thus needs IDs as strings in JSON
-whichever option is taken. That is not done yet.
+whichever option is taken. [CLIENT-51](bugs/client-51-rounded-task-ids.md) did that.
 
 **Subnets.** 196,608 further /22 subnets are exactly 244.0.0.0 to 255.255.255.255. The first /8 of that holds the virtual addresses of a cluster that
 still has the address range of level 2, so it is used last, and such a cluster is refused its 245,761st worker with the remedy.

@@ -33,7 +33,7 @@ func (g *gateway) waitForJob(request *http.Request, name string, outcome client.
 	}
 	if state == jobs.StateFailed {
 		if task := g.findFailedTask(request.Context(), name); task != nil {
-			job["task_id"], job["exit_code"], job["cause"] = task.Id, task.ExitCode, task.Message
+			job["task_id"], job["exit_code"], job["cause"] = apijson.TaskID(task.Id), task.ExitCode, task.Message
 		}
 	}
 	document["error"] = err.Error()
@@ -114,7 +114,7 @@ func describeJobSchema() apijson.Object {
 	states := []jobs.State{jobs.StatePending, jobs.StateStarting, jobs.StateRunning, jobs.StateComplete, jobs.StateFailed}
 	return describeObject(apijson.Object{
 		"state":     apijson.Object{"type": "string", "enum": states},
-		"task_id":   integerSchema,
+		"task_id":   apijson.DescribeTaskID(),
 		"exit_code": apijson.Object{"type": "integer"},
 		"cause":     stringSchema,
 	}, "state")

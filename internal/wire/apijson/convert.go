@@ -1,8 +1,8 @@
 // Package apijson defines the JSON form of the schema's messages, which the command line and the gateway share.
 //
-// Unlike protojson, it keeps 64-bit integers as numbers, writes zero values, and spells keys, hashes and enumerations
-// as the command line accepts them: keys in URL-safe base64, other bytes in hexadecimal, and RESULT_CODE_NOT_FOUND
-// as "not_found".
+// Unlike protojson, it keeps 64-bit integers as numbers, except for a large TaskID. It writes zero values, and spells
+// keys, hashes and enumerations as the command line accepts them: keys in URL-safe base64, other bytes in hexadecimal,
+// and RESULT_CODE_NOT_FOUND as "not_found".
 package apijson
 
 import (

@@ -128,7 +128,7 @@ func decodeValue(path string, value any, field protoreflect.FieldDescriptor, emp
 	var hasType bool
 	switch expected := getJSONType(field); typed := value.(type) {
 	case string:
-		text, hasType = typed, expected == "string"
+		text, hasType = typed, expected == "string" || isTaskIDField(field)
 	case json.Number:
 		text, hasType = typed.String(), expected == "integer"
 	case bool:

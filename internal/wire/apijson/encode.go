@@ -162,11 +162,13 @@ type fieldFormat struct {
 	name                string
 	kind                protoreflect.Kind
 	isList, hasPresence bool
+	isTaskID            bool
 	enumNames           map[protoreflect.EnumNumber]string
 }
 
 func describeField(field protoreflect.FieldDescriptor) *fieldFormat {
 	format := &fieldFormat{descriptor: field, name: string(field.Name()), kind: field.Kind(), isList: field.IsList(), hasPresence: field.HasPresence()}
+	format.isTaskID = isTaskIDField(field)
 	if enum := field.Enum(); enum != nil {
 		format.enumNames = map[protoreflect.EnumNumber]string{}
 		for index, name := range listEnumNames(enum) {
@@ -239,7 +241,11 @@ func (e *encoder) writeFieldItem(field *fieldFormat, value protoreflect.Value) {
 	case protoreflect.BoolKind:
 		e.text = strconv.AppendBool(e.text, value.Bool())
 	case protoreflect.Uint32Kind, protoreflect.Uint64Kind:
-		e.text = strconv.AppendUint(e.text, value.Uint(), 10)
+		if field.isTaskID {
+			e.text = TaskID(value.Uint()).appendJSON(e.text)
+		} else {
+			e.text = strconv.AppendUint(e.text, value.Uint(), 10)
+		}
 	case protoreflect.Fixed64Kind:
 		// This is the type of random IDs, which a JSON number cannot hold in every language.
 		e.text = fmt.Appendf(e.text, `"%016x"`, value.Uint())

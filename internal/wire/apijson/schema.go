@@ -24,6 +24,9 @@ func (s Schemas) DescribeField(field protoreflect.FieldDescriptor) Object {
 	case protoreflect.Int32Kind, protoreflect.Int64Kind:
 		schema["format"] = field.Kind().String()
 	}
+	if isTaskIDField(field) {
+		schema = DescribeTaskID()
+	}
 	if field.IsList() {
 		return Object{"type": "array", "items": schema}
 	}

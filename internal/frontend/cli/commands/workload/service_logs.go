@@ -65,7 +65,7 @@ func newServiceLogsCommand(a *app.App) *cobra.Command {
 			}
 			if a.UseJSON {
 				document := output.Object{
-					"service": line.Service, "slot": line.Slot, "task_id": line.TaskID, "worker": line.Worker, "text": line.Text,
+					"service": line.Service, "slot": line.Slot, "task_id": apijson.TaskID(line.TaskID), "worker": line.Worker, "text": line.Text,
 				}
 				if !line.Time.IsZero() {
 					document["time"] = line.Time.Format(logTimeLayout)
