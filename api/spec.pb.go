@@ -1008,7 +1008,9 @@ type ContainerSpec struct {
 	HostPid     bool `protobuf:"varint,26,opt,name=host_pid,json=hostPid,proto3" json:"host_pid,omitempty"`
 	HostIpc     bool `protobuf:"varint,27,opt,name=host_ipc,json=hostIpc,proto3" json:"host_ipc,omitempty"`
 	// Each needs a grant. From feature level 5.
-	Devices       []*Device `protobuf:"bytes,140,rep,name=devices,proto3" json:"devices,omitempty"`
+	Devices []*Device `protobuf:"bytes,140,rep,name=devices,proto3" json:"devices,omitempty"`
+	// Where the engine sends the output. Without it, the worker's default applies. From feature level 5.
+	Logging       *Logging `protobuf:"bytes,28,opt,name=logging,proto3" json:"logging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1241,67 @@ func (x *ContainerSpec) GetDevices() []*Device {
 	return nil
 }
 
+func (x *ContainerSpec) GetLogging() *Logging {
+	if x != nil {
+		return x.Logging
+	}
+	return nil
+}
+
+// Logging selects a log driver of the engine.
+type Logging struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means json-file. Any driver other than local and json-file needs a grant.
+	Driver        string   `protobuf:"bytes,1,opt,name=driver,proto3" json:"driver,omitempty"`
+	Options       []*Label `protobuf:"bytes,2,rep,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Logging) Reset() {
+	*x = Logging{}
+	mi := &file_api_spec_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Logging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Logging) ProtoMessage() {}
+
+func (x *Logging) ProtoReflect() protoreflect.Message {
+	mi := &file_api_spec_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Logging.ProtoReflect.Descriptor instead.
+func (*Logging) Descriptor() ([]byte, []int) {
+	return file_api_spec_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Logging) GetDriver() string {
+	if x != nil {
+		return x.Driver
+	}
+	return ""
+}
+
+func (x *Logging) GetOptions() []*Label {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 // Device is a device file of the worker's host in a container. Other containers can have the same one.
 type Device struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1254,7 +1317,7 @@ type Device struct {
 
 func (x *Device) Reset() {
 	*x = Device{}
-	mi := &file_api_spec_proto_msgTypes[4]
+	mi := &file_api_spec_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1329,7 @@ func (x *Device) String() string {
 func (*Device) ProtoMessage() {}
 
 func (x *Device) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[4]
+	mi := &file_api_spec_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1342,7 @@ func (x *Device) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Device.ProtoReflect.Descriptor instead.
 func (*Device) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{4}
+	return file_api_spec_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Device) GetHostPath() string {
@@ -1315,7 +1378,7 @@ type Ulimit struct {
 
 func (x *Ulimit) Reset() {
 	*x = Ulimit{}
-	mi := &file_api_spec_proto_msgTypes[5]
+	mi := &file_api_spec_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1390,7 @@ func (x *Ulimit) String() string {
 func (*Ulimit) ProtoMessage() {}
 
 func (x *Ulimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[5]
+	mi := &file_api_spec_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1403,7 @@ func (x *Ulimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ulimit.ProtoReflect.Descriptor instead.
 func (*Ulimit) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{5}
+	return file_api_spec_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ulimit) GetName() string {
@@ -1402,7 +1465,7 @@ type Mount struct {
 
 func (x *Mount) Reset() {
 	*x = Mount{}
-	mi := &file_api_spec_proto_msgTypes[6]
+	mi := &file_api_spec_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1477,7 @@ func (x *Mount) String() string {
 func (*Mount) ProtoMessage() {}
 
 func (x *Mount) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[6]
+	mi := &file_api_spec_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1490,7 @@ func (x *Mount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mount.ProtoReflect.Descriptor instead.
 func (*Mount) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{6}
+	return file_api_spec_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mount) GetType() MountType {
@@ -1559,7 +1622,7 @@ type ConfigFile struct {
 
 func (x *ConfigFile) Reset() {
 	*x = ConfigFile{}
-	mi := &file_api_spec_proto_msgTypes[7]
+	mi := &file_api_spec_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1634,7 @@ func (x *ConfigFile) String() string {
 func (*ConfigFile) ProtoMessage() {}
 
 func (x *ConfigFile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[7]
+	mi := &file_api_spec_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1647,7 @@ func (x *ConfigFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigFile.ProtoReflect.Descriptor instead.
 func (*ConfigFile) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{7}
+	return file_api_spec_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfigFile) GetName() string {
@@ -1643,7 +1706,7 @@ type NetworkAttachment struct {
 
 func (x *NetworkAttachment) Reset() {
 	*x = NetworkAttachment{}
-	mi := &file_api_spec_proto_msgTypes[8]
+	mi := &file_api_spec_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1718,7 @@ func (x *NetworkAttachment) String() string {
 func (*NetworkAttachment) ProtoMessage() {}
 
 func (x *NetworkAttachment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[8]
+	mi := &file_api_spec_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1731,7 @@ func (x *NetworkAttachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkAttachment.ProtoReflect.Descriptor instead.
 func (*NetworkAttachment) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{8}
+	return file_api_spec_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NetworkAttachment) GetName() string {
@@ -1706,7 +1769,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_spec_proto_msgTypes[9]
+	mi := &file_api_spec_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1781,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[9]
+	mi := &file_api_spec_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1794,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{9}
+	return file_api_spec_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetService() string {
@@ -1775,7 +1838,7 @@ type SecretReference struct {
 
 func (x *SecretReference) Reset() {
 	*x = SecretReference{}
-	mi := &file_api_spec_proto_msgTypes[10]
+	mi := &file_api_spec_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1850,7 @@ func (x *SecretReference) String() string {
 func (*SecretReference) ProtoMessage() {}
 
 func (x *SecretReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[10]
+	mi := &file_api_spec_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1863,7 @@ func (x *SecretReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReference.ProtoReflect.Descriptor instead.
 func (*SecretReference) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{10}
+	return file_api_spec_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SecretReference) GetName() string {
@@ -1896,7 +1959,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_api_spec_proto_msgTypes[11]
+	mi := &file_api_spec_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1971,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[11]
+	mi := &file_api_spec_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1984,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{11}
+	return file_api_spec_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Port) GetTarget() uint32 {
@@ -1977,7 +2040,7 @@ type HealthCheck struct {
 
 func (x *HealthCheck) Reset() {
 	*x = HealthCheck{}
-	mi := &file_api_spec_proto_msgTypes[12]
+	mi := &file_api_spec_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2052,7 @@ func (x *HealthCheck) String() string {
 func (*HealthCheck) ProtoMessage() {}
 
 func (x *HealthCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[12]
+	mi := &file_api_spec_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2065,7 @@ func (x *HealthCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthCheck.ProtoReflect.Descriptor instead.
 func (*HealthCheck) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{12}
+	return file_api_spec_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HealthCheck) GetCommand() []string {
@@ -2099,7 +2162,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_api_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2174,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[13]
+	mi := &file_api_spec_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2187,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{13}
+	return file_api_spec_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Placement) GetConstraints() []string {
@@ -2168,7 +2231,7 @@ type ImagePlatforms struct {
 
 func (x *ImagePlatforms) Reset() {
 	*x = ImagePlatforms{}
-	mi := &file_api_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2243,7 @@ func (x *ImagePlatforms) String() string {
 func (*ImagePlatforms) ProtoMessage() {}
 
 func (x *ImagePlatforms) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[14]
+	mi := &file_api_spec_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2256,7 @@ func (x *ImagePlatforms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImagePlatforms.ProtoReflect.Descriptor instead.
 func (*ImagePlatforms) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{14}
+	return file_api_spec_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImagePlatforms) GetDigest() string {
@@ -2234,7 +2297,7 @@ type UpdatePolicy struct {
 
 func (x *UpdatePolicy) Reset() {
 	*x = UpdatePolicy{}
-	mi := &file_api_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2309,7 @@ func (x *UpdatePolicy) String() string {
 func (*UpdatePolicy) ProtoMessage() {}
 
 func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[15]
+	mi := &file_api_spec_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2322,7 @@ func (x *UpdatePolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePolicy.ProtoReflect.Descriptor instead.
 func (*UpdatePolicy) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{15}
+	return file_api_spec_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UpdatePolicy) GetParallelism() uint32 {
@@ -2340,7 +2403,7 @@ type RestartPolicy struct {
 
 func (x *RestartPolicy) Reset() {
 	*x = RestartPolicy{}
-	mi := &file_api_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2415,7 @@ func (x *RestartPolicy) String() string {
 func (*RestartPolicy) ProtoMessage() {}
 
 func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[16]
+	mi := &file_api_spec_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2428,7 @@ func (x *RestartPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartPolicy.ProtoReflect.Descriptor instead.
 func (*RestartPolicy) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{16}
+	return file_api_spec_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestartPolicy) GetCondition() RestartCondition {
@@ -2419,7 +2482,7 @@ type WorkerSpec struct {
 
 func (x *WorkerSpec) Reset() {
 	*x = WorkerSpec{}
-	mi := &file_api_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2494,7 @@ func (x *WorkerSpec) String() string {
 func (*WorkerSpec) ProtoMessage() {}
 
 func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[17]
+	mi := &file_api_spec_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2507,7 @@ func (x *WorkerSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSpec.ProtoReflect.Descriptor instead.
 func (*WorkerSpec) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{17}
+	return file_api_spec_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WorkerSpec) GetName() string {
@@ -2543,7 +2606,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_api_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2618,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[18]
+	mi := &file_api_spec_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2631,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{18}
+	return file_api_spec_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Operator) GetName() string {
@@ -2658,7 +2721,7 @@ type OperatorBounds struct {
 
 func (x *OperatorBounds) Reset() {
 	*x = OperatorBounds{}
-	mi := &file_api_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2733,7 @@ func (x *OperatorBounds) String() string {
 func (*OperatorBounds) ProtoMessage() {}
 
 func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[19]
+	mi := &file_api_spec_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2746,7 @@ func (x *OperatorBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorBounds.ProtoReflect.Descriptor instead.
 func (*OperatorBounds) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{19}
+	return file_api_spec_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OperatorBounds) GetReplicaQuota() uint64 {
@@ -2769,7 +2832,7 @@ type JoinToken struct {
 
 func (x *JoinToken) Reset() {
 	*x = JoinToken{}
-	mi := &file_api_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2844,7 @@ func (x *JoinToken) String() string {
 func (*JoinToken) ProtoMessage() {}
 
 func (x *JoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[20]
+	mi := &file_api_spec_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2857,7 @@ func (x *JoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinToken.ProtoReflect.Descriptor instead.
 func (*JoinToken) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{20}
+	return file_api_spec_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinToken) GetName() string {
@@ -2861,7 +2924,7 @@ type SecretPayload struct {
 
 func (x *SecretPayload) Reset() {
 	*x = SecretPayload{}
-	mi := &file_api_spec_proto_msgTypes[21]
+	mi := &file_api_spec_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +2936,7 @@ func (x *SecretPayload) String() string {
 func (*SecretPayload) ProtoMessage() {}
 
 func (x *SecretPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[21]
+	mi := &file_api_spec_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +2949,7 @@ func (x *SecretPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretPayload.ProtoReflect.Descriptor instead.
 func (*SecretPayload) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{21}
+	return file_api_spec_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SecretPayload) GetFormatVersion() uint32 {
@@ -2930,7 +2993,7 @@ type SecretShares struct {
 
 func (x *SecretShares) Reset() {
 	*x = SecretShares{}
-	mi := &file_api_spec_proto_msgTypes[22]
+	mi := &file_api_spec_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3005,7 @@ func (x *SecretShares) String() string {
 func (*SecretShares) ProtoMessage() {}
 
 func (x *SecretShares) ProtoReflect() protoreflect.Message {
-	mi := &file_api_spec_proto_msgTypes[22]
+	mi := &file_api_spec_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3018,7 @@ func (x *SecretShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretShares.ProtoReflect.Descriptor instead.
 func (*SecretShares) Descriptor() ([]byte, []int) {
-	return file_api_spec_proto_rawDescGZIP(), []int{22}
+	return file_api_spec_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SecretShares) GetEpoch() uint64 {
@@ -3036,7 +3099,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\n" +
 	"\b_runtimeB\x14\n" +
 	"\x12_entrypoint_lengthB\x10\n" +
-	"\x0e_stop_delay_ms\"\xc3\a\n" +
+	"\x0e_stop_delay_ms\"\xf2\a\n" +
 	"\rContainerSpec\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x1a\n" +
@@ -3074,7 +3137,11 @@ const file_api_spec_proto_rawDesc = "" +
 	"\fhost_network\x18\x19 \x01(\bR\vhostNetwork\x12\x19\n" +
 	"\bhost_pid\x18\x1a \x01(\bR\ahostPid\x12\x19\n" +
 	"\bhost_ipc\x18\x1b \x01(\bR\ahostIpc\x12-\n" +
-	"\adevices\x18\x8c\x01 \x03(\v2\x12.quorate.v1.DeviceR\adevices\"n\n" +
+	"\adevices\x18\x8c\x01 \x03(\v2\x12.quorate.v1.DeviceR\adevices\x12-\n" +
+	"\alogging\x18\x1c \x01(\v2\x13.quorate.v1.LoggingR\alogging\"N\n" +
+	"\aLogging\x12\x16\n" +
+	"\x06driver\x18\x01 \x01(\tR\x06driver\x12+\n" +
+	"\aoptions\x18\x02 \x03(\v2\x11.quorate.v1.LabelR\aoptions\"n\n" +
 	"\x06Device\x12\x1b\n" +
 	"\thost_path\x18\x01 \x01(\tR\bhostPath\x12%\n" +
 	"\x0econtainer_path\x18\x02 \x01(\tR\rcontainerPath\x12 \n" +
@@ -3291,7 +3358,7 @@ func file_api_spec_proto_rawDescGZIP() []byte {
 }
 
 var file_api_spec_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_spec_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_spec_proto_goTypes = []any{
 	(Priority)(0),             // 0: quorate.v1.Priority
 	(Runtime)(0),              // 1: quorate.v1.Runtime
@@ -3307,64 +3374,67 @@ var file_api_spec_proto_goTypes = []any{
 	(*ServiceSpec)(nil),       // 11: quorate.v1.ServiceSpec
 	(*TaskSpec)(nil),          // 12: quorate.v1.TaskSpec
 	(*ContainerSpec)(nil),     // 13: quorate.v1.ContainerSpec
-	(*Device)(nil),            // 14: quorate.v1.Device
-	(*Ulimit)(nil),            // 15: quorate.v1.Ulimit
-	(*Mount)(nil),             // 16: quorate.v1.Mount
-	(*ConfigFile)(nil),        // 17: quorate.v1.ConfigFile
-	(*NetworkAttachment)(nil), // 18: quorate.v1.NetworkAttachment
-	(*Grant)(nil),             // 19: quorate.v1.Grant
-	(*SecretReference)(nil),   // 20: quorate.v1.SecretReference
-	(*Port)(nil),              // 21: quorate.v1.Port
-	(*HealthCheck)(nil),       // 22: quorate.v1.HealthCheck
-	(*Placement)(nil),         // 23: quorate.v1.Placement
-	(*ImagePlatforms)(nil),    // 24: quorate.v1.ImagePlatforms
-	(*UpdatePolicy)(nil),      // 25: quorate.v1.UpdatePolicy
-	(*RestartPolicy)(nil),     // 26: quorate.v1.RestartPolicy
-	(*WorkerSpec)(nil),        // 27: quorate.v1.WorkerSpec
-	(*Operator)(nil),          // 28: quorate.v1.Operator
-	(*OperatorBounds)(nil),    // 29: quorate.v1.OperatorBounds
-	(*JoinToken)(nil),         // 30: quorate.v1.JoinToken
-	(*SecretPayload)(nil),     // 31: quorate.v1.SecretPayload
-	(*SecretShares)(nil),      // 32: quorate.v1.SecretShares
+	(*Logging)(nil),           // 14: quorate.v1.Logging
+	(*Device)(nil),            // 15: quorate.v1.Device
+	(*Ulimit)(nil),            // 16: quorate.v1.Ulimit
+	(*Mount)(nil),             // 17: quorate.v1.Mount
+	(*ConfigFile)(nil),        // 18: quorate.v1.ConfigFile
+	(*NetworkAttachment)(nil), // 19: quorate.v1.NetworkAttachment
+	(*Grant)(nil),             // 20: quorate.v1.Grant
+	(*SecretReference)(nil),   // 21: quorate.v1.SecretReference
+	(*Port)(nil),              // 22: quorate.v1.Port
+	(*HealthCheck)(nil),       // 23: quorate.v1.HealthCheck
+	(*Placement)(nil),         // 24: quorate.v1.Placement
+	(*ImagePlatforms)(nil),    // 25: quorate.v1.ImagePlatforms
+	(*UpdatePolicy)(nil),      // 26: quorate.v1.UpdatePolicy
+	(*RestartPolicy)(nil),     // 27: quorate.v1.RestartPolicy
+	(*WorkerSpec)(nil),        // 28: quorate.v1.WorkerSpec
+	(*Operator)(nil),          // 29: quorate.v1.Operator
+	(*OperatorBounds)(nil),    // 30: quorate.v1.OperatorBounds
+	(*JoinToken)(nil),         // 31: quorate.v1.JoinToken
+	(*SecretPayload)(nil),     // 32: quorate.v1.SecretPayload
+	(*SecretShares)(nil),      // 33: quorate.v1.SecretShares
 }
 var file_api_spec_proto_depIdxs = []int32{
 	10, // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
 	12, // 1: quorate.v1.ServiceSpec.task:type_name -> quorate.v1.TaskSpec
-	23, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
-	25, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
-	25, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
-	26, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
+	24, // 2: quorate.v1.ServiceSpec.placement:type_name -> quorate.v1.Placement
+	26, // 3: quorate.v1.ServiceSpec.update:type_name -> quorate.v1.UpdatePolicy
+	26, // 4: quorate.v1.ServiceSpec.rollback:type_name -> quorate.v1.UpdatePolicy
+	27, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
 	7,  // 6: quorate.v1.ServiceSpec.offline_restart:type_name -> quorate.v1.OfflineRestart
 	0,  // 7: quorate.v1.ServiceSpec.priority:type_name -> quorate.v1.Priority
-	20, // 8: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
-	22, // 9: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
-	21, // 10: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
+	21, // 8: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
+	23, // 9: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
+	22, // 10: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
 	1,  // 11: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
 	13, // 12: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
-	18, // 13: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
+	19, // 13: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
 	10, // 14: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
-	15, // 15: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
-	16, // 16: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
-	17, // 17: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
+	16, // 15: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
+	17, // 16: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
+	18, // 17: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
 	10, // 18: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
-	14, // 19: quorate.v1.ContainerSpec.devices:type_name -> quorate.v1.Device
-	2,  // 20: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
-	10, // 21: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
-	4,  // 22: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
-	3,  // 23: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
-	24, // 24: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
-	5,  // 25: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	6,  // 26: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	10, // 27: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	1,  // 28: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
-	9,  // 29: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	29, // 30: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
-	10, // 31: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 19: quorate.v1.ContainerSpec.devices:type_name -> quorate.v1.Device
+	14, // 20: quorate.v1.ContainerSpec.logging:type_name -> quorate.v1.Logging
+	10, // 21: quorate.v1.Logging.options:type_name -> quorate.v1.Label
+	2,  // 22: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
+	10, // 23: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
+	4,  // 24: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
+	3,  // 25: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
+	25, // 26: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
+	5,  // 27: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	6,  // 28: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	10, // 29: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	1,  // 30: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	9,  // 31: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	30, // 32: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	10, // 33: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_spec_proto_init() }
@@ -3374,15 +3444,15 @@ func file_api_spec_proto_init() {
 	}
 	file_api_spec_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_spec_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[16].OneofWrappers = []any{}
+	file_api_spec_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_spec_proto_rawDesc), len(file_api_spec_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

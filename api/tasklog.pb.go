@@ -28,8 +28,10 @@ type LogRequest struct {
 	// The receipt of a GrantLogAccess operation, certified by the current manager set.
 	Grant *Receipt `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
 	// 16 random bytes, so that no two requests have the same hash.
-	Nonce         []byte       `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Cursors       []*LogCursor `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Nonce   []byte       `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Cursors []*LogCursor `protobuf:"bytes,4,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Asks for the resource use of the service's tasks, in a request without cursors.
+	ReadsUsage    bool `protobuf:"varint,5,opt,name=reads_usage,json=readsUsage,proto3" json:"reads_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *LogRequest) GetCursors() []*LogCursor {
 		return x.Cursors
 	}
 	return nil
+}
+
+func (x *LogRequest) GetReadsUsage() bool {
+	if x != nil {
+		return x.ReadsUsage
+	}
+	return false
 }
 
 // LogCursor is a position in the output of a task.
@@ -203,8 +212,12 @@ func (x *LogReply) GetSignature() []byte {
 
 // LogChunks holds one chunk for each cursor of the request, in order.
 type LogChunks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chunks        []*LogChunk            `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Chunks []*LogChunk            `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// With reads_usage, the running containers of the service that the worker could sample.
+	Usage []*TaskUsage `protobuf:"bytes,2,rep,name=usage,proto3" json:"usage,omitempty"`
+	// Why usage is empty, if that is known.
+	UsageError    string `protobuf:"bytes,3,opt,name=usage_error,json=usageError,proto3" json:"usage_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +259,127 @@ func (x *LogChunks) GetChunks() []*LogChunk {
 	return nil
 }
 
+func (x *LogChunks) GetUsage() []*TaskUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *LogChunks) GetUsageError() string {
+	if x != nil {
+		return x.UsageError
+	}
+	return ""
+}
+
+// TaskUsage is a sample of a task's resource use.
+type TaskUsage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TaskId uint64                 `protobuf:"varint,1,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	// The time of the sample on the worker's clock.
+	SampledAtNs int64 `protobuf:"varint,2,opt,name=sampled_at_ns,json=sampledAtNs,proto3" json:"sampled_at_ns,omitempty"`
+	// The CPU time since the task's start.
+	CpuTimeNs uint64 `protobuf:"varint,3,opt,name=cpu_time_ns,json=cpuTimeNs,proto3" json:"cpu_time_ns,omitempty"`
+	// The memory in use, without the inactive page cache.
+	MemoryBytes uint64 `protobuf:"varint,4,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The task's memory limit, or else the memory of the worker's machine.
+	MemoryLimitBytes uint64 `protobuf:"varint,5,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	// The number of processes and threads.
+	ProcessCount uint64 `protobuf:"varint,6,opt,name=process_count,json=processCount,proto3" json:"process_count,omitempty"`
+	// The traffic since the task's start. It is absent for a task on the host's network.
+	ReceivedBytes    *uint64 `protobuf:"varint,7,opt,name=received_bytes,json=receivedBytes,proto3,oneof" json:"received_bytes,omitempty"`
+	TransmittedBytes *uint64 `protobuf:"varint,8,opt,name=transmitted_bytes,json=transmittedBytes,proto3,oneof" json:"transmitted_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *TaskUsage) Reset() {
+	*x = TaskUsage{}
+	mi := &file_api_tasklog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskUsage) ProtoMessage() {}
+
+func (x *TaskUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasklog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskUsage.ProtoReflect.Descriptor instead.
+func (*TaskUsage) Descriptor() ([]byte, []int) {
+	return file_api_tasklog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TaskUsage) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
+}
+
+func (x *TaskUsage) GetSampledAtNs() int64 {
+	if x != nil {
+		return x.SampledAtNs
+	}
+	return 0
+}
+
+func (x *TaskUsage) GetCpuTimeNs() uint64 {
+	if x != nil {
+		return x.CpuTimeNs
+	}
+	return 0
+}
+
+func (x *TaskUsage) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *TaskUsage) GetMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.MemoryLimitBytes
+	}
+	return 0
+}
+
+func (x *TaskUsage) GetProcessCount() uint64 {
+	if x != nil {
+		return x.ProcessCount
+	}
+	return 0
+}
+
+func (x *TaskUsage) GetReceivedBytes() uint64 {
+	if x != nil && x.ReceivedBytes != nil {
+		return *x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *TaskUsage) GetTransmittedBytes() uint64 {
+	if x != nil && x.TransmittedBytes != nil {
+		return *x.TransmittedBytes
+	}
+	return 0
+}
+
 // LogChunk is a part of the output of a task.
 type LogChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +397,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_api_tasklog_proto_msgTypes[4]
+	mi := &file_api_tasklog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +409,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasklog_proto_msgTypes[4]
+	mi := &file_api_tasklog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +422,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_api_tasklog_proto_rawDescGZIP(), []int{4}
+	return file_api_tasklog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogChunk) GetOffset() int64 {
@@ -331,21 +465,37 @@ var File_api_tasklog_proto protoreflect.FileDescriptor
 const file_api_tasklog_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/tasklog.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\"\xa5\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\"\xc6\x01\n" +
 	"\n" +
 	"LogRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x05grant\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\x05grant\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12/\n" +
-	"\acursors\x18\x04 \x03(\v2\x15.quorate.v1.LogCursorR\acursors\"<\n" +
+	"\acursors\x18\x04 \x03(\v2\x15.quorate.v1.LogCursorR\acursors\x12\x1f\n" +
+	"\vreads_usage\x18\x05 \x01(\bR\n" +
+	"readsUsage\"<\n" +
 	"\tLogCursor\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x12R\x06offset\"M\n" +
 	"\bLogReply\x12#\n" +
 	"\rsealed_chunks\x18\x01 \x01(\fR\fsealedChunks\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"9\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x87\x01\n" +
 	"\tLogChunks\x12,\n" +
-	"\x06chunks\x18\x01 \x03(\v2\x14.quorate.v1.LogChunkR\x06chunks\"\x82\x01\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x14.quorate.v1.LogChunkR\x06chunks\x12+\n" +
+	"\x05usage\x18\x02 \x03(\v2\x15.quorate.v1.TaskUsageR\x05usage\x12\x1f\n" +
+	"\vusage_error\x18\x03 \x01(\tR\n" +
+	"usageError\"\xe5\x02\n" +
+	"\tTaskUsage\x12\x17\n" +
+	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\"\n" +
+	"\rsampled_at_ns\x18\x02 \x01(\x03R\vsampledAtNs\x12\x1e\n" +
+	"\vcpu_time_ns\x18\x03 \x01(\x04R\tcpuTimeNs\x12!\n" +
+	"\fmemory_bytes\x18\x04 \x01(\x04R\vmemoryBytes\x12,\n" +
+	"\x12memory_limit_bytes\x18\x05 \x01(\x04R\x10memoryLimitBytes\x12#\n" +
+	"\rprocess_count\x18\x06 \x01(\x04R\fprocessCount\x12*\n" +
+	"\x0ereceived_bytes\x18\a \x01(\x04H\x00R\rreceivedBytes\x88\x01\x01\x120\n" +
+	"\x11transmitted_bytes\x18\b \x01(\x04H\x01R\x10transmittedBytes\x88\x01\x01B\x11\n" +
+	"\x0f_received_bytesB\x14\n" +
+	"\x12_transmitted_bytes\"\x82\x01\n" +
 	"\bLogChunk\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x15\n" +
@@ -366,24 +516,26 @@ func file_api_tasklog_proto_rawDescGZIP() []byte {
 	return file_api_tasklog_proto_rawDescData
 }
 
-var file_api_tasklog_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_tasklog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_tasklog_proto_goTypes = []any{
 	(*LogRequest)(nil), // 0: quorate.v1.LogRequest
 	(*LogCursor)(nil),  // 1: quorate.v1.LogCursor
 	(*LogReply)(nil),   // 2: quorate.v1.LogReply
 	(*LogChunks)(nil),  // 3: quorate.v1.LogChunks
-	(*LogChunk)(nil),   // 4: quorate.v1.LogChunk
-	(*Receipt)(nil),    // 5: quorate.v1.Receipt
+	(*TaskUsage)(nil),  // 4: quorate.v1.TaskUsage
+	(*LogChunk)(nil),   // 5: quorate.v1.LogChunk
+	(*Receipt)(nil),    // 6: quorate.v1.Receipt
 }
 var file_api_tasklog_proto_depIdxs = []int32{
-	5, // 0: quorate.v1.LogRequest.grant:type_name -> quorate.v1.Receipt
+	6, // 0: quorate.v1.LogRequest.grant:type_name -> quorate.v1.Receipt
 	1, // 1: quorate.v1.LogRequest.cursors:type_name -> quorate.v1.LogCursor
-	4, // 2: quorate.v1.LogChunks.chunks:type_name -> quorate.v1.LogChunk
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: quorate.v1.LogChunks.chunks:type_name -> quorate.v1.LogChunk
+	4, // 3: quorate.v1.LogChunks.usage:type_name -> quorate.v1.TaskUsage
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_tasklog_proto_init() }
@@ -392,13 +544,14 @@ func file_api_tasklog_proto_init() {
 		return
 	}
 	file_api_certificate_proto_init()
+	file_api_tasklog_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasklog_proto_rawDesc), len(file_api_tasklog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -149,6 +149,9 @@ const (
 	maxQueuedLogBytes = 64 << 10
 	// queuedLineOverheadBytes is what a line counts beyond its text.
 	queuedLineOverheadBytes = 16
+	// statsInterval is the shortest time between two samples of WatchStats, and maxConcurrentStatsWorkers the most workers that it reads at once.
+	statsInterval             = 2 * time.Second
+	maxConcurrentStatsWorkers = 32
 	// maxConcurrentLogWorkers is the most workers that are read at once, apart from as many late ones.
 	maxConcurrentLogWorkers = 16
 )

@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"crypto/hpke"
 	"errors"
-	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -12,8 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/secret"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/tasklog"
 )
@@ -49,12 +45,12 @@ var errLogGap = errors.New("the worker discarded some output before it was read"
 // The managers that relay them can neither read nor forge them. ReadLogs ends when handle returns an error, when ctx ends or,
 // without options.Follow, at the end of the output.
 func (c *Client) ReadLogs(ctx context.Context, service string, options LogOptions, handle func(LogLine) error) error {
-	readerKey, err := secret.GenerateSealingKey()
+	access, err := newLogAccess(c, service)
 	if err != nil {
 		return err
 	}
 	reader := &logReader{
-		client: c, service: service, options: options, handle: handle, key: readerKey,
+		logAccess: access, options: options, handle: handle,
 		workers: map[string]*loggedWorker{}, tasks: map[uint64]*loggedTask{}, unlisted: map[uint64]*loggedTask{},
 		replies: make(chan logReply, 2*maxConcurrentLogWorkers),
 	}
@@ -70,8 +66,7 @@ func (c *Client) ReadLogs(ctx context.Context, service string, options LogOption
 		if err == nil && time.Since(reader.listedAt) >= logTaskListInterval {
 			err = reader.listTasks(ctx, isFirst)
 		}
-		if !isFirst && (IsTransient(err) || (errors.Is(err, ErrUnknown) && !errors.Is(err, ErrClosed))) {
-			// Following outlasts an outage of the managers.
+		if !isFirst && isOutage(err) {
 			continue
 		}
 		if err == nil {
@@ -94,23 +89,17 @@ func waitForLimiter(ctx context.Context, limiter *rate.Limiter) error {
 
 // logReader is the state of one call of ReadLogs.
 type logReader struct {
-	client  *Client
-	service string
+	*logAccess
 	options LogOptions
-	key     hpke.PrivateKey
 
-	grant      *api.Receipt
-	grantEpoch uint64
-	grantedAt  time.Time
-	listedAt   time.Time
-	tasks      map[uint64]*loggedTask
-	workers    map[string]*loggedWorker
+	listedAt time.Time
+	tasks    map[uint64]*loggedTask
+	workers  map[string]*loggedWorker
 	// unlisted holds the tasks that have left tasks, or nil for one that is done. The list omits stopped tasks while their
 	// worker is down, so they can return.
 	unlisted map[uint64]*loggedTask
 	// lastEventNumber is the newest event that listEndedTasks has covered.
 	lastEventNumber uint64
-	relays          logRelays
 	// requests counts the goroutines of the requests in flight, each of which sends one value to replies.
 	requests sync.WaitGroup
 	replies  chan logReply
@@ -167,24 +156,6 @@ type loggedTask struct {
 	needsNextPoll bool
 }
 
-// renewGrant gets a grant if there is none of the current epoch that is far from its expiry.
-func (r *logReader) renewGrant(ctx context.Context) error {
-	epoch := r.client.Trust().Current().Epoch()
-	if r.grant != nil && r.grantEpoch == epoch && time.Since(r.grantedAt) < logGrantRenewalInterval {
-		return nil
-	}
-	request := &api.GrantLogAccess{Service: r.service, ReaderKey: r.key.PublicKey().Bytes()}
-	for range maxAttempts {
-		outcome := r.client.Execute(ctx, &api.Operation{Kind: &api.Operation_GrantLogAccess{GrantLogAccess: request}})
-		// An outcome that was resolved by a read has no receipt to show to a worker.
-		if outcome.Err != nil || outcome.Receipt.GetCheckpoint() != nil {
-			r.grant, r.grantEpoch, r.grantedAt = outcome.Receipt, epoch, time.Now()
-			return outcome.Err
-		}
-	}
-	return fmt.Errorf("no receipt for the log grant in %d attempts", maxAttempts)
-}
-
 var endedTaskStates = []api.TaskState{
 	api.TaskState_TASK_STATE_COMPLETE, api.TaskState_TASK_STATE_FAILED, api.TaskState_TASK_STATE_SHUTDOWN,
 }
@@ -205,7 +176,9 @@ func (r *logReader) startRequest(ctx context.Context, worker *loggedWorker) bool
 	request := tasklog.EncodeRequest(r.grant, cursors)
 	worker.requestedAt = time.Now()
 	r.requests.Go(func() {
-		reply.chunks, reply.err = r.requestChunks(ctx, worker, request)
+		var response *api.LogChunks
+		response, reply.err = r.requestChunks(ctx, worker, request)
+		reply.chunks = response.GetChunks()
 		reply.duration = time.Since(worker.requestedAt)
 		select {
 		case r.replies <- reply:
@@ -264,49 +237,4 @@ func (t *loggedTask) reportFailure(cause error) {
 		t.enqueueLine("", cause)
 	}
 	t.hasFailed, t.budgetBytes = true, 0
-}
-
-// requestChunks tries each manager as the relay until one returns the worker's reply.
-func (r *logReader) requestChunks(ctx context.Context, worker *loggedWorker, request []byte) ([]*api.LogChunk, error) {
-	if err := waitForLimiter(ctx, worker.limiter); err != nil {
-		return nil, err
-	}
-	workerKey, err := r.getWorkerKey(ctx, worker)
-	if err != nil {
-		return nil, err
-	}
-	failure := fmt.Errorf("no manager relayed a reply of worker %q", worker.name)
-	indexes := r.relays.listByLatency()
-	for attempt, index := range indexes {
-		startedAt := time.Now()
-		relayCtx, cancel := context.WithTimeout(ctx, logRelayTimeout)
-		reply, err := r.client.Relay(relayCtx, index, worker.name, request)
-		cancel()
-		var chunks []*api.LogChunk
-		if err == nil {
-			chunks, err = tasklog.OpenReply(reply, request, r.client.Trust().ClusterID(), workerKey, r.key)
-		}
-		if err == nil {
-			r.relays.recordReply(index, time.Since(startedAt), indexes[:attempt])
-			return chunks, nil
-		}
-		failure = fmt.Errorf("%w; %w", failure, err)
-	}
-	// The name may have passed to a worker with another key.
-	worker.spec = nil
-	return nil, failure
-}
-
-func (r *logReader) getWorkerKey(ctx context.Context, worker *loggedWorker) (certificate.PublicKey, error) {
-	if worker.spec == nil {
-		result, _, err := r.client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Worker: worker.name})
-		if err != nil {
-			return certificate.PublicKey{}, fmt.Errorf("read the key of worker %q: %w", worker.name, err)
-		}
-		if len(result.Workers) != 1 {
-			return certificate.PublicKey{}, fmt.Errorf("worker %q has been removed", worker.name)
-		}
-		worker.spec = result.Workers[0].GetSpec()
-	}
-	return certificate.ParsePublicKey(worker.spec.GetKey())
 }

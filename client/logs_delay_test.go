@@ -25,6 +25,8 @@ type fakeLogWorker struct {
 	// pendingPeriod, if not 0, is the time of pending replies before each chunk.
 	pendingPeriod time.Duration
 	lastChunkAt   time.Time
+	// usageTaskID is the task of which ReadUsage returns a sample.
+	usageTaskID uint64
 }
 
 const (
@@ -56,7 +58,7 @@ func (f *fakeCluster) serveLogs(relayDelays [4]time.Duration, workers ...*fakeLo
 	}
 	for index, worker := range workers {
 		name := fmt.Sprint("w", index)
-		workersByName[name], listing.Tasks = worker, append(listing.Tasks, &api.TaskInfo{Id: uint64(index + 1), Worker: name})
+		workersByName[name], listing.Tasks = worker, append(listing.Tasks, &api.TaskInfo{Id: uint64(index + 1), Worker: name, State: api.TaskState_TASK_STATE_RUNNING})
 	}
 	var replies sync.WaitGroup
 	f.t.Cleanup(func() {

@@ -84,6 +84,10 @@ func listServiceFields(spec *api.ServiceSpec, revision uint64, replicas uint32) 
 	if task.GetGpus() > 0 {
 		fields = append(fields, field{"gpus", formatNumber(task.GetGpus())})
 	}
+	// The options can hold tokens, so an event names only the driver.
+	if logging := task.GetContainer().GetLogging(); logging != nil {
+		fields = append(fields, field{"log_driver", logging.ResolveDriver()})
+	}
 	for _, device := range task.GetContainer().GetDevices() {
 		fields = append(fields, field{"device." + device.GetPath(), device.GetHostPath()})
 	}

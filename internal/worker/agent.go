@@ -193,7 +193,7 @@ func New(config Config) (*Agent, error) {
 		return nil, fmt.Errorf("identify this agent: %w", err)
 	}
 	if config.Metrics != nil {
-		if err := errors.Join(config.Metrics.Register(newCollector(agent)), config.Metrics.Register(trafficCollector{config.Driver, agent.config.Logger})); err != nil {
+		if err := errors.Join(config.Metrics.Register(newCollector(agent)), config.Metrics.Register(usageCollector{config.Driver, agent.config.Logger})); err != nil {
 			return nil, fmt.Errorf("register the worker's metrics: %w", err)
 		}
 	}

@@ -63,7 +63,7 @@ func (a *Agent) serveLogRequest(request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tasklog.RespondToRequest(request, managers, nowMs, a.config.Key, a.config.Driver, a.isLogReaderRevoked)
+	return tasklog.RespondToRequest(request, managers, nowMs, a.config.Key, taskSource{a.config.Driver}, a.isLogReaderRevoked)
 }
 
 // getMedianClock returns a time that lies between the clocks of two honest managers. It requires a lease, so that a

@@ -54,7 +54,7 @@ func (s *Service) Run(ctx context.Context) error {
 		config.ReplacesStore = config.ReplacesStore && !agent.store.wasOpened
 		if config.Trust = successor; config.Metrics != nil {
 			config.Metrics.Unregister(newCollector(agent))
-			config.Metrics.Unregister(trafficCollector{})
+			config.Metrics.Unregister(usageCollector{})
 		}
 		if err := SaveSuccessor(config.DataDirectory, agent.config.Trust, successor); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/docker"
 	"github.com/quorate/quorate/internal/worker/driver/memory"
@@ -31,8 +32,9 @@ type DriverOptions struct {
 	// AllowCommands concerns only the process driver.
 	AllowCommands    bool
 	SecretsDirectory string
-	// GPUDevices concerns only the docker driver.
-	GPUDevices []string
+	// GPUDevices and DefaultLogging concern only the docker driver.
+	GPUDevices     []string
+	DefaultLogging *api.Logging
 	// StopsTasksOnClose makes closeDriver stop every task, and remove the containers.
 	StopsTasksOnClose bool
 	Logger            *slog.Logger
@@ -113,7 +115,7 @@ func openNamedDriver(ctx context.Context, workerDirectory string, options Driver
 	case DockerDriver:
 		containers, err := docker.Open(ctx, docker.Config{
 			Directory: getContainerDirectory(workerDirectory), SecretsDirectory: options.SecretsDirectory, Logger: options.Logger,
-			GPUDevices: options.GPUDevices,
+			GPUDevices: options.GPUDevices, DefaultLogging: options.DefaultLogging,
 		})
 		return openedDriver{containers, containers.RemoveAll, containers.Close}, err
 	case ProcessDriver:

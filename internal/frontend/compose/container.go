@@ -30,6 +30,7 @@ func (c *serviceConverter) convertContainer(config types.ServiceConfig) *api.Con
 		ExtraHosts: c.project.extraHosts[c.name],
 		DnsServers: config.DNS, DnsSearch: config.DNSSearch, DnsOptions: config.DNSOpts,
 		ShmSizeBytes: uint64(config.ShmSize), Privileged: config.Privileged, Devices: convertDevices(config.Devices),
+		Logging:     c.convertLogging(config.Logging),
 		HostNetwork: config.NetworkMode == HostNetwork, HostPid: config.Pid == HostNetwork, HostIpc: config.Ipc == HostNetwork,
 	}
 	if CheckCapabilities(config.CapAdd, config.CapDrop) != nil {

@@ -27,7 +27,7 @@ var enforcedKeys = slices.Concat(
 		"ports.[].target ports.[].published ports.[].protocol ports.[].mode secrets.[].* configs.[].* networks.*.aliases.[] "+
 		"user group_add.[] hostname labels.[] sysctls.* sysctls.[] read_only init tty stdin_open cap_add.[] cap_drop.[] security_opt.[] "+
 		"extra_hosts.* extra_hosts.[] dns.[] dns_search dns_search.[] dns_opt.[] shm_size privileged network_mode pid ipc tmpfs tmpfs.[] "+
-		"ulimits.*.* cpus mem_limit mem_reservation pids_limit devices.[].*"),
+		"ulimits.*.* cpus mem_limit mem_reservation pids_limit devices.[].* logging.driver logging.options.*"),
 	expandKeys("services.*.gpus.[].", gpuKeys), expandKeys("services.*.deploy.resources.reservations.devices.[].", gpuKeys),
 	expandKeys("services.*.volumes.[].", "type source target read_only consistency volume.nocopy bind.propagation tmpfs.*"),
 	expandKeys("services.*.healthcheck.", "test test.[] interval timeout retries start_period start_interval disable"),

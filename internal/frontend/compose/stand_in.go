@@ -13,12 +13,13 @@ import (
 // StandInNotice is the notice of each deploy whose tasks are stand-ins.
 const StandInNotice = "no worker runs containers, so the tasks are stand-ins, which pull and run no image"
 
-// AdaptToCluster reduces service to what cluster can do with it, and returns a notice for each loss. It does nothing if
-// the tasks will be containers. current is the service's task spec until now, or nil.
+// AdaptToCluster reduces service to what cluster can do with it, and returns a notice for each loss.
+// current is the service's task spec until now, or nil.
 func AdaptToCluster(service *api.ServiceSpec, current *api.TaskSpec, cluster *api.ClusterInfo) (notices []string) {
 	task := service.Task
+	notices = removeUnsupportedLogging(service, cluster)
 	if task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {
-		return nil
+		return notices
 	}
 	if cluster.GetFleet().GetContainerWorkers() == 0 {
 		notices = append(notices, StandInNotice)

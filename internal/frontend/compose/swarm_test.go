@@ -52,7 +52,9 @@ func TestKeysMeanWhatTheyMeanInSwarm(t *testing.T) {
 			"label placeholder", `environment: ['A={{index .Service.Labels "com.docker.stack.namespace"}}']`, "",
 			`task { env: 'A={{"shop"}}' }`, "",
 		},
-		{"ignored key", "depends_on: [a], logging: {driver: none}", "", `task {}`, "not enforced: depends_on (web); logging (web)"},
+		{"ignored key", "depends_on: [a], oom_score_adj: 1", "", `task {}`, "not enforced: depends_on (web); oom_score_adj (web)"},
+		{"log driver", "logging: {driver: gelf, options: {b: 2, a: x}}", "",
+			`task { container { logging { driver: "gelf" options {key: "a" value: "x"} options {key: "b" value: "2"} } } }`, ""},
 		{
 			"keys of single-host Compose", "mem_limit: 8M, cpus: 0.5, pids_limit: 7, network_mode: host, security_opt: ['no-new-privileges:true'], tmpfs: '/a:size=1k,mode=700', dns_search: b", "",
 			`task { container { memory_limit_bytes: 8388608 cpu_limit_millis: 500 pids_limit: 7 host_network: true no_new_privileges: true dns_search: "b"

@@ -20,7 +20,8 @@ var safeFields = map[string]string{
 	"TaskSpec": `image command env working_directory secrets health_check stop_signal cpu_millis memory_mib ports
 		force_update runtime unresolved_image entrypoint_length container networks gpus`,
 	"ContainerSpec": `user groups hostname labels cpu_limit_millis memory_limit_bytes pids_limit ulimits cap_drop read_only
-		no_new_privileges init tty open_stdin mounts configs extra_hosts dns_servers dns_search dns_options shm_size_bytes devices`,
+		no_new_privileges init tty open_stdin mounts configs extra_hosts dns_servers dns_search dns_options shm_size_bytes devices logging`,
+	"Logging":           "options",
 	"Device":            "container_path permissions",
 	"Ulimit":            "soft",
 	"Mount":             "target no_copy tmpfs_size_bytes tmpfs_mode scope instance instance_mode sharing_all",
@@ -64,6 +65,7 @@ var grantedFields = map[string]struct{ task, permission string }{
 	"Mount.propagation": {
 		`container {mounts {type: MOUNT_TYPE_BIND source: "/a" read_only: true propagation: "shared"}}`, "bind:/a",
 	},
+	"Logging.driver":       {`container {logging {driver: "syslog"}}`, "log-driver:syslog"},
 	"Device.host_path":     {`container {devices {host_path: "/dev//fuse"}}`, "device:/dev/fuse"},
 	"Mount.external":       {`container {mounts {source: "old" external: true}}`, "external-volume:old"},
 	"Mount.volume_driver":  {`container {mounts {volume_driver: "nfs"}}`, "volume-driver:nfs"},

@@ -51,7 +51,7 @@ func checkContainer(container *api.ContainerSpec) error {
 		checkEach("dropped capabilities", container.GetCapDrop(), checkCapability),
 		checkEach("ulimits", container.GetUlimits(), checkUlimit),
 		checkOptions("sysctls", container.GetSysctls()),
-		labelsErr, checkReservedLabels(container.GetLabels()), checkLimits(container),
+		labelsErr, checkReservedLabels(container.GetLabels()), checkLimits(container), CheckLogging(container.GetLogging()),
 	)
 }
 

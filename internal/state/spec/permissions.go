@@ -105,12 +105,14 @@ func normalizePermission(permission string) (string, error) {
 		return normalizePortPermission(argument)
 	case permissionDevice:
 		return kind + path.Clean(argument), checkDevicePath("device", argument)
+	case permissionLogDriver:
+		return permission, checkWord("log driver", argument, maxImageLength)
 	case permissionPriority:
 		return normalizePriorityPermission(permission)
 	}
 	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, long-stop, "+
 		"capability:NAME, bind:PATH, bind-read-only:PATH, bind-host-control:PATH, external-volume:NAME, volume-driver:NAME, "+
-		"sysctl:NAME, ulimit:NAME, device:PATH, priority:high or port:NUMBER[/udp]", Quote(permission))
+		"sysctl:NAME, ulimit:NAME, device:PATH, log-driver:NAME, priority:high or port:NUMBER[/udp]", Quote(permission))
 }
 
 func normalizeBindPermission(kind, source string) (string, error) {
@@ -164,6 +166,8 @@ func listMissingPermissions(task *api.TaskSpec, granted []string, selectReadOnly
 	for _, device := range container.GetDevices() {
 		requireAny(true, permissionDevice+path.Clean(device.GetHostPath()))
 	}
+	// Such a driver runs in the engine, as root and on the host's network.
+	requireAny(!container.GetLogging().WritesLocalFiles(), permissionLogDriver+container.GetLogging().GetDriver())
 	for _, sysctl := range container.GetSysctls() {
 		requireAny(!slices.Contains(safeSysctls, sysctl.GetKey()), permissionSysctl+sysctl.GetKey())
 	}

@@ -6,6 +6,8 @@ const (
 	// ReadTimeout is how long a Source may take before it returns ErrPending, and how long a worker begins further reads
 	// for one request. Twice this must stay below the time for which a client waits for a relay.
 	ReadTimeout = time.Second
+	// UsageTimeout is how long a worker waits for samples of resource use. It too must stay below that time.
+	UsageTimeout = 2 * time.Second
 	// MaxCursors is the largest number of tasks in one request.
 	MaxCursors = 64
 	// MaxReplyDataBytes is the most output in one reply. The cursors of the request share it equally.

@@ -28,11 +28,26 @@ type Source interface {
 	ReadLog(service string, taskID uint64, offset int64, maxBytes int) (data []byte, dataOffset int64, err error)
 }
 
-// EncodeRequest returns a request with a fresh nonce.
+// UsageSource is a Source that also measures the tasks.
+type UsageSource interface {
+	// ReadUsage samples the running tasks of service within UsageTimeout.
+	ReadUsage(service string) ([]*api.TaskUsage, error)
+}
+
+// EncodeRequest returns a request for output, with a fresh nonce.
 func EncodeRequest(grant *api.Receipt, cursors []*api.LogCursor) []byte {
-	nonce := make([]byte, 16)
-	rand.Read(nonce)
-	return api.Encode(&api.LogRequest{FormatVersion: formatVersion, Grant: grant, Nonce: nonce, Cursors: cursors})
+	return encodeWithNonce(&api.LogRequest{Grant: grant, Cursors: cursors})
+}
+
+// EncodeUsageRequest returns a request for the resource use of the tasks, with a fresh nonce.
+func EncodeUsageRequest(grant *api.Receipt) []byte {
+	return encodeWithNonce(&api.LogRequest{Grant: grant, ReadsUsage: true})
+}
+
+func encodeWithNonce(request *api.LogRequest) []byte {
+	request.FormatVersion, request.Nonce = formatVersion, make([]byte, 16)
+	rand.Read(request.Nonce)
+	return api.Encode(request)
 }
 
 // RespondToRequest returns the encoded reply to encodedRequest, if managers certified its grant and the grant is valid at
@@ -53,6 +68,11 @@ func RespondToRequest(
 		return nil, errors.New("the operator of the log grant has lost its rights")
 	}
 	chunks := readChunks(source, grant.Service, request.Cursors)
+	if usageSource, hasUsage := source.(UsageSource); hasUsage && request.ReadsUsage {
+		if chunks.Usage, err = usageSource.ReadUsage(grant.Service); err != nil {
+			chunks.UsageError = err.Error()
+		}
+	}
 	requestHash := hashRequest(encodedRequest)
 	sealed, err := secret.SealTo(grant.ReaderKey, getSealingInfo(requestHash, workerKey.Public()), api.Encode(chunks))
 	if err != nil {
@@ -95,7 +115,7 @@ func readChunks(source Source, service string, cursors []*api.LogCursor) *api.Lo
 // OpenReply returns one chunk for each cursor of encodedRequest, if workerKey signed encodedReply for that request.
 func OpenReply(
 	encodedReply, encodedRequest []byte, clusterID certificate.Hash, workerKey certificate.PublicKey, readerKey hpke.PrivateKey,
-) ([]*api.LogChunk, error) {
+) (*api.LogChunks, error) {
 	request, err := decodeRequest(encodedRequest)
 	if err != nil {
 		return nil, err
@@ -119,7 +139,7 @@ func OpenReply(
 	if len(chunks.Chunks) != len(request.Cursors) {
 		return nil, fmt.Errorf("log reply has %d chunks, expected %d", len(chunks.Chunks), len(request.Cursors))
 	}
-	return chunks.Chunks, nil
+	return chunks, nil
 }
 
 func decodeRequest(encoded []byte) (*api.LogRequest, error) {
@@ -135,6 +155,9 @@ func decodeRequest(encoded []byte) (*api.LogRequest, error) {
 	}
 	if len(request.Cursors) > MaxCursors {
 		return nil, fmt.Errorf("log request has %d cursors, limit %d", len(request.Cursors), MaxCursors)
+	}
+	if request.ReadsUsage && len(request.Cursors) > 0 {
+		return nil, errors.New("log request has both cursors and reads_usage")
 	}
 	return request, nil
 }

@@ -95,7 +95,8 @@ func (f *fixture) respondToRequest(request []byte) ([]byte, error) {
 }
 
 func (f *fixture) openReply(reply, request []byte) ([]*api.LogChunk, error) {
-	return OpenReply(reply, request, f.managers.ClusterID(), f.workerKey.Public(), f.readerKey)
+	chunks, err := OpenReply(reply, request, f.managers.ClusterID(), f.workerKey.Public(), f.readerKey)
+	return chunks.GetChunks(), err
 }
 
 func TestRelayCanNeitherReadForgeNorReplay(t *testing.T) {

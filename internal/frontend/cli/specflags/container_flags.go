@@ -49,6 +49,7 @@ func (e *Editor) defineContainerFlags() {
 	defineContainerList(e, ulimitValue, "ulimit", "resource limit, NAME=SOFT[:HARD]", (*api.Ulimit).GetName, func(c container) *[]*api.Ulimit { return &c.Ulimits })
 	e.defineFileFlags()
 	e.defineDeviceFlags()
+	e.defineLogFlags()
 	e.defineNetworkFlags()
 	e.defineCapabilityFlags()
 	e.defineUnenforcedFlags()
@@ -145,7 +146,7 @@ func updateCapabilities(container *api.ContainerSpec, added, dropped []string) {
 
 // defineUnenforcedFlags accepts Swarm's flags that have no effect here and restrict nothing. Each gives a notice.
 func (e *Editor) defineUnenforcedFlags() {
-	names := []string{"credential-spec", "endpoint-mode", "log-driver", "log-opt", "oom-score-adj"}
+	names := []string{"credential-spec", "endpoint-mode", "oom-score-adj"}
 	resourceFlag := "generic-resource"
 	if e.forUpdate {
 		names, resourceFlag = append(names, resourceFlag+"-rm"), resourceFlag+"-add"

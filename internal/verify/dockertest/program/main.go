@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -36,6 +37,13 @@ var steps = map[string]func(value string) error{
 	"get":        printURL,
 	"sleep":      func(ms string) error { time.Sleep(time.Duration(parseNumber(ms)) * time.Millisecond); return nil },
 	"write-once": writeOnce,
+	// spin uses one CPU until a stop signal.
+	"spin": func(string) error {
+		for len(stopSignals) == 0 {
+			runtime.Gosched()
+		}
+		return nil
+	},
 	// wait returns at SIGTERM or SIGUSR1, which all other steps ignore.
 	"wait": func(string) error { return ignoreCount(fmt.Println("signal:", <-stopSignals)) },
 	"exit": func(status string) error { os.Exit(parseNumber(status)); return nil },

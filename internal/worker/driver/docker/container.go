@@ -38,6 +38,7 @@ func (d *Driver) convertSpec(r *record, spec *api.TaskSpec, image *localImage) (
 	config.Labels[ownerLabel] = d.owner
 	config.Labels[serviceLabel], config.Labels[taskLabel] = r.Service, strconv.FormatUint(r.ID, 10)
 	host := convertHostConfig(settings)
+	host.LogConfig = convertLogging(cmp.Or(settings.Logging, d.config.DefaultLogging))
 	var err error
 	for _, server := range settings.DnsServers {
 		address, parseErr := netip.ParseAddr(server)
@@ -70,7 +71,6 @@ func convertLabels(labels []*api.Label) map[string]string {
 
 func convertHostConfig(settings *api.ContainerSpec) *container.HostConfig {
 	host := &container.HostConfig{
-		LogConfig:     container.LogConfig{Type: "local", Config: map[string]string{"max-size": engineLogFileSize, "max-file": engineLogFileCount, "compress": "false"}},
 		RestartPolicy: container.RestartPolicy{Name: container.RestartPolicyDisabled},
 		GroupAdd:      settings.Groups, CapAdd: settings.CapAdd, CapDrop: settings.CapDrop,
 		ReadonlyRootfs: settings.ReadOnly, Privileged: settings.Privileged,

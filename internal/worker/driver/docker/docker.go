@@ -47,6 +47,8 @@ type Config struct {
 	MaxDiskPercent float64
 	// GPUDevices holds the device file of each GPU index. If it is empty, an index is that of an NVIDIA device.
 	GPUDevices []string
+	// DefaultLogging is for the tasks whose spec has none. Default: the driver local.
+	DefaultLogging *api.Logging
 	// Logger is optional.
 	Logger *slog.Logger
 

@@ -47,6 +47,8 @@ const (
 	maxHostnameBytes = 64
 	// maxConcurrentRequests bounds the containers that are being created, and likewise those being removed.
 	maxConcurrentRequests = 8
+	// maxConcurrentSamples bounds the requests of one ReadUsage. Engine 20.10 responds to all of them once a second.
+	maxConcurrentSamples = 256
 	// maxProbeOutputBytes is how much of a failed health check's output the task's status holds.
 	maxProbeOutputBytes = 128
 	// maxExecErrorBytes is how much of it is searched for the reason why its command did not start.

@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
+	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker"
@@ -38,6 +39,8 @@ const (
 type workerOptions struct {
 	dataDirectory, volumesDirectory, token, tokenPath, trustPath, secretsDirectory, driverName string
 	gpuDevices                                                                                 []string
+	// logging is nil without --log-driver and --log-opt.
+	logging *api.Logging
 	// spec is what the worker states when it joins.
 	spec                                          *api.WorkerSpec
 	allowCommands, stopTasksOnExit, replacesStore bool
@@ -72,6 +75,16 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 	flags.BoolVar(&options.allowCommands, "allow-commands", false, "run the commands of specs, as this user and without isolation, instead of sleeping processes")
 	flags.StringVar(&options.secretsDirectory, "secrets-dir", "", "`directory` in memory for the tasks' secrets (default /dev/shm)")
 	flags.StringArrayVar(&options.gpuDevices, "gpu-device", nil, "device `file` of the next GPU index; repeat it for each (default: NVIDIA's devices by index)")
+	getLogging := func() *api.Logging {
+		options.logging = cmp.Or(options.logging, &api.Logging{})
+		return options.logging
+	}
+	flagvalue.String.Bind(flags, "log-driver", "log driver of the tasks whose service states none (default: local, or json-file with --log-opt)",
+		func(name string) { getLogging().Driver = name })
+	flagvalue.Label.KeyedBy((*api.Label).GetKey).Bind(flags, "log-opt", "option of that log driver, KEY=VALUE",
+		func(option *api.Label) {
+			getLogging().Options = lists.Set(getLogging().Options, option, (*api.Label).GetKey)
+		})
 	flags.BoolVar(&options.stopTasksOnExit, "stop-tasks-on-exit", false, "stop all tasks when the worker exits")
 	daemonOptions := addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -86,7 +99,7 @@ func NewWorkerCommand(a *app.App) *cobra.Command {
 }
 
 func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOptions) (err error) {
-	if err := checkVolumesDirectory(options); err != nil {
+	if err := cmp.Or(checkVolumesDirectory(options), spec.CheckLogging(options.logging)); err != nil {
 		return err
 	}
 	_, loadErr := bootstrap.LoadWorker(options.dataDirectory)
@@ -104,7 +117,7 @@ func runWorker(ctx context.Context, a *app.App, d *daemon, options *workerOption
 	// The driver locks the directory, so it opens before anything there changes.
 	tasks, closeDriver, err := bootstrap.OpenDriver(ctx, options.dataDirectory, bootstrap.DriverOptions{
 		Name: options.driverName, AllowCommands: options.allowCommands, SecretsDirectory: options.secretsDirectory,
-		StopsTasksOnClose: options.stopTasksOnExit, GPUDevices: options.gpuDevices, Logger: d.logger,
+		StopsTasksOnClose: options.stopTasksOnExit, GPUDevices: options.gpuDevices, DefaultLogging: options.logging, Logger: d.logger,
 	})
 	if errors.Is(err, docker.ErrEngineUnavailable) {
 		return fmt.Errorf("%w; start the engine or set $DOCKER_HOST, or pass --driver process to run stand-ins instead of containers", err)

@@ -36,6 +36,7 @@ func NewServiceCommand(a *app.App) *cobra.Command {
 		}),
 		listing.NewInspectCommand(a, "inspect SERVICE...", "Show services and their revisions as JSON", (*app.Connection).GetService),
 		newServiceLogsCommand(a),
+		newServiceStatsCommand(a),
 	)
 	return app.SetCompletion(group, a.CompleteNames(api.QueryKind_QUERY_KIND_SERVICES, func(result *api.QueryResult) []string {
 		return lists.Map(result.GetServices(), getServiceName)
