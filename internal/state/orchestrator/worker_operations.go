@@ -34,7 +34,9 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 		return 0, err
 	}
 	index = o.store.AllocateWorkerIndex()
-	o.store.InsertWorker(index, store.WorkerStatus{Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true})
+	o.store.InsertWorker(index, store.WorkerStatus{
+		Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true, HasIndexMAC: o.store.NeedsIndexMAC(workerSpec),
+	})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
 	// The key of a removed worker can return once the cluster has forgotten its removal.
 	o.store.Block.HasAffinityChange = true

@@ -179,9 +179,8 @@ func (st *Store) publishRouteGroup(group uint32) {
 }
 
 func (st *Store) describeRoute(w *Worker) *workerpb.DirectoryRoute {
-	key := w.Spec.GetKey()
 	route := &workerpb.DirectoryRoute{
-		Subnet: st.GetSubnet(w.Index), Address: w.Spec.GetAddress(), KeyPrefix: key[:min(len(key), directory.KeyPrefixLength)],
+		Subnet: st.GetSubnet(w.Index), Address: w.Spec.GetAddress(), KeyPrefix: directory.EncodeRouteID(w.Spec.GetKey(), w.Index, w.HasIndexMAC),
 		Tunnel: w.Tunnel, IsDown: w.Down && !st.IsBelowLevel3(),
 	}
 	if st.Network.GetHasPreviousAddressRange() {

@@ -9,9 +9,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// CheckKeyPrefix rejects a new worker with the normalized workerSpec if routes or VXLAN could not tell it from an
-// enrolled one. Only container workers must differ in their first directory.MACPrefixLength bytes, in which the random
-// keys of a large fleet of stand-ins collide.
+// CheckKeyPrefix rejects a new worker with the normalized workerSpec if routes could not tell it from an enrolled one.
+// Random keys never share directory.KeyPrefixLength bytes. At feature level 4, container workers must also differ in the
+// directory.MACPrefixLength bytes of their MAC addresses.
 func (st *Store) CheckKeyPrefix(workerSpec *api.WorkerSpec) error {
 	if st.IsBelowLevel4() {
 		return nil
@@ -27,7 +27,7 @@ func (st *Store) CheckKeyPrefix(workerSpec *api.WorkerSpec) error {
 // findKeyCollision returns another worker whose key is too similar for a worker with key and runtime, or nil.
 func (st *Store) findKeyCollision(key string, runtime api.Runtime) *api.WorkerSpec {
 	prefixLength := directory.KeyPrefixLength
-	if runtime == api.Runtime_RUNTIME_CONTAINER {
+	if runtime == api.Runtime_RUNTIME_CONTAINER && st.IsBelowLevel5() {
 		prefixLength = directory.MACPrefixLength
 	}
 	for otherKey, index := range st.WorkersByKey.Ascend(key[:prefixLength]) {
@@ -40,6 +40,21 @@ func (st *Store) findKeyCollision(key string, runtime api.Runtime) *api.WorkerSp
 		}
 	}
 	return nil
+}
+
+// NeedsIndexMAC returns WorkerStatus.HasIndexMAC for a worker that has just got the runtime of workerSpec. The result lasts
+// as long as that runtime, so no other worker's enrolment or removal changes a MAC address that is in use.
+func (st *Store) NeedsIndexMAC(workerSpec *api.WorkerSpec) bool {
+	if st.IsBelowLevel5() || !runsContainers(workerSpec) {
+		return false
+	}
+	key := string(workerSpec.GetKey())
+	for otherKey := range st.WorkersByKey.Ascend(key[:directory.MACPrefixLength]) {
+		if otherKey != key {
+			return strings.HasPrefix(otherKey, key[:directory.MACPrefixLength])
+		}
+	}
+	return false
 }
 
 var keyCollisionProblem = &api.WorkerProblem{

@@ -78,6 +78,8 @@ type WorkerStatus struct {
 	Evicted bool
 	// Relabeled is set if the worker was added, or its spec has changed, since the last reconciliation.
 	Relabeled bool
+	// HasIndexMAC is WorkerRecord.has_index_mac.
+	HasIndexMAC bool
 	// These are the flags of the last confirmed statepb.WorkerCondition.
 	LacksLease, LacksEngine, HasDuplicateAgent bool
 	// Tunnel and Problem are of that condition too. They are immutable, and may be nil.

@@ -18,7 +18,7 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	} else if st.needsRuntimeApproval(worker, condition) {
 		runtimeProblem = unapprovedRuntimeProblem
 	}
-	problem := cmp.Or(runtimeProblem, spec.NormalizeProblem(condition.GetProblem()))
+	problem := cmp.Or(runtimeProblem, st.findOutdatedAgentProblem(worker, condition), spec.NormalizeProblem(condition.GetProblem()))
 	if !problem.EqualVT(w.Problem) {
 		w.Problem = problem
 	}
@@ -45,7 +45,9 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	stated.CpuMillis, stated.MemoryMib, stated.Address, stated.Runtime = cpuMillis, memoryMiB, address, runtime
 	stated.Architecture = architecture
 	if normalized, err := spec.NormalizeWorker(stated); err == nil {
-		w.Spec = normalized
+		if w.Spec = normalized; runtime != current.GetRuntime() {
+			w.HasIndexMAC = st.NeedsIndexMAC(normalized)
+		}
 	}
 	return w
 }

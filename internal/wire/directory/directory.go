@@ -45,10 +45,6 @@ const (
 	InternalName = "/internal"
 	// HostsID takes the position of a service's ID under a host name. Its endpoints are the tasks with that name.
 	HostsID = 0
-	// KeyPrefixLength is the length of workerpb.DirectoryRoute.KeyPrefix.
-	KeyPrefixLength = 12
-	// MACPrefixLength is the number of bytes of a worker's key in the MAC address of its VXLAN device.
-	MACPrefixLength = 4
 )
 
 // Selection is a part of the directory: one name of a scope or, if Name is empty, all of them.

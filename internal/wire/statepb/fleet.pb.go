@@ -609,7 +609,9 @@ type WorkerRecord struct {
 	// Set only together with review_cause. From feature level 4.
 	Exclusions *ExclusionList `protobuf:"bytes,75,opt,name=exclusions,proto3" json:"exclusions,omitempty"`
 	// The newest confirmed WorkerCondition.volume_store. From feature level 5.
-	VolumeStore   *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
+	VolumeStore *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
+	// The MAC address of the worker's VXLAN device holds its index instead of the start of its key. From feature level 5.
+	HasIndexMac   bool `protobuf:"varint,62,opt,name=has_index_mac,json=hasIndexMac,proto3" json:"has_index_mac,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +784,13 @@ func (x *WorkerRecord) GetVolumeStore() *api.VolumeStoreStatus {
 		return x.VolumeStore
 	}
 	return nil
+}
+
+func (x *WorkerRecord) GetHasIndexMac() bool {
+	if x != nil {
+		return x.HasIndexMac
+	}
+	return false
 }
 
 // ExclusionList names the commands after that of WorkerRecord.review_cause whose labels have excluded a service from the worker.
@@ -2747,7 +2756,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\rR\x06cursor\x125\n" +
 	"\x17first_eviction_clock_ms\x18\x02 \x01(\x03R\x14firstEvictionClockMs\x123\n" +
 	"\x16last_eviction_clock_ms\x18\x03 \x01(\x03R\x13lastEvictionClockMs\x12\x16\n" +
-	"\x06worker\x18\x04 \x01(\tR\x06worker\"\xdd\x06\n" +
+	"\x06worker\x18\x04 \x01(\tR\x06worker\"\x81\a\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -2774,7 +2783,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"exclusions\x18K \x01(\v2\x19.quorate.v1.ExclusionListR\n" +
 	"exclusions\x12@\n" +
-	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\"@\n" +
+	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\x12\"\n" +
+	"\rhas_index_mac\x18> \x01(\bR\vhasIndexMac\"@\n" +
 	"\rExclusionList\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.quorate.v1.ExclusionR\aentries\"S\n" +
 	"\tExclusion\x12\x1d\n" +

@@ -179,6 +179,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.Problem = m.Problem.CloneVT()
 	r.Exclusions = m.Exclusions.CloneVT()
 	r.VolumeStore = m.VolumeStore.CloneVT()
+	r.HasIndexMac = m.HasIndexMac
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -997,6 +998,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if !this.Problem.EqualVT(that.Problem) {
+		return false
+	}
+	if this.HasIndexMac != that.HasIndexMac {
 		return false
 	}
 	if !this.Exclusions.EqualVT(that.Exclusions) {
@@ -2394,6 +2398,18 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xda
+	}
+	if m.HasIndexMac {
+		i--
+		if m.HasIndexMac {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Problem != nil {
 		size, err := m.Problem.MarshalToSizedBufferVT(dAtA[:i])
@@ -4560,6 +4576,9 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	if m.Problem != nil {
 		l = m.Problem.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasIndexMac {
+		n += 3
 	}
 	if m.Exclusions != nil {
 		l = m.Exclusions.SizeVT()
@@ -6968,6 +6987,26 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasIndexMac", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasIndexMac = bool(v != 0)
 		case 75:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Exclusions", wireType)

@@ -173,7 +173,7 @@ type DirectoryRoute struct {
 	Subnet uint32                 `protobuf:"fixed32,1,opt,name=subnet,proto3" json:"subnet,omitempty"`
 	// WorkerSpec.address.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// The first bytes of the worker's key.
+	// The result of directory.EncodeRouteID, which starts with the first bytes of the worker's key.
 	KeyPrefix []byte `protobuf:"bytes,3,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	// The subnet in NetworkSettings.previous_address_range, or 0.
 	PreviousSubnet uint32            `protobuf:"fixed32,4,opt,name=previous_subnet,json=previousSubnet,proto3" json:"previous_subnet,omitempty"`

@@ -121,9 +121,9 @@ func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *director
 		}
 	}
 	for prefix, route := range byPrefix {
-		if bytes.Equal(route.KeyPrefix, workerKey[:directory.KeyPrefixLength]) {
+		if keyPrefix, _ := directory.DecodeRouteID(route.KeyPrefix); bytes.Equal(keyPrefix, workerKey[:directory.KeyPrefixLength]) {
 			ps.own = route
-		} else if len(prefix) == directory.KeyPrefixLength && route.Subnet != 0 {
+		} else if keyPrefix != nil && route.Subnet != 0 {
 			added := &peer{transportState: ps.adoptedTransports[hex.EncodeToString(route.KeyPrefix)]}
 			ps.addPeer(cmp.Or(previousPeers[prefix], added), route)
 		}

@@ -47,6 +47,7 @@ const (
 	macOfTunnel
 	macOfTask
 	macOfRouter
+	macOfIndexedTunnel
 )
 
 // makeMAC returns a locally administered address. Fixed addresses allow permanent neighbor entries, which do not count

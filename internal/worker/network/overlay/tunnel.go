@@ -11,6 +11,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
 	"github.com/quorate/quorate/internal/worker/network/wireguard"
@@ -146,8 +147,12 @@ func getVXLANIdentity(kind transport, route *workerpb.DirectoryRoute) (int, net.
 		return level2ID, makeMAC(macOfLevel2Tunnel, ConvertAddress(route.Subnet).AsSlice())
 	}
 	// The identifier tells apart the workers of a machine, which share the port.
-	key := route.KeyPrefix
-	return max(int(key[0])<<16|int(key[1])<<8|int(key[2]), level2ID+1), makeMAC(macOfTunnel, key)
+	key, index := directory.DecodeRouteID(route.KeyPrefix)
+	mac := makeMAC(macOfTunnel, key)
+	if index != nil {
+		mac = makeMAC(macOfIndexedTunnel, index)
+	}
+	return max(int(key[0])<<16|int(key[1])<<8|int(key[2]), level2ID+1), mac
 }
 
 // addVXLANSenders adds the MAC address of each peer that gets a forwarding entry.

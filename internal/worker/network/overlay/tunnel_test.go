@@ -94,3 +94,18 @@ func TestWorkersWithoutTunnelKeysUseTheTransportOfLevel2(t *testing.T) {
 	device := lo.Must(router.site.links.LinkByName(level2VXLANName))
 	require.Equal(t, device.Attrs().Index, routes[getSubnet(ConvertAddress(getTaskAddress(2, 0)))].LinkIndex)
 }
+
+func TestVXLANSeparatesWorkersWhoseKeysStartWithTheSameBytes(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	earlier, later, key := makeRemoteRoute(2), makeRemoteRoute(3), getWorkerKey(2)
+	key[directory.MACPrefixLength]++
+	later.KeyPrefix = directory.EncodeRouteID(key[:], 3, true)
+	router := openRoutersWithTunnel(t, discovery.View{}, api.TunnelKind_TUNNEL_KIND_VXLAN, earlier, later)[0]
+	machines := map[string]string{}
+	for _, entry := range lo.Must(router.site.links.NeighList(router.path.tunnels.links[vxlanTransport].Attrs().Index, syscall.AF_BRIDGE)) {
+		machines[entry.HardwareAddr.String()] = entry.IP.String()
+	}
+	require.Equal(t, map[string]string{
+		makeMAC(macOfTunnel, earlier.KeyPrefix).String(): earlier.Address, "02:75:00:00:00:03": later.Address,
+	}, machines)
+}
