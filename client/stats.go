@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
 
+	"github.com/docker/go-units"
 	"github.com/samber/lo"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -27,6 +29,21 @@ type TaskStats struct {
 	CPUs *float64
 	// Err says why the task has no sample.
 	Err error
+}
+
+// FormatUsage returns the texts of the CPU, of the memory with its limit, and of the received and the transmitted bytes.
+// 100% is one CPU, and a value that is unknown is empty.
+func (s TaskStats) FormatUsage() (cpu, memory, traffic string) {
+	if s.CPUs != nil {
+		cpu = fmt.Sprintf("%.2f%%", 100**s.CPUs)
+	}
+	if s.Usage != nil {
+		memory = units.BytesSize(float64(s.Usage.MemoryBytes)) + " / " + units.BytesSize(float64(s.Usage.MemoryLimitBytes))
+		if s.Usage.ReceivedBytes != nil {
+			traffic = units.HumanSize(float64(s.Usage.GetReceivedBytes())) + " / " + units.HumanSize(float64(s.Usage.GetTransmittedBytes()))
+		}
+	}
+	return cpu, memory, traffic
 }
 
 var errNoSample = errors.New("the worker has no sample: the task may have ended, the engine may be slow, or the agent may need an upgrade")

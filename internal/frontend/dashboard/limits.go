@@ -33,6 +33,11 @@ const (
 	panelPageSize = 10
 	// maxPastTasks is the number of past tasks that are read of one service or worker.
 	maxPastTasks = 1000
+	// maxLogRows is the number of a task's newest lines on a page, and maxLogRowBytes the length at which one is cut.
+	maxLogRows     = 200
+	maxLogRowBytes = 4096
+	// observerRetryInterval is the pause after a failed request for statistics or logs.
+	observerRetryInterval = 5 * time.Second
 	// maxWarningNames is the number of services or workers that a warning names.
 	maxWarningNames = 3
 	// maxParameterBytes bounds each parameter of a view but the name, which for the volume of a host path may have maxNameBytes.

@@ -38,7 +38,7 @@ func openMock(t *testing.T, result *api.QueryResult, suspicions []apijson.Object
 		"evidence": []apijson.Object{{"manager": "b", "epoch": 1, "description": markup}}}
 	reader := &mockReader{result: result}
 	server := httptest.NewServer(dashboard.New(dashboard.NewStreamHandler(t.Context(), dashboard.Config{
-		Reader: reader, GetClaims: func(context.Context) any { return status },
+		Reader: reader, Observer: mockObserver{}, GetClaims: func(context.Context) any { return status },
 	})))
 	t.Cleanup(server.Close)
 	return reader, openBrowser(t, server.URL)

@@ -80,6 +80,7 @@ func (v *view) buildSections(current readings) map[string]any {
 		current[from].addSection(sections, name, build)
 	}
 	v.addVolumeSections(sections, current)
+	v.addLiveSections(sections, &current)
 	pageSize := listPageSize
 	if v.kind == "overview" {
 		pageSize = panelPageSize

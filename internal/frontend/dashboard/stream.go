@@ -21,7 +21,8 @@ type Reader interface {
 
 // Config configures NewStreamHandler.
 type Config struct {
-	Reader Reader
+	Reader   Reader
+	Observer Observer
 	// GetClaims returns the members of `quorate status --format json` that describe the managers.
 	GetClaims func(context.Context) any
 }
@@ -89,6 +90,11 @@ func (s *stream) subscribe(ctx context.Context, changed wait.Signal) (err error)
 			return err
 		}
 	}
+	if s.kind == "live" {
+		if err := s.subscribeToWorkers(ctx, changed); err != nil {
+			return err
+		}
+	}
 	// No query has an empty encoding.
 	s.watches[sourceClaims], err = watches.subscribe(ctx, "", pollClaims(s.handler.GetClaims), changed)
 	return err
@@ -133,7 +139,7 @@ func describeConnection(current readings, clusterAge time.Duration) connection {
 	case current[sourceCluster].result == nil:
 		return connection{State: "connecting"}
 	}
-	for name := range sourceCount {
+	for name := range sourceStats {
 		// The section of a rejected query shows the rejection.
 		if err := current[name].err; err != nil && client.GetResultCode(err) == api.ResultCode_RESULT_CODE_UNSPECIFIED {
 			return connection{"read_failed", summarizeError(err)}

@@ -25,14 +25,19 @@ const (
 	sourceEvents
 	sourceVolumes
 	sourceInstances
+	// The sources from here on are workers, whose failures concern only their own sections.
+	sourceStats
+	sourceLogs
 	sourceCount
 )
 
 // view is what one address of the page shows.
 type view struct {
-	// kind is overview, services, workers, volumes, events, service, worker or volume. The last three have a name.
+	// kind is overview, services, workers, volumes, events, service, worker, volume or live. The last four have a name.
 	kind, name string
 	search     string
+	// taskID, unless 0, selects the task whose output the view live shows.
+	taskID uint64
 	// page selects the rows of the view's main table, pastPage those of its past tasks, and volumePage those of its volumes.
 	page, pastPage, volumePage int
 	queries                    map[source]*api.Query
@@ -61,7 +66,7 @@ func parseView(queryString string) (view, error) {
 		return number
 	}
 	v := view{
-		kind: parameters.Get("view"), name: parameters.Get("name"), search: parameters.Get("search"),
+		kind: parameters.Get("view"), name: parameters.Get("name"), search: parameters.Get("search"), taskID: parseNumber("task", 64),
 		page: int(parseNumber("page", 31)), pastPage: int(parseNumber("past_page", 31)), volumePage: int(parseNumber("volume_page", 31)),
 		// Every view shows the warnings.
 		queries: map[source]*api.Query{
@@ -72,13 +77,13 @@ func parseView(queryString string) (view, error) {
 		},
 	}
 	events := &api.Query{Kind: api.QueryKind_QUERY_KIND_EVENTS, Limit: panelPageSize + 1, BeforeEvent: parseNumber("before", 64)}
-	if v.name == "" && (v.kind == "service" || v.kind == "worker" || v.kind == "volume") {
+	if v.name == "" && (v.kind == "service" || v.kind == "worker" || v.kind == "volume" || v.kind == "live") {
 		return view{}, errors.New("the parameter name is missing")
 	}
 	switch v.kind {
 	case "", "overview":
 		v.kind, v.queries[sourceEvents] = "overview", events
-	case "services", "workers":
+	case "services", "workers", "live":
 	case "volumes":
 		v.queries[sourceVolumes] = &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUMES}
 	case "volume":
@@ -100,7 +105,7 @@ func parseView(queryString string) (view, error) {
 		v.queries[sourceTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: events.Service, Worker: events.Worker}
 		v.queries[sourcePastTasks] = &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: events.Service, Worker: events.Worker, Limit: maxPastTasks}
 	default:
-		return view{}, fmt.Errorf("the parameter view is %.32q, expected overview, services, workers, volumes, events, service, worker or volume", v.kind)
+		return view{}, fmt.Errorf("the parameter view is %.32q, expected overview, services, workers, volumes, events, service, worker, volume or live", v.kind)
 	}
 	return v, err
 }

@@ -7,16 +7,19 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/async/wait"
 )
 
 // reading is the newest outcome of a watch. The zero value means that the first read has not returned.
 type reading struct {
-	// result is nil if err is set, and in the watch of the managers' claims, which sets claims.
-	result *api.QueryResult
-	claims any
-	height uint64
-	err    error
+	// result is nil if err is set, and in the watches that set claims, stats or logRows.
+	result  *api.QueryResult
+	claims  any
+	stats   *[]client.TaskStats
+	logRows []logRow
+	height  uint64
+	err     error
 	// duration is that of the newest read that did not wait for a change.
 	duration time.Duration
 }

@@ -54,7 +54,7 @@ function restartStream() {
 function showAddress() {
   clearTimeout(searchTimer);
   moveTokenFromAddress();
-  const view = `${getViewKind()} ${getParameter("name")}`;
+  const view = `${getViewKind()} ${getParameter("name")} ${getParameter("task")}`;
   if (view !== displayedView) {
     const { totals, managers, warnings, proposals } = sections;
     sections = { totals, managers, warnings, proposals };

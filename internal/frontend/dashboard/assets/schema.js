@@ -37,6 +37,8 @@
  * @typedef {Usage & {name: string, worker_count: number, down_count: number}} RegionRow
  * @typedef {{number: number, time_ms: number, signer: string, action: string, is_rejected: boolean, target: string,
  *   message: string, changes: Change[]}} EventRow
+ * @typedef {{id: string, slot: number, worker: string, cpu: string, memory: string, traffic: string, cause: string}} StatsRow
+ * @typedef {{number: number, time_ms: number, text: string, is_gap: boolean}} LogRow
  * @typedef {{rows: EventRow[], has_older: boolean}} EventPage
  * @typedef {{id: string, approvers: string[], expires_at_ms: number, fields: Field[]}} ProposalRow
  */
@@ -51,6 +53,7 @@
  *   regions?: RegionRow[] | Notice, services?: Table<ServiceRow> | Notice, workers?: Table<WorkerRow> | Notice,
  *   events?: EventPage | Notice, service?: ServiceRow | Notice, worker?: WorkerRow | Notice, spec?: Field[] | Notice,
  *   revisions?: RevisionRow[] | Notice, tasks?: Table<TaskRow> | Notice, past_tasks?: Table<TaskRow> | Notice,
+ *   stats?: Table<StatsRow> | Notice, logs?: LogRow[] | Notice,
  *   volumes?: Table<VolumeRow> | Notice, volume?: VolumeRow | Notice, instances?: Table<InstanceRow> | Notice}} Sections
  * @typedef {Sections & {connection: Connection}} Message
  */

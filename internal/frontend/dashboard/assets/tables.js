@@ -53,7 +53,7 @@ function createPageLink(label, isEnabled, changes) {
  * @param {Column<Row>[]} columns
  * @param {string} emptyText
  */
-function createPagedTable({ rows, offset, total, page }, pageParameter, getKey, columns, emptyText) {
+export function createPagedTable({ rows, offset, total, page }, pageParameter, getKey, columns, emptyText) {
   const element = createTable(rows, getKey, columns, emptyText);
   if (rows.length < total) {
     element.append(setAttributes(createElement("nav", "pager",
@@ -133,6 +133,14 @@ export function createInstanceTable(table, pageParameter) {
   ], "This volume has no instances.");
 }
 
+/**
+ * @param {string} service
+ * @param {string} id It is empty for a pending replica.
+ */
+export function createTaskLink(service, id) {
+  return id && setAttributes(createLink(formatAddress({ view: "live", name: service, task: id }), id), { title: "Show the task's output" });
+}
+
 /** @param {TaskRow} task */
 function getTaskKey(task) {
   return task.id || `pending ${task.slot}`;
@@ -150,7 +158,7 @@ function listTaskColumns(kind) {
       ? createElement("span", "", task.slot ? `Replica ${task.slot}` : "Replica")
       : createElement("span", "", createDetailLink("service", task.service), task.slot ? `.${task.slot}` : ""))],
     ["State", "state", (task) => createBadge(task.state)],
-    ["ID", "labeled", (task) => task.id],
+    ["ID", "labeled", (task) => createTaskLink(task.service, task.id)],
     ...workerColumns,
     ["Image", "line", (task) => createImage(task.image)],
   ];

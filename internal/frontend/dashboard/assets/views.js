@@ -2,9 +2,10 @@
 // Arranges the sections of each view.
 
 import { formatAddress, getParameter, getViewKind } from "./address.js";
-import { createDetailLinks, createFields, createImage, createReplicaBar, createReservationBar } from "./cells.js";
+import { createDetailLink, createDetailLinks, createFields, createImage, createReplicaBar, createReservationBar } from "./cells.js";
 import { createBadge, createElement, createLink, formatNumber, setAttributes } from "./elements.js";
 import { maxSearchLength } from "./limits.js";
+import { createLogLines, createStatsTable } from "./live.js";
 import { createManagerCards } from "./managers.js";
 import {
   createEventTable, createInstanceTable, createPastTaskTable, createProposalTable, createRegionTable, createRevisionTable, createServiceTable,
@@ -142,7 +143,8 @@ function createVolumePanels({ volumes, instances }, kind) {
 function createDetails(sections, kind) {
   const isService = kind === "service";
   return [
-    createPanel("summary", "", [createElement("small", "", isService ? "Service" : "Worker"), getParameter("name")],
+    createPanel("summary", "", [createElement("small", "", isService ? "Service" : "Worker"), getParameter("name"),
+      isService ? createLink(formatAddress({ view: "live", name: getParameter("name") }), "Resource use and logs") : ""],
       isService ? createSection(sections.service, createServiceSummary) : createSection(sections.worker, createWorkerSummary)),
     createPanel("tasks", "", ["Tasks", createInput("search", "Name, ID, worker or state")],
       createSection(sections.tasks, (table) => createTaskTable(table, kind))),
@@ -177,6 +179,13 @@ export function createView(sections, plots) {
         createPanel("summary", "", [createElement("small", "", "Volume"), getParameter("name")], createSection(sections.volume, createVolumeSummary)),
         createPanel("instances", "", ["Instances", createInput("search", "Worker, copy, task or state")],
           createSection(sections.instances, (table) => createInstanceTable(table, "page"))),
+      ];
+    case "live":
+      return [
+        createPanel("stats", "", [createElement("small", "", "Resource use of"), createDetailLink("service", getParameter("name"))], createSection(sections.stats, createStatsTable)),
+        getParameter("task")
+          ? createPanel("logs", "", [createElement("small", "", "Output of task"), getParameter("task")], createSection(sections.logs, createLogLines))
+          : createPanel("logs", "", ["Output"], createElement("p", "muted", "Select the ID of a task.")),
       ];
     case "events": {
       const filters = createElement("span", "filters", createInput("service", "Service"), createInput("worker", "Worker"), createInput("signer", "Signer"));

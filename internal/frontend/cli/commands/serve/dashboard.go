@@ -31,7 +31,7 @@ func NewDashboardCommand(a *app.App) *cobra.Command {
 		}
 		defer listener.Close()
 		streams, newToken, err := options.protectHandler(dashboard.NewStreamHandler(ctx, dashboard.Config{
-			Reader: conn.Client,
+			Reader: conn.Client, Observer: conn.Client,
 			GetClaims: func(ctx context.Context) any {
 				return audit.NewClusterStatus(nil, conn.Client.GetManagerStatuses(ctx), conn.Client.Trust()).DescribeManagers()
 			},

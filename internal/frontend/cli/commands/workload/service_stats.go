@@ -1,11 +1,11 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 
-	"github.com/docker/go-units"
 	"github.com/samber/lo"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -65,19 +65,13 @@ func printStats(a *app.App, stats []client.TaskStats) error {
 	}
 	table := output.NewTable("ID", "NAME", "NODE", "CPU %", "MEM USAGE / LIMIT", "NET I/O", "PIDS", "ERROR")
 	for _, task := range stats {
-		cpu, memory, traffic, processes, failure := "-", "-", "-", "-", ""
-		if task.CPUs != nil {
-			cpu = fmt.Sprintf("%.2f%%", 100**task.CPUs)
+		cpu, memory, traffic := task.FormatUsage()
+		processes, failure := fmt.Sprint(task.Usage.GetProcessCount()), ""
+		if task.Err != nil {
+			processes, failure = "-", task.Err.Error()
 		}
-		if usage := task.Usage; usage == nil {
-			failure = task.Err.Error()
-		} else {
-			memory, processes = units.BytesSize(float64(usage.MemoryBytes))+" / "+units.BytesSize(float64(usage.MemoryLimitBytes)), fmt.Sprint(usage.ProcessCount)
-			if usage.ReceivedBytes != nil {
-				traffic = units.HumanSize(float64(usage.GetReceivedBytes())) + " / " + units.HumanSize(float64(usage.GetTransmittedBytes()))
-			}
-		}
-		table.AddRow(task.Task.Id, formatTaskName(task.Task.Service, task.Task.Slot), task.Task.Worker, cpu, memory, traffic, processes, failure)
+		table.AddRow(task.Task.Id, formatTaskName(task.Task.Service, task.Task.Slot), task.Task.Worker,
+			cmp.Or(cpu, "-"), cmp.Or(memory, "-"), cmp.Or(traffic, "-"), processes, failure)
 	}
 	return table.Write(a.Stdout)
 }
