@@ -1,8 +1,9 @@
 // Package concentrator is an optional process that holds workers' connections for one manager.
 //
 // It runs the workers' TLS handshakes and greetings (worker.go), and carries their messages on one trunk to the manager,
-// without decoding them. The manager decides everything else. While the manager restarts, the connections stay open, and
-// each stream begins again on the next trunk.
+// without decoding them. It responds only to polls of the directory itself (polls.go), from a replica (replica.go). The
+// manager decides everything else. While the manager restarts, the connections stay open, and each stream begins again on the
+// next trunk.
 //
 // The manager signs each handshake, so workers see its key. The concentrator's own key only opens the trunk. It can say
 // anything in the name of its manager to those who dial that manager, and anything to the manager in the name of any
@@ -56,6 +57,7 @@ type Concentrator struct {
 	throttling   *fairshare.Monitor
 	trunkBytes   *trunk.Quota
 	workerCount  atomic.Int64
+	polls        *pollResources
 
 	uplinkChanged wait.Broadcast
 	mutex         sync.Mutex
@@ -70,6 +72,7 @@ type uplink struct {
 	*trunk.Trunk
 	trust      *certificate.Trust
 	managerKey certificate.PublicKey
+	replica    *directoryReplica
 	// retired ends when the next uplink has opened, or with errManagerOutage if none has in time.
 	retired context.Context
 	retire  context.CancelCauseFunc
@@ -93,12 +96,14 @@ func New(config Config) (*Concentrator, error) {
 			config.Trust.Current().Epoch(), config.Trust.ClusterID(), config.ManagerName)
 	}
 	c.throttling = fairshare.NewMonitor(config.Logger)
-	c.trunkBytes = trunk.NewQuota(c.throttling)
+	c.trunkBytes, c.polls = trunk.NewQuota(c.throttling), newPollResources(c.throttling)
 	if config.Metrics == nil {
 		return c, nil
 	}
 	options := prometheus.GaugeOpts{Name: "quorate_concentrator_connected_workers", Help: "Workers with an accepted stream."}
-	return c, config.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return float64(c.CountWorkers()) }))
+	return c, errors.Join(
+		config.Metrics.Register(prometheus.NewGaugeFunc(options, func() float64 { return float64(c.CountWorkers()) })),
+		config.Metrics.Register(c.polls.sentBytes), config.Metrics.Register(c.polls.droppedPolls))
 }
 
 // findManager returns the index of the owner in the current set of trust, or -1.
@@ -174,10 +179,11 @@ func (c *Concentrator) maintainUplink(ctx context.Context) error {
 		if err == nil {
 			opened := &uplink{Trunk: trunk.New(connection, c.trunkBytes), trust: trust, managerKey: connection.PeerKey()}
 			opened.retired, opened.retire = context.WithCancelCause(context.Background())
+			opened.replica = newDirectoryReplica(c.polls, c.config.Logger)
 			c.setUplink(opened, trust, nil)
 			retirePrevious()
 			c.config.Logger.Info("connected to the manager", "epoch", trust.Current().Epoch())
-			err = opened.Run(ctx, nil)
+			err = opened.runWithReplica(ctx, c.config.Key.Public())
 			retirePrevious, delay = opened.startOutage(), minRedialDelay
 			hasLoggedFailure, hasLoggedRefusal = false, false
 		}
@@ -193,6 +199,16 @@ func (c *Concentrator) maintainUplink(ctx context.Context) error {
 		_ = wait.Sleep(ctx, delay)
 	}
 	return nil
+}
+
+// runWithReplica returns when the trunk has ended, and the replica sends nothing more to workers.
+func (u *uplink) runWithReplica(ctx context.Context, ownKey certificate.PublicKey) error {
+	var replicator sync.WaitGroup
+	defer replicator.Wait()
+	replicaContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicator.Go(func() { u.replica.run(replicaContext, u.Trunk, ownKey) })
+	return u.Run(ctx, nil)
 }
 
 // startOutage retires the uplink, whose trunk has ended, after maxManagerOutage or when retireNow is called.

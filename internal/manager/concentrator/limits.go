@@ -1,6 +1,10 @@
 package concentrator
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorate/quorate/internal/async/fairshare"
+)
 
 const (
 	// minRedialDelay and maxRedialDelay bound the pause between two dials of the manager. All workers wait for it.
@@ -20,4 +24,26 @@ const (
 	maxKeptBufferBytes = 256
 	// A reply to a relayed request of at most maxUnorderedReplyBytes may be overtaken by the worker's heartbeats.
 	maxUnorderedReplyBytes = 3 << 20
+)
+
+const (
+	// replicaInterval is the least time between two requests for the manager's directory, and so what a poll may wait.
+	replicaInterval = 50 * time.Millisecond
+	// replicaRetryInterval is the time between them while the replica has no directory.
+	replicaRetryInterval = time.Second
+	// maxRoundPolls keeps a workerpb.ReplicaRequest within api.MaxMessageFields.
+	maxRoundPolls = 1 << 14
+	// maxPollBytes is the size above which the manager decides on a poll.
+	maxPollBytes = 128 << 10
+	// A response with more than maxSmallProofBytes has separate builders, so that it delays no small one.
+	maxSmallProofBytes = 32 << 10
+	// pollTime and queryTime are the charges to pollTimeLimits.
+	pollTime  = 20 * time.Microsecond
+	queryTime = 2 * time.Microsecond
+)
+
+// The shares of each worker, which are those that it has at a manager.
+var (
+	pollTimeLimits      = fairshare.RateLimits{KeyPerSecond: float64(10 * time.Millisecond), KeyBurst: float64(100 * time.Millisecond)}
+	directoryByteLimits = fairshare.RateLimits{KeyPerSecond: 512 << 10, KeyBurst: 512 << 10}
 )

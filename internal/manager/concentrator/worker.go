@@ -35,6 +35,8 @@ type workerStream struct {
 	// These belong to the trunk's goroutine.
 	hasWelcome bool
 	outgoing   transport.Encoded
+
+	reader directoryReader
 }
 
 func (c *Concentrator) serveConnection(ctx context.Context, _ transport.Channel, connection transport.Stream) {
@@ -55,7 +57,7 @@ func (c *Concentrator) serveConnection(ctx context.Context, _ transport.Channel,
 		c.workerCount.Add(1)
 		defer c.workerCount.Add(-1)
 		defer context.AfterFunc(current.retired, func() { c.restartStream(ctx, stream, current) })()
-		return worker.forwardRequests()
+		return worker.forwardRequests(current.replica)
 	})
 	c.config.Logger.Debug("stream ended", "key", connection.PeerKey(), "error", err)
 }
@@ -113,16 +115,20 @@ func (w *workerStream) completeWelcome(ctx context.Context, welcome *streampb.We
 	return nil
 }
 
-// forwardRequests returns when the worker's stream ends. While the manager is down, the requests are dropped.
-func (w *workerStream) forwardRequests() error {
+// forwardRequests passes on the requests that replica does not take, until the worker's stream ends. While the manager is
+// down, the requests are dropped.
+func (w *workerStream) forwardRequests(replica *directoryReplica) error {
+	w.reader.stream = w.downstream
 	var request transport.Encoded
 	for {
 		err := w.downstream.Receive(&request)
 		if err != nil {
 			return err
 		}
-		request.IsBulk = len(request.Data) <= maxUnorderedReplyBytes && bytes.HasPrefix(request.Data, relayReplyPrefix)
-		w.upstream.Forward(&request)
+		if !replica.takePoll(w.ended, &w.reader, request.Data) {
+			request.IsBulk = len(request.Data) <= maxUnorderedReplyBytes && bytes.HasPrefix(request.Data, relayReplyPrefix)
+			w.upstream.Forward(&request)
+		}
 		if cap(request.Data) > maxKeptBufferBytes {
 			request.Data = nil
 		}

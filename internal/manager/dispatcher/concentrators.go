@@ -50,6 +50,9 @@ func (d *Dispatcher) ServeConcentrator(ctx context.Context, connection transport
 		return errStreamOutdated
 	}
 	accept := func(stream *trunk.Stream, opening *streampb.StreamOpening) trunk.Handler {
+		if stream.PeerKey() == key {
+			return d.startReplicaSource(ctx, stream, epoch, &sessions)
+		}
 		// The end of the epoch closes the whole trunk.
 		worker := &workerStream{stream: stream, epoch: epoch, endEpoch: func(*certificate.Trust) {}}
 		sessions.Add(1)

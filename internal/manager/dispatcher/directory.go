@@ -140,11 +140,17 @@ func (d *Dispatcher) sendDirectoryUpdate(worker *workerStream, committed *states
 	if len(proofs) == 0 {
 		return 0
 	}
-	root, path := committed.State.Fleet().GetDirectory()
-	hash := root.GetHash()
-	update := &workerpb.DirectoryUpdate{Certificate: committed.Certificate, Root: hash[:], Path: path, Proofs: proofs}
+	update := newDirectoryUpdate(committed)
+	update.Proofs = proofs
 	size := update.SizeVT()
 	worker.stream.Send(&workerpb.WorkerResponse{Directory: update})
 	d.config.Metrics.DirectoryBytes.Add(float64(size))
 	return size
+}
+
+// newDirectoryUpdate returns an update without proofs.
+func newDirectoryUpdate(committed *statestore.Committed) *workerpb.DirectoryUpdate {
+	root, path := committed.State.Fleet().GetDirectory()
+	hash := root.GetHash()
+	return &workerpb.DirectoryUpdate{Certificate: committed.Certificate, Root: hash[:], Path: path}
 }

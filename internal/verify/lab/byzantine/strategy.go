@@ -21,6 +21,7 @@ type strategy interface {
 	sendConsensus(to int, message *peerpb.PeerMessage)
 	sendGossip(to int, gossip *statepb.Gossip)
 	sendWorkerResponse(s *stream, response *workerpb.WorkerResponse)
+	sendReplicaUpdate(s *stream, update *workerpb.ReplicaUpdate)
 	sendClientResponse(s *stream, response *api.ClientResponse)
 	sendSyncResponse(s *stream, response *peerpb.SyncResponse)
 	sendSegment(s *stream, response *statepb.SegmentResponse)

@@ -51,6 +51,15 @@ func (s *stream) Close() {
 
 // Send implements transport.Stream.
 func (s *stream) Send(message api.Message) {
+	// The stream of a concentrator's replica has no greeting.
+	if update, isUpdate := message.(*workerpb.ReplicaUpdate); isUpdate {
+		if current := s.faulty.mode.Load().strategy; current != nil {
+			current.sendReplicaUpdate(s, update)
+		} else {
+			s.Stream.Send(update)
+		}
+		return
+	}
 	if !s.hasSentGreeting.Swap(true) {
 		s.Stream.Send(message)
 		s.faulty.streams.Store(s, nil)

@@ -26,6 +26,7 @@ const (
 	RuleLateStart        Rule = "P2 late start"
 	RuleRunningTasks     Rule = "P2 running tasks"
 	RuleTwoWriters       Rule = "two writers of a volume"
+	RuleLateEndpoint     Rule = "endpoint after the stop delay"
 	RuleStaleRead        Rule = "P3 stale read"
 	RuleLinearizable     Rule = "P3 linearizability"
 	RuleAgreement        Rule = "P4 agreement"
@@ -102,6 +103,7 @@ func Check(input Input) (*Report, error) {
 	c.checkReads(services)
 	c.checkTasks()
 	c.checkWriters()
+	c.checkEndpoints()
 	c.checkCommitGap()
 	c.checkCommandLatencies()
 	c.checkPanics()

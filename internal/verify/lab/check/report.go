@@ -43,6 +43,7 @@ type Report struct {
 	RunSeconds                   float64            `json:"run_s"`
 	BlocksPerSecond              float64            `json:"blocks_per_second"`
 	EndpointUpdates              int                `json:"endpoint_updates,omitempty"`
+	EndpointMs                   Latency            `json:"endpoint_ms,omitzero"`
 	LabCPUCores                  map[string]float64 `json:"lab_cpu_cores"`
 	Clock                        ClockReport        `json:"clock"`
 	Faults                       []FaultReport      `json:"faults"`
@@ -181,6 +182,9 @@ func (r *Report) FormatSummary() string {
 		r.Commands.Sent, r.Commands.Applied, r.Commands.Rejected, r.Commands.Refused, r.Commands.Unknown, r.CommandsPerSecond, r.TaskChangesPerSecond)
 	for i, latency := range []Latency{r.AckMs, r.EffectMs, r.ReadMs} {
 		text += fmt.Sprintf("%-10s p50 %.1f, p99 %.1f, max %.1f ms\n", []string{"ack", "effect", "read"}[i], latency.P50, latency.P99, latency.Max)
+	}
+	if delay := r.EndpointMs; delay.Count > 0 {
+		text += fmt.Sprintf("endpoints  p50 %.1f, p99 %.1f, max %.1f ms\n", delay.P50, delay.P99, delay.Max)
 	}
 	if setup := r.SetupCommands; setup.Rejected+setup.Unknown > 0 {
 		text += fmt.Sprintf("WARNING    the setup is incomplete: of its commands, %d were rejected and %d have no result\n", setup.Rejected, setup.Unknown)

@@ -48,7 +48,10 @@ func (d *recordingDriver) recordAssignmentUpdate(height uint64) {
 }
 
 func (d *recordingDriver) recordListing() {
-	d.record(history.WorkerEvent{Listing: &history.Listing{Tasks: d.ListRunning()}, EndpointUpdates: d.endpoints.takeUpdateCount()})
+	d.record(history.WorkerEvent{
+		Listing:         &history.Listing{Tasks: d.ListRunning()},
+		EndpointUpdates: d.endpoints.takeUpdateCount(), ServingEndpoints: d.endpoints.listServingTasks(),
+	})
 }
 
 func (d *recordingDriver) Attach(report func(driver.Status)) ([]driver.Record, error) {

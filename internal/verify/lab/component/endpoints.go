@@ -18,6 +18,7 @@ type endpointConsumer struct {
 	lookups     map[uint64][]directory.Selection
 	view        discovery.View
 	updateCount int
+	removals    removalRecorder
 }
 
 func (c *endpointConsumer) addTask(task driver.Task) {
@@ -71,6 +72,7 @@ func (c *endpointConsumer) ApplyView(_ certificate.PublicKey, view discovery.Vie
 			break
 		}
 	}
+	c.removals.recordRemovals(c.view, view)
 	c.view = view
 }
 

@@ -66,6 +66,7 @@ func RunFleet(ctx context.Context, options FleetOptions) error {
 	}
 	return Run(ctx, options.Options, Identity{Kind: history.KindFleet, Name: options.Name()}, func(ctx context.Context, p *Process) error {
 		workers := p.Plan.ListAgents()
+		samplePeriod := uint64(max(1, len(workers)/workersPerSamplePeriod))
 		if options.Region != "" {
 			if !slices.Contains(p.Plan.Fleet.Regions, options.Region) {
 				return fmt.Errorf("region %q is not one of %q", options.Region, p.Plan.Fleet.Regions)
@@ -74,7 +75,7 @@ func RunFleet(ctx context.Context, options FleetOptions) error {
 		}
 		group, ctx := errgroup.WithContext(ctx)
 		for _, w := range workers[len(workers)*options.Slice/options.SliceCount : len(workers)*(options.Slice+1)/options.SliceCount] {
-			host := &workerHost{process: p, worker: w, directory: filepath.Join(options.DataDirectory, url.PathEscape(w.Name))}
+			host := &workerHost{process: p, worker: w, samplePeriod: samplePeriod, directory: filepath.Join(options.DataDirectory, url.PathEscape(w.Name))}
 			group.Go(func() error {
 				if err := host.run(ctx, options.Driver); err != nil {
 					return fmt.Errorf("worker %s: %w", w.Name, err)
@@ -92,6 +93,8 @@ type workerHost struct {
 	worker    trace.Worker
 	directory string
 	driver    *recordingDriver
+	// samplePeriod is that of removalRecorder.
+	samplePeriod uint64
 
 	mutex sync.Mutex
 	// revived is nil unless a fault keeps the agent down. It is closed when that ends.
@@ -119,6 +122,7 @@ func (h *workerHost) run(ctx context.Context, driverName string) (err error) {
 	}
 	h.driver = newRecordingDriver(tasks, h.process.History, h.worker.Index)
 	h.driver.runtime = h.worker.GetRuntime()
+	h.driver.endpoints.removals = removalRecorder{h.driver.record, uint64(h.worker.Index), h.samplePeriod}
 	defer h.driver.recordListing()
 	h.process.Watch(h.applyFaults)
 	for ctx.Err() == nil && err == nil {

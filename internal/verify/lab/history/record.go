@@ -313,6 +313,10 @@ type WorkerEvent struct {
 	Listing *Listing `json:"listing,omitempty"`
 	// EndpointUpdates accompanies Listing, and counts the verified changes of endpoints since the previous one.
 	EndpointUpdates int `json:"endpoint_updates,omitempty"`
+	// RemovedEndpoints holds a sample of the tasks to which a change of the worker's view has stopped sending connections.
+	// ServingEndpoints accompanies Listing, and holds the same sample of those to which the view still sends them.
+	RemovedEndpoints []uint64 `json:"removed_endpoints,omitempty"`
+	ServingEndpoints []uint64 `json:"serving_endpoints,omitempty"`
 }
 
 // Listing holds the IDs of the tasks that run on a worker.

@@ -1,0 +1,120 @@
+package dispatcher
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
+	"github.com/quorate/quorate/internal/manager/statestore"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/trunk"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// maxReplicaPartBytes keeps each workerpb.ReplicaUpdate far below the limit of a message.
+const maxReplicaPartBytes = 1 << 20
+
+var networksDigestSeed = maphash.MakeSeed()
+
+// replicaSource keeps one concentrator's replica of the directory current. Its cost depends on the changes of the
+// directory, and on the workers only by one lookup for each poll.
+type replicaSource struct {
+	dispatcher *Dispatcher
+	stream     sender
+	epoch      uint64
+	requests   chan []byte
+	cancel     context.CancelFunc
+	// sentRoot is the directory that the replica has after the last response.
+	sentRoot *directory.Node
+}
+
+// startReplicaSource serves stream on a goroutine of group, until it ends.
+func (d *Dispatcher) startReplicaSource(ctx context.Context, stream *trunk.Stream, epoch uint64, group *sync.WaitGroup) trunk.Handler {
+	s := &replicaSource{dispatcher: d, stream: stream, epoch: epoch, requests: make(chan []byte, 1)}
+	if d.config.InterceptStream != nil {
+		s.stream = d.config.InterceptStream(stream)
+	}
+	ctx, s.cancel = context.WithCancel(ctx)
+	group.Go(func() {
+		defer s.stream.Close()
+		for err := error(nil); err == nil; {
+			select {
+			case <-ctx.Done():
+				return
+			case encoded := <-s.requests:
+				err = panics.Call(func() error { return s.serveRequest(encoded) })
+			}
+		}
+	})
+	return s
+}
+
+// HandleMessage implements trunk.Handler.
+func (s *replicaSource) HandleMessage(message transport.Encoded) {
+	select {
+	case s.requests <- bytes.Clone(message.Data):
+	default:
+		s.cancel()
+	}
+}
+
+// HandleEnd implements trunk.Handler.
+func (s *replicaSource) HandleEnd(error) { s.cancel() }
+
+func (s *replicaSource) serveRequest(encoded []byte) error {
+	request := &workerpb.ReplicaRequest{}
+	if err := api.DecodeBounded(encoded, request); err != nil {
+		return err
+	}
+	committed := s.dispatcher.config.States.GetLatest()
+	root, _ := committed.State.Fleet().GetDirectory()
+	if root == nil || !committed.CanServeReads() || committed.Checkpoint.Epoch != s.epoch {
+		s.sendPart(&workerpb.ReplicaUpdate{IsLast: true})
+		return nil
+	}
+	part := &workerpb.ReplicaUpdate{Diff: directory.EncodeDiff(s.sentRoot, root)}
+	for s.sentRoot = root; len(part.Diff) > maxReplicaPartBytes; part.Diff = part.Diff[maxReplicaPartBytes:] {
+		s.sendPart(&workerpb.ReplicaUpdate{Diff: part.Diff[:maxReplicaPartBytes]})
+	}
+	readerBytes := 0
+	for _, reader := range request.Readers {
+		completeReader(reader, committed)
+		part.Readers = append(part.Readers, reader)
+		if readerBytes += reader.SizeVT(); readerBytes > maxReplicaPartBytes {
+			s.sendPart(part)
+			part, readerBytes = &workerpb.ReplicaUpdate{}, 0
+		}
+	}
+	part.IsLast, part.Header = true, newDirectoryUpdate(committed)
+	s.sendPart(part)
+	return nil
+}
+
+func (s *replicaSource) sendPart(part *workerpb.ReplicaUpdate) {
+	s.dispatcher.config.Metrics.DirectoryBytes.Add(float64(part.SizeVT()))
+	s.stream.Send(part)
+}
+
+// completeReader turns reader from an element of a request into that of its response.
+func completeReader(reader *workerpb.ReplicaReader, committed *statestore.Committed) {
+	var key certificate.PublicKey
+	copy(key[:], reader.WorkerKey)
+	knownDigest, fleet := reader.NetworksDigest, committed.State.Fleet()
+	reader.Reset()
+	index, isMember := fleet.FindWorkerByKey(key)
+	if !isMember {
+		return
+	}
+	for network := range fleet.ListWorkerNetworks(index) {
+		reader.NetworksDigest += maphash.String(networksDigestSeed, network)
+	}
+	if reader.NetworksDigest |= 1; reader.NetworksDigest != knownDigest {
+		reader.Networks = slices.Compact(slices.Sorted(fleet.ListWorkerNetworks(index)))
+	}
+}
