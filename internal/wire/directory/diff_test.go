@@ -11,7 +11,7 @@ import (
 
 func TestReplicaProvesWhatItsSourceDoesThroughRandomChanges(t *testing.T) {
 	random, query := rand.New(rand.NewPCG(1, 0)), Query{Selection: Selection{Scope: "0"}}
-	var source, replica *Node
+	var source, replica, workerCopy *Node
 	for height := uint64(1); height <= 500; height++ {
 		previous := source
 		for range random.IntN(20) {
@@ -22,7 +22,7 @@ func TestReplicaProvesWhatItsSourceDoesThroughRandomChanges(t *testing.T) {
 		source.Seal(height)
 		replica = lo.Must(ApplyDiff(replica, EncodeDiff(previous, source), source.GetHash(), height))
 		require.Equal(t, query.Prove(source, 0), query.Prove(replica, 0))
-		require.LessOrEqual(t, len(query.Prove(replica, height-1)), len(query.Prove(source, height-1)))
+		workerCopy = lo.Must(query.Verify(source.GetHash(), query.Prove(replica, height-1), workerCopy))
 	}
 }
 

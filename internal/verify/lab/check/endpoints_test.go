@@ -31,7 +31,7 @@ func TestEndpointsAreTimedFromTheirRemoval(t *testing.T) {
 			f := newFixture(t)
 			f.addWorkerEvent(test.atMs, test.event)
 			if test.pauseAtMs > 0 {
-				f.addFault(trace.ActionPause, "worker:a-0", test.pauseAtMs, 5000)
+				f.addFault(trace.ActionPause, "workers:a-0", test.pauseAtMs, 5000)
 			}
 			report := f.check(t)
 			require.InDelta(t, test.expectedDelayMs, report.EndpointMs.Max, 0.001)
