@@ -74,6 +74,9 @@ type Dispatcher struct {
 	// directoryPolls holds each worker with an unread directory request once.
 	directoryPolls chan directoryPoll
 
+	// earlyReads wait for the next read wait, and queuedReads for the pacer.
+	earlyReads, queuedReads readQueue
+
 	// lastProbeID is that of the newest probe of ConfirmTasks.
 	lastProbeID atomic.Uint64
 
@@ -90,6 +93,8 @@ func New(config Config) *Dispatcher {
 		workers:        workers,
 		trunks:         newTrunkRegistry(len(config.Concentrators)),
 		directoryPolls: make(chan directoryPoll, maxDirectoryPolls),
+		earlyReads:     readQueue{signal: wait.NewSignal()},
+		queuedReads:    readQueue{signal: wait.NewSignal()},
 		pushSignal:     wait.NewSignal(),
 		bulkSignal:     wait.NewSignal(),
 		pacer:          pacer.New(workers.count),
@@ -102,6 +107,8 @@ func New(config Config) *Dispatcher {
 func (d *Dispatcher) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { d.runPushLoop(ctx) })
+	loops.Go(func() { d.runReadWaitLoop(ctx) })
+	loops.Go(func() { d.runReadResponseLoop(ctx) })
 	loops.Go(func() { d.runBulkPushLoop(ctx) })
 	loops.Go(func() { d.runDirectoryBuilders(ctx) })
 	loops.Wait()

@@ -1,8 +1,6 @@
 package dispatcher
 
 import (
-	"context"
-
 	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -23,27 +21,6 @@ func (d *Dispatcher) confirmLease(worker *workerStream, heartbeat *workerpb.Hear
 
 		RevokedAdministrators: d.listRevokedAdministrators(),
 		RevokedLogReaders:     d.logReaders.listRevoked(committed),
-	}
-}
-
-// serveAssignmentRead performs the read wait, and then waits for the pacer. Meanwhile a newer read of the same worker
-// replaces heartbeat, so a worker has one position in the pacer's queue, and gets the response that is valid longest.
-func (d *Dispatcher) serveAssignmentRead(ctx context.Context, worker *workerStream, heartbeat *workerpb.Heartbeat) {
-	// After a reconfiguration, the whole fleet reads before the new epoch's first commit. A retry would come much later.
-	if !d.config.GetStatus().Ready {
-		if worker.earlyRead.Swap(heartbeat) != nil {
-			return
-		}
-		d.config.Freshness.WaitUntilReady(ctx)
-		heartbeat = worker.earlyRead.Swap(nil)
-	}
-	if _, err := d.config.Freshness.WaitForRead(ctx); err != nil || worker.queuedRead.Swap(heartbeat) != nil {
-		return
-	}
-	// sendAssignmentUpdate charges the response.
-	err := d.resources.responseBytes.ChargeAndWait(ctx, worker.stream.PeerKey(), 0)
-	if err != nil || !d.pacer.Admit(ctx, pacer.KindResponse, func() { d.sendReadResponse(worker, worker.queuedRead.Swap(nil)) }) {
-		worker.queuedRead.Store(nil)
 	}
 }
 

@@ -152,9 +152,7 @@ func (s *session) handleWorkerRequest(request *workerpb.WorkerRequest) error {
 			d.queueRequestedPush(worker, requests)
 		}
 		if heartbeat.Read && !heartbeat.AcceptsPush {
-			// The copy drops unknown fields, which would stay in memory during the wait.
-			heartbeat := &workerpb.Heartbeat{Number: heartbeat.Number}
-			requests.TryStart(func(ctx context.Context) { d.serveAssignmentRead(ctx, worker, heartbeat) })
+			d.queueAssignmentRead(worker, heartbeat)
 		} else if reply := d.confirmLease(worker, heartbeat); reply != nil {
 			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
 		}

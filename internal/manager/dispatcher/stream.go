@@ -41,7 +41,7 @@ type workerStream struct {
 
 	// unreadDirectoryRequest waits for a builder, and directoryRequest for its turn at the rates.
 	unreadDirectoryRequest, directoryRequest atomic.Pointer[workerpb.DirectoryRequest]
-	// earlyRead is the read that waits for the manager's readiness, and queuedRead the one that has passed the read wait
+	// earlyRead is the read that waits for the next read wait, and queuedRead the one that has passed the read wait
 	// and waits for the pacer.
 	earlyRead, queuedRead atomic.Pointer[workerpb.Heartbeat]
 

@@ -39,9 +39,9 @@ var verificationBugs = []plantedBug{
 		test:        "internal/manager TestReadWaitsForTheCommitOfTheLastVote",
 	},
 	{
-		name: "no read wait for an assignment", file: "internal/manager/dispatcher/lease.go",
-		original:    "_, err := d.config.Freshness.WaitForRead(ctx); err != nil",
-		replacement: "err := ctx.Err(); err != nil",
+		name: "no read wait for an assignment", file: "internal/manager/dispatcher/assignment_reads.go",
+		original:    "_, err := d.config.Freshness.WaitForRead(ctx)",
+		replacement: "err := ctx.Err()",
 		test:        "internal/manager TestAssignmentReadWaitsForTheCommitOfTheLastVote",
 	},
 	{

@@ -9,7 +9,9 @@ const (
 	minInitialWindowBytes = 256 << 10
 	maxInitialWindowBytes = 2 << 20
 	// minWindowBytes, for each probeTimeout, is the rate that remains if no worker responds.
-	minWindowBytes = 64 << 10
+	// In a large fleet it is minBytesPerWorker for each, which is less than the heartbeat replies take in that time.
+	minWindowBytes    = 64 << 10
+	minBytesPerWorker = 16
 
 	// probesPerWindow sets how many bytes one probe stands for.
 	probesPerWindow = 64

@@ -119,6 +119,15 @@ func (p *Pacer) GetLinkEvidence() (congestedAt, timelyAt time.Time) {
 // Admit calls send once the window has capacity and all earlier callers of kind have returned. It returns false,
 // without the call, if ctx ends first.
 func (p *Pacer) Admit(ctx context.Context, kind Kind, send func()) bool {
+	return p.AdmitSeries(ctx, kind, func() bool {
+		send()
+		return false
+	})
+}
+
+// AdmitSeries is Admit for several messages that take one turn. It calls sendNext whenever the window has capacity, until that
+// returns false.
+func (p *Pacer) AdmitSeries(ctx context.Context, kind Kind, sendNext func() (hasMore bool)) bool {
 	queue := &p.queues[kind]
 	select {
 	case queue.admissionLock <- struct{}{}:
@@ -126,15 +135,16 @@ func (p *Pacer) Admit(ctx context.Context, kind Kind, send func()) bool {
 		return false
 	}
 	defer func() { <-queue.admissionLock }()
-	for p.updateWindow(); p.GetFreeBytes(kind) == 0; p.updateWindow() {
-		select {
-		case <-queue.released:
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return false
+	for hasMore := true; hasMore; hasMore = sendNext() {
+		for p.updateWindow(); p.GetFreeBytes(kind) == 0; p.updateWindow() {
+			select {
+			case <-queue.released:
+			case <-time.After(pollInterval):
+			case <-ctx.Done():
+				return false
+			}
 		}
 	}
-	send()
 	return true
 }
 
@@ -215,9 +225,10 @@ func (p *Pacer) updateWindow() {
 	})
 	switch {
 	case len(p.lateWorkers) >= lateWorkersPerDecrease && now.Sub(p.decreasedAt) >= p.getRound():
-		p.windowBytes, p.hasDecreased, p.decreasedAt = max(p.windowBytes/2, minWindowBytes), true, now
+		p.windowBytes, p.hasDecreased, p.decreasedAt = p.windowBytes/2, true, now
 		clear(p.lateWorkers)
 	case !p.hasDecreased:
 		p.windowBytes = max(p.windowBytes, min(workerCount*initialBytesPerWorker, maxInitialWindowBytes))
 	}
+	p.windowBytes = max(p.windowBytes, minWindowBytes, workerCount*minBytesPerWorker)
 }

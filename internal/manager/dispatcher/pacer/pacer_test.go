@@ -80,11 +80,12 @@ func TestWindowFollowsAChangeOfTheLink(t *testing.T) {
 }
 
 func TestUnresponsiveFleetGetsTheMinimumRate(t *testing.T) {
+	const expectedRate = workerCount * minBytesPerWorker
 	synctest.Test(t, func(t *testing.T) {
 		pacer, link := newPacer(), &simulatedLink{bytesPerSecond: 1 << 30, isUnresponsive: func(uint32) bool { return true }}
 		link.sendAssignments(pacer, 10*time.Second)
-		if rate, _ := link.sendAssignments(pacer, 10*time.Second); rate < 0.8*minWindowBytes || rate > 1.2*minWindowBytes {
-			t.Errorf("the rate is %.0f bytes/s, expected about %d", rate, minWindowBytes)
+		if rate, _ := link.sendAssignments(pacer, 10*time.Second); rate < 0.8*expectedRate || rate > 1.2*expectedRate {
+			t.Errorf("the rate is %.0f bytes/s, expected about %d", rate, expectedRate)
 		}
 	})
 }
