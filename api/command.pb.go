@@ -566,6 +566,7 @@ type Operation struct {
 	//	*Operation_CompleteReplacement
 	//	*Operation_CancelReplacement
 	//	*Operation_GrantLogAccess
+	//	*Operation_GrantExecAccess
 	//	*Operation_SetFeatureLevel
 	//	*Operation_UpdateGrant
 	//	*Operation_CancelCommand
@@ -813,6 +814,15 @@ func (x *Operation) GetGrantLogAccess() *GrantLogAccess {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_GrantLogAccess); ok {
 			return x.GrantLogAccess
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetGrantExecAccess() *GrantExecAccess {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_GrantExecAccess); ok {
+			return x.GrantExecAccess
 		}
 	}
 	return nil
@@ -1095,6 +1105,10 @@ type Operation_GrantLogAccess struct {
 	GrantLogAccess *GrantLogAccess `protobuf:"bytes,21,opt,name=grant_log_access,json=grantLogAccess,proto3,oneof"`
 }
 
+type Operation_GrantExecAccess struct {
+	GrantExecAccess *GrantExecAccess `protobuf:"bytes,190,opt,name=grant_exec_access,json=grantExecAccess,proto3,oneof"`
+}
+
 type Operation_SetFeatureLevel struct {
 	SetFeatureLevel *SetFeatureLevel `protobuf:"bytes,22,opt,name=set_feature_level,json=setFeatureLevel,proto3,oneof"`
 }
@@ -1220,6 +1234,8 @@ func (*Operation_CompleteReplacement) isOperation_Kind() {}
 func (*Operation_CancelReplacement) isOperation_Kind() {}
 
 func (*Operation_GrantLogAccess) isOperation_Kind() {}
+
+func (*Operation_GrantExecAccess) isOperation_Kind() {}
 
 func (*Operation_SetFeatureLevel) isOperation_Kind() {}
 
@@ -2095,7 +2111,9 @@ type UpdateOperator struct {
 	// Replaces all bounds.
 	Bounds *OperatorBounds `protobuf:"bytes,3,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// Ends a suspension.
-	Resume        bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Sets Operator.no_exec. From feature level 5.
+	NoExec        *bool `protobuf:"varint,190,opt,name=no_exec,json=noExec,proto3,oneof" json:"no_exec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,6 +2172,13 @@ func (x *UpdateOperator) GetBounds() *OperatorBounds {
 func (x *UpdateOperator) GetResume() bool {
 	if x != nil {
 		return x.Resume
+	}
+	return false
+}
+
+func (x *UpdateOperator) GetNoExec() bool {
+	if x != nil && x.NoExec != nil {
+		return *x.NoExec
 	}
 	return false
 }
@@ -3502,6 +3527,8 @@ type Result struct {
 	// For each deploy, scale or rollback operation, in order, the service's spec version afterwards.
 	ServiceVersions []uint64  `protobuf:"varint,6,rep,packed,name=service_versions,json=serviceVersions,proto3" json:"service_versions,omitempty"`
 	LogGrant        *LogGrant `protobuf:"bytes,7,opt,name=log_grant,json=logGrant,proto3" json:"log_grant,omitempty"`
+	// From feature level 5.
+	ExecGrant *ExecGrant `protobuf:"bytes,190,opt,name=exec_grant,json=execGrant,proto3" json:"exec_grant,omitempty"`
 	// The command's approval reached the threshold, and the changes of the proposal applied.
 	ProposalApplied bool `protobuf:"varint,8,opt,name=proposal_applied,json=proposalApplied,proto3" json:"proposal_applied,omitempty"`
 	// The command has stored a proposal, whose changes it has not applied.
@@ -3595,6 +3622,13 @@ func (x *Result) GetLogGrant() *LogGrant {
 	return nil
 }
 
+func (x *Result) GetExecGrant() *ExecGrant {
+	if x != nil {
+		return x.ExecGrant
+	}
+	return nil
+}
+
 func (x *Result) GetProposalApplied() bool {
 	if x != nil {
 		return x.ProposalApplied
@@ -3635,7 +3669,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"G\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0eapi/exec.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"G\n" +
 	"\rSignedCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x03\n" +
@@ -3669,7 +3703,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd4\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa0\x17\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -3695,7 +3729,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x11stage_manager_set\x18\x12 \x01(\v2\x1b.quorate.v1.StageManagerSetH\x00R\x0fstageManagerSet\x12T\n" +
 	"\x14complete_replacement\x18\x13 \x01(\v2\x1f.quorate.v1.CompleteReplacementH\x00R\x13completeReplacement\x12N\n" +
 	"\x12cancel_replacement\x18\x14 \x01(\v2\x1d.quorate.v1.CancelReplacementH\x00R\x11cancelReplacement\x12F\n" +
-	"\x10grant_log_access\x18\x15 \x01(\v2\x1a.quorate.v1.GrantLogAccessH\x00R\x0egrantLogAccess\x12I\n" +
+	"\x10grant_log_access\x18\x15 \x01(\v2\x1a.quorate.v1.GrantLogAccessH\x00R\x0egrantLogAccess\x12J\n" +
+	"\x11grant_exec_access\x18\xbe\x01 \x01(\v2\x1b.quorate.v1.GrantExecAccessH\x00R\x0fgrantExecAccess\x12I\n" +
 	"\x11set_feature_level\x18\x16 \x01(\v2\x1b.quorate.v1.SetFeatureLevelH\x00R\x0fsetFeatureLevel\x12<\n" +
 	"\fupdate_grant\x18\x1e \x01(\v2\x17.quorate.v1.UpdateGrantH\x00R\vupdateGrant\x12B\n" +
 	"\x0ecancel_command\x18\x1f \x01(\v2\x19.quorate.v1.CancelCommandH\x00R\rcancelCommand\x12E\n" +
@@ -3770,13 +3805,16 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"$\n" +
 	"\x0eRemoveOperator\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xab\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd6\x01\n" +
 	"\x0eUpdateOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03H\x00R\vexpiresAtMs\x88\x01\x01\x122\n" +
 	"\x06bounds\x18\x03 \x01(\v2\x1a.quorate.v1.OperatorBoundsR\x06bounds\x12\x16\n" +
-	"\x06resume\x18\x04 \x01(\bR\x06resumeB\x10\n" +
-	"\x0e_expires_at_ms\"%\n" +
+	"\x06resume\x18\x04 \x01(\bR\x06resume\x12\x1d\n" +
+	"\ano_exec\x18\xbe\x01 \x01(\bH\x01R\x06noExec\x88\x01\x01B\x10\n" +
+	"\x0e_expires_at_msB\n" +
+	"\n" +
+	"\b_no_exec\"%\n" +
 	"\x0fSuspendOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x14SetApprovalThreshold\x12\x1c\n" +
@@ -3851,7 +3889,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"reader_key\x18\x02 \x01(\fR\treaderKey\x12\"\n" +
 	"\rexpires_at_ms\x18\x03 \x01(\x03R\vexpiresAtMs\x12!\n" +
-	"\foperator_key\x18\x04 \x01(\fR\voperatorKey\"\x92\x04\n" +
+	"\foperator_key\x18\x04 \x01(\fR\voperatorKey\"\xc9\x04\n" +
 	"\x06Result\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12*\n" +
@@ -3860,7 +3898,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\rR\x05index\x12)\n" +
 	"\x10service_versions\x18\x06 \x03(\x04R\x0fserviceVersions\x121\n" +
-	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\x12)\n" +
+	"\tlog_grant\x18\a \x01(\v2\x14.quorate.v1.LogGrantR\blogGrant\x125\n" +
+	"\n" +
+	"exec_grant\x18\xbe\x01 \x01(\v2\x15.quorate.v1.ExecGrantR\texecGrant\x12)\n" +
 	"\x10proposal_applied\x18\b \x01(\bR\x0fproposalApplied\x12)\n" +
 	"\x10proposal_created\x18\t \x01(\bR\x0fproposalCreated\x12/\n" +
 	"\x13precondition_failed\x18\n" +
@@ -3952,20 +3992,22 @@ var file_api_command_proto_goTypes = []any{
 	(*Result)(nil),               // 47: quorate.v1.Result
 	(*Operator)(nil),             // 48: quorate.v1.Operator
 	(*JoinToken)(nil),            // 49: quorate.v1.JoinToken
-	(*UpdateNetwork)(nil),        // 50: quorate.v1.UpdateNetwork
-	(*SelectVolume)(nil),         // 51: quorate.v1.SelectVolume
-	(*RemoveVolume)(nil),         // 52: quorate.v1.RemoveVolume
-	(*MoveVolume)(nil),           // 53: quorate.v1.MoveVolume
-	(*FinishRestore)(nil),        // 54: quorate.v1.FinishRestore
-	(*ServiceSpec)(nil),          // 55: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 56: quorate.v1.WorkerSpec
-	(Availability)(0),            // 57: quorate.v1.Availability
-	(*Label)(nil),                // 58: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 59: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 60: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 61: quorate.v1.SecretShares
-	(*Manager)(nil),              // 62: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 63: quorate.v1.KeyOffer
+	(*GrantExecAccess)(nil),      // 50: quorate.v1.GrantExecAccess
+	(*UpdateNetwork)(nil),        // 51: quorate.v1.UpdateNetwork
+	(*SelectVolume)(nil),         // 52: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),         // 53: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),           // 54: quorate.v1.MoveVolume
+	(*FinishRestore)(nil),        // 55: quorate.v1.FinishRestore
+	(*ServiceSpec)(nil),          // 56: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 57: quorate.v1.WorkerSpec
+	(Availability)(0),            // 58: quorate.v1.Availability
+	(*Label)(nil),                // 59: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 60: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 61: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 62: quorate.v1.SecretShares
+	(*Manager)(nil),              // 63: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 64: quorate.v1.KeyOffer
+	(*ExecGrant)(nil),            // 65: quorate.v1.ExecGrant
 }
 var file_api_command_proto_depIdxs = []int32{
 	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -3995,64 +4037,66 @@ var file_api_command_proto_depIdxs = []int32{
 	38, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
 	39, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
 	40, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	42, // 27: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	43, // 28: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	44, // 29: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	23, // 30: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
-	24, // 31: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	25, // 32: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	27, // 33: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
-	28, // 34: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
-	29, // 35: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	17, // 36: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
-	41, // 37: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
-	45, // 38: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	50, // 39: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	34, // 40: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
-	51, // 41: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
-	52, // 42: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
-	53, // 43: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
-	54, // 44: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
-	13, // 45: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
-	14, // 46: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
-	15, // 47: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
-	55, // 48: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 49: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	12, // 50: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
-	12, // 51: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
-	56, // 52: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	56, // 53: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	57, // 54: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	58, // 55: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	59, // 56: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	48, // 57: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	22, // 58: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	36, // 59: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	39, // 60: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	42, // 61: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	43, // 62: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	23, // 63: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	24, // 64: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	25, // 65: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	50, // 66: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	26, // 67: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	26, // 68: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 69: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	60, // 70: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	61, // 71: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	58, // 72: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	61, // 73: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	62, // 74: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	63, // 75: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 76: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	46, // 77: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	5,  // 78: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	5,  // 79: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	50, // 27: quorate.v1.Operation.grant_exec_access:type_name -> quorate.v1.GrantExecAccess
+	42, // 28: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	43, // 29: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	44, // 30: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	23, // 31: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	24, // 32: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	25, // 33: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	27, // 34: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	28, // 35: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	29, // 36: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	17, // 37: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
+	41, // 38: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
+	45, // 39: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	51, // 40: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	34, // 41: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
+	52, // 42: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
+	53, // 43: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
+	54, // 44: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
+	55, // 45: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
+	13, // 46: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
+	14, // 47: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
+	15, // 48: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
+	56, // 49: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 50: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	12, // 51: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
+	12, // 52: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
+	57, // 53: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	57, // 54: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	58, // 55: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	59, // 56: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	60, // 57: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	48, // 58: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	22, // 59: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	36, // 60: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	39, // 61: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	42, // 62: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	43, // 63: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	23, // 64: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	24, // 65: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	25, // 66: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	51, // 67: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	26, // 68: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	26, // 69: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 70: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	61, // 71: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	62, // 72: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	59, // 73: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	62, // 74: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	63, // 75: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	64, // 76: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 77: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	46, // 78: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	65, // 79: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
+	5,  // 80: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	5,  // 81: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -4061,6 +4105,7 @@ func file_api_command_proto_init() {
 		return
 	}
 	file_api_certificate_proto_init()
+	file_api_exec_proto_init()
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
 	file_api_volume_proto_init()
@@ -4086,6 +4131,7 @@ func file_api_command_proto_init() {
 		(*Operation_CompleteReplacement)(nil),
 		(*Operation_CancelReplacement)(nil),
 		(*Operation_GrantLogAccess)(nil),
+		(*Operation_GrantExecAccess)(nil),
 		(*Operation_SetFeatureLevel)(nil),
 		(*Operation_UpdateGrant)(nil),
 		(*Operation_CancelCommand)(nil),

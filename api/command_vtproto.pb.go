@@ -389,6 +389,15 @@ func (m *Operation_GrantLogAccess) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_GrantExecAccess) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_GrantExecAccess)(nil)
+	}
+	r := new(Operation_GrantExecAccess)
+	r.GrantExecAccess = m.GrantExecAccess.CloneVT()
+	return r
+}
+
 func (m *Operation_SetFeatureLevel) CloneVT() isOperation_Kind {
 	if m == nil {
 		return (*Operation_SetFeatureLevel)(nil)
@@ -881,6 +890,10 @@ func (m *UpdateOperator) CloneVT() *UpdateOperator {
 	if rhs := m.ExpiresAtMs; rhs != nil {
 		tmpVal := *rhs
 		r.ExpiresAtMs = &tmpVal
+	}
+	if rhs := m.NoExec; rhs != nil {
+		tmpVal := *rhs
+		r.NoExec = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1477,6 +1490,7 @@ func (m *Result) CloneVT() *Result {
 	r.Height = m.Height
 	r.Index = m.Index
 	r.LogGrant = m.LogGrant.CloneVT()
+	r.ExecGrant = m.ExecGrant.CloneVT()
 	r.ProposalApplied = m.ProposalApplied
 	r.ProposalCreated = m.ProposalCreated
 	r.PreconditionFailed = m.PreconditionFailed
@@ -2819,6 +2833,31 @@ func (this *Operation_ResumeService) EqualVT(thatIface isOperation_Kind) bool {
 	return true
 }
 
+func (this *Operation_GrantExecAccess) EqualVT(thatIface isOperation_Kind) bool {
+	that, ok := thatIface.(*Operation_GrantExecAccess)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GrantExecAccess, that.GrantExecAccess; p != q {
+		if p == nil {
+			p = &GrantExecAccess{}
+		}
+		if q == nil {
+			q = &GrantExecAccess{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *DeployService) EqualVT(that *DeployService) bool {
 	if this == that {
 		return true
@@ -3191,6 +3230,9 @@ func (this *UpdateOperator) EqualVT(that *UpdateOperator) bool {
 		return false
 	}
 	if this.Resume != that.Resume {
+		return false
+	}
+	if p, q := this.NoExec, that.NoExec; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4099,6 +4141,9 @@ func (this *Result) EqualVT(that *Result) bool {
 				return false
 			}
 		}
+	}
+	if !this.ExecGrant.EqualVT(that.ExecGrant) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5349,6 +5394,27 @@ func (m *Operation_ResumeService) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_GrantExecAccess) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_GrantExecAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GrantExecAccess != nil {
+		size, err := m.GrantExecAccess.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *DeployService) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -6108,6 +6174,18 @@ func (m *UpdateOperator) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NoExec != nil {
+		i--
+		if *m.NoExec {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Resume {
 		i--
@@ -7444,6 +7522,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExecGrant != nil {
+		size, err := m.ExecGrant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
+	}
 	if len(m.RemovedServices) > 0 {
 		for iNdEx := len(m.RemovedServices) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RemovedServices[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8226,6 +8316,18 @@ func (m *Operation_ResumeService) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_GrantExecAccess) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GrantExecAccess != nil {
+		l = m.GrantExecAccess.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *DeployService) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8515,6 +8617,9 @@ func (m *UpdateOperator) SizeVT() (n int) {
 	}
 	if m.Resume {
 		n += 2
+	}
+	if m.NoExec != nil {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9085,6 +9190,10 @@ func (m *Result) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ExecGrant != nil {
+		l = m.ExecGrant.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11773,6 +11882,47 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Operation_ResumeService{ResumeService: v}
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantExecAccess", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_GrantExecAccess); ok {
+				if err := oneof.GrantExecAccess.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GrantExecAccess{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_GrantExecAccess{GrantExecAccess: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13592,6 +13742,27 @@ func (m *UpdateOperator) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resume = bool(v != 0)
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoExec", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.NoExec = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16765,6 +16936,42 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedServices = append(m.RemovedServices, &ServiceRevision{})
 			if err := m.RemovedServices[len(m.RemovedServices)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExecGrant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ExecGrant == nil {
+				m.ExecGrant = &ExecGrant{}
+			}
+			if err := m.ExecGrant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

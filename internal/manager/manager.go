@@ -246,6 +246,8 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 		err = m.dispatcher.ServeConcentrator(ctx, stream)
 	case transport.ChannelForward:
 		err = m.serveForward(ctx, stream)
+	case transport.ChannelExec:
+		err = m.dispatcher.ServeExec(ctx, stream)
 	case transport.ChannelSuccession:
 		err = m.serveSuccession(stream)
 	case transport.ChannelArchive:

@@ -19,6 +19,8 @@ func TestEveryOperationNeedsItsRole(t *testing.T) {
 		"rollback_service": api.Role_ROLE_DEPLOYER, "rebalance_service": api.Role_ROLE_DEPLOYER, "put_secret": api.Role_ROLE_DEPLOYER,
 		"remove_secret": api.Role_ROLE_DEPLOYER, "grant_log_access": api.Role_ROLE_DEPLOYER, "cancel_command": api.Role_ROLE_SCALER,
 		"dry_run": api.Role_ROLE_SCALER, "move_task": api.Role_ROLE_DEPLOYER, "release_secret": api.Role_ROLE_DEPLOYER,
+		"grant_exec_access": api.Role_ROLE_DEPLOYER,
+
 		"remove_volume": api.Role_ROLE_DEPLOYER, "move_volume": api.Role_ROLE_DEPLOYER,
 		"promote_service": api.Role_ROLE_DEPLOYER, "pause_service": api.Role_ROLE_DEPLOYER, "resume_service": api.Role_ROLE_DEPLOYER,
 	}

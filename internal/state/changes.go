@@ -121,7 +121,10 @@ func listOperatorFields(operator *api.Operator) []field {
 	if operator == nil {
 		return nil
 	}
-	bounds, status := operator.Bounds, "active"
+	bounds, status, noExec := operator.Bounds, "active", ""
+	if operator.NoExec {
+		noExec = "true"
+	}
 	if operator.Suspended {
 		status = "suspended"
 	}
@@ -132,7 +135,7 @@ func listOperatorFields(operator *api.Operator) []field {
 		{"replica_quota", formatUnlessZero(bounds.GetReplicaQuota())}, {"service_quota", formatUnlessZero(bounds.GetServiceQuota())},
 		{"secret_quota", formatUnlessZero(bounds.GetSecretQuota())}, {"cpu_millis_quota", formatUnlessZero(bounds.GetCpuMillisQuota())},
 		{"memory_mib_quota", formatUnlessZero(bounds.GetMemoryMibQuota())}, {"constraints", strings.Join(bounds.GetConstraints(), ",")},
-		{"gpu_quota", formatUnlessZero(bounds.GetGpuQuota())},
+		{"gpu_quota", formatUnlessZero(bounds.GetGpuQuota())}, {"no_exec", noExec},
 	}
 }
 

@@ -31,6 +31,7 @@ type request struct {
 	serviceVersions []uint64
 	removedServices []*api.ServiceRevision
 	logGrant        *api.LogGrant
+	execGrant       *api.ExecGrant
 	accessRevoked   bool
 }
 

@@ -102,6 +102,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			getTarget: (*api.GrantLogAccess).GetService,
 			apply:     (*State).grantLogAccess,
 		}),
+		defineExecOperation(),
 	}
 }
 

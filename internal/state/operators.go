@@ -163,7 +163,7 @@ func (c accessController) updateOperator(update *api.UpdateOperator) error {
 	switch {
 	case err != nil:
 		return err
-	case update.ExpiresAtMs == nil && update.Bounds == nil && !update.Resume:
+	case update.ExpiresAtMs == nil && update.Bounds == nil && update.NoExec == nil && !update.Resume:
 		return stable.Errorf("the update of operator %q sets nothing", operator.Name)
 	case update.Resume && !operator.Suspended:
 		// A proposal made in advance must not undo a later suspension.
@@ -177,6 +177,9 @@ func (c accessController) updateOperator(update *api.UpdateOperator) error {
 	operator.Suspended = operator.Suspended && !update.Resume
 	if update.ExpiresAtMs != nil {
 		operator.ExpiresAtMs = *update.ExpiresAtMs
+	}
+	if update.NoExec != nil {
+		operator.NoExec = *update.NoExec
 	}
 	if update.Bounds != nil {
 		operator.Bounds = update.Bounds.CloneVT()

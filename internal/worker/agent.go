@@ -13,7 +13,8 @@
 //   - volume_orders.go and volume_moves.go are the only code that changes or sends a volume, and ask the guard in the same way.
 //   - final_stops.go and displaced.go stop the omitted tasks of an agent that has lost its key to another.
 //   - unknown_key.go also stops the writers of shared volumes if three managers do not know the worker.
-//   - secrets.go combines secret shares, and logs.go verifies the grant of each log request.
+//   - secrets.go combines secret shares, logs.go verifies the grant of each log request, and exec.go with package taskexec
+//     that of each exec session.
 //   - enrolment.go and succession.go decide when the worker gives up its key or moves to a restored cluster.
 //   - Package network/discovery verifies the names, endpoints and routes that directory.go requests.
 //
@@ -107,6 +108,8 @@ type Agent struct {
 	// assignmentBytes is the encoded size of the guard's assignment.
 	assignmentBytes atomic.Int64
 	pushDecoder     guard.SharedDecoder
+	// execSessions is nil unless the driver's tasks can be entered.
+	execSessions *execSessions
 
 	// mutex guards all fields below. It is never held during a call of the driver or a disk write.
 	mutex   sync.Mutex
@@ -206,7 +209,7 @@ func (a *Agent) Run(parent context.Context) error {
 	var ctx context.Context
 	ctx, a.endRun = context.WithCancelCause(parent)
 	defer a.endRun(nil)
-	a.store.ctx = ctx
+	a.store.ctx, a.execSessions = ctx, a.newExecSessions(ctx)
 	defer a.closeStore()
 	defer a.mover.Close()
 	mark, err := a.openMark()

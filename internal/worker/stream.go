@@ -90,6 +90,9 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if response.Relay != nil {
 			a.queueLogRequest(ctx, s, response.Relay)
 		}
+		if response.ExecOfferId != 0 {
+			a.acceptExecOffer(index, response.ExecOfferId)
+		}
 		cost := estimateCost(response, size, isExpected, int(a.assignmentBytes.Load()))
 		if waitForBudget(ctx, a.peers[index].workLimiter, cost) != nil {
 			return

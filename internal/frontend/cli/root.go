@@ -37,8 +37,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	if err == nil {
 		return 0
 	}
-	a.RecoverFormat(arguments)
-	return a.ReportError(command, err)
+	return a.FinishWithError(command, err)
 }
 
 func newRootCommand(a *app.App) *cobra.Command {

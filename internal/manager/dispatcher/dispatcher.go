@@ -80,6 +80,7 @@ type Dispatcher struct {
 	// lastProbeID is that of the newest probe of ConfirmTasks.
 	lastProbeID atomic.Uint64
 
+	execRelays *execRelays
 	logReaders logReaders
 	// revocationNotice is the result of the last PushRevocations.
 	revocationNotice *workerpb.HeartbeatReply
@@ -99,6 +100,7 @@ func New(config Config) *Dispatcher {
 		bulkSignal:     wait.NewSignal(),
 		pacer:          pacer.New(workers.count),
 		resources:      newResources(config.Throttling),
+		execRelays:     newExecRelays(config.Throttling),
 		logReaders:     logReaders{grants: map[certificate.PublicKey]*api.LogGrant{}},
 	}
 }

@@ -13,6 +13,8 @@ const (
 	maxCertificateBytes = 1 << 10
 	// maxFirstMessageBytes limits the first message of an accepted stream, which precedes authorization.
 	maxFirstMessageBytes = 4 << 10
+	// maxExecMessageBytes limits the messages of an Exec stream, of which a worker dials many at a manager's request.
+	maxExecMessageBytes = 64 << 10
 	// maxQueuedBytes limits the messages that Send has accepted and the connection has not.
 	maxQueuedBytes = 64 << 20
 	// maxKeyBytes limits the messages that all accepted streams of one key hold together.

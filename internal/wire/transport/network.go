@@ -17,7 +17,7 @@ import (
 	"github.com/quorate/quorate/internal/async/panics"
 )
 
-var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelForward, ChannelTrunk}
+var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelForward, ChannelExec, ChannelTrunk}
 
 // channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
@@ -65,7 +65,9 @@ func (n *network) Dial(ctx context.Context, address string, channel Channel, key
 		return n.newSyncStream(opened, address, key, peerKey), nil
 	}
 	if channel != ChannelPeer {
-		return newStream(opened, peerKey, &n.limits, nil, nil), nil
+		dialed := newStream(opened, peerKey, &n.limits, nil, nil)
+		dialed.isExec = channel == ChannelExec
+		return dialed, nil
 	}
 	streamContext, cancel := context.WithCancel(context.Background())
 	dialed := newStream(opened, peerKey, &n.limits, nil, cancel)
@@ -209,7 +211,7 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	}
 	keepOpen()
 	budget := &streamBudget{quota: s.managerBytes, key: peerKey}
-	if channel == ChannelClient || channel == ChannelWorker || channel == ChannelForward {
+	if channel == ChannelClient || channel == ChannelWorker || channel == ChannelForward || channel == ChannelExec {
 		budget.quota = s.sharedBytes
 	}
 	opened := newWire(connection, budget)
@@ -225,6 +227,7 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 		raw.enableBacklog()
 	}
 	accepted := newStream(opened, peerKey, s.limits, releaseSlot, cancel)
+	accepted.isExec = channel == ChannelExec
 	defer context.AfterFunc(ctx, accepted.Close)()
 	if hasSyncLanes(connection) {
 		go s.maintainSyncLanes(ctx, accepted)

@@ -64,6 +64,8 @@ func getPriority(message api.Message, size int) priority {
 		isBulk = len(message.Commands) > 0
 	case *api.ClientResponse:
 		isBulk = isLarge && (message.Read != nil || message.Backup != nil || message.Relay != nil)
+	case *workerpb.ExecChunk:
+		isBulk = len(message.Data) > 0
 	case *workerpb.WorkerRequest:
 		isBulk = isLarge && message.Relay != nil && message.Status == nil
 	case *workerpb.WorkerResponse:

@@ -26,6 +26,8 @@ type stream struct {
 	wire    *wire
 	peerKey certificate.PublicKey
 	limits  *limits
+	// isExec limits received messages to maxExecMessageBytes.
+	isExec bool
 	// onFirstMessage is set on an accepted stream until Receive has read a message.
 	onFirstMessage func()
 	// onFailure, if set, runs once when the stream fails or is closed.
@@ -215,6 +217,8 @@ func (s *stream) receiveMessage(message api.Message) (err error) {
 	maxBytes := api.MaxMessageBytes
 	if s.onFirstMessage != nil {
 		maxBytes = maxFirstMessageBytes
+	} else if s.isExec {
+		maxBytes = maxExecMessageBytes
 	}
 	err = s.getFailure()
 	if err != nil {

@@ -31,6 +31,8 @@ const (
 	ChannelArchive Channel = "Archive"
 	// ChannelForward carries a worker's connection to another manager, in streampb.ForwardChunk.
 	ChannelForward Channel = "Forward"
+	// ChannelExec carries workerpb.ExecOpening and then workerpb.ExecChunk, without a greeting. See package taskexec.
+	ChannelExec Channel = "Exec"
 	// ChannelTrunk carries the streams of many workers between a concentrator and its manager. See package trunk.
 	ChannelTrunk Channel = "Trunk"
 )

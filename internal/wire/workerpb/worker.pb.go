@@ -746,8 +746,10 @@ type WorkerResponse struct {
 	// start the cluster has confirmed. An agent that has no record of such a task must not start it.
 	StartedTaskIds []uint64         `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
 	Directory      *DirectoryUpdate `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not zero, an operator waits for the worker to open an Exec stream to this manager, with this ID.
+	ExecOfferId   uint64 `protobuf:"fixed64,190,opt,name=exec_offer_id,json=execOfferId,proto3" json:"exec_offer_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerResponse) Reset() {
@@ -848,6 +850,13 @@ func (x *WorkerResponse) GetDirectory() *DirectoryUpdate {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *WorkerResponse) GetExecOfferId() uint64 {
+	if x != nil {
+		return x.ExecOfferId
+	}
+	return 0
 }
 
 // Heartbeat shows that the worker is up, and asks for a lease.
@@ -971,7 +980,7 @@ type HeartbeatReply struct {
 	FeatureLevel uint32 `protobuf:"varint,15,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The indexes of the administrators of the genesis whose keys have no administrator's rights now.
 	RevokedAdministrators []uint32 `protobuf:"varint,30,rep,packed,name=revoked_administrators,json=revokedAdministrators,proto3" json:"revoked_administrators,omitempty"`
-	// The keys that have no rights now, but an unexpired log grant.
+	// The keys that have no rights now, but an unexpired log grant or exec grant.
 	RevokedLogReaders [][]byte `protobuf:"bytes,31,rep,name=revoked_log_readers,json=revokedLogReaders,proto3" json:"revoked_log_readers,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1415,7 +1424,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\farchitecture\x18\a \x01(\tR\farchitecture\x12!\n" +
 	"\fis_displaced\x18\b \x01(\bR\visDisplacedB\n" +
 	"\n" +
-	"\b_runtime\"\x98\x04\n" +
+	"\b_runtime\"\xbd\x04\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12I\n" +
 	"\x11assignment_update\x18\x02 \x01(\v2\x1c.quorate.v1.AssignmentUpdateR\x10assignmentUpdate\x12/\n" +
@@ -1426,7 +1435,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
 	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
-	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\"\xcc\x02\n" +
+	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\x12#\n" +
+	"\rexec_offer_id\x18\xbe\x01 \x01(\x06R\vexecOfferId\"\xcc\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +

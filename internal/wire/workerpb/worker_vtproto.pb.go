@@ -282,6 +282,7 @@ func (m *WorkerResponse) CloneVT() *WorkerResponse {
 	r.Probe = m.Probe
 	r.IsDuplicateAgent = m.IsDuplicateAgent
 	r.Directory = m.Directory.CloneVT()
+	r.ExecOfferId = m.ExecOfferId
 	if rhs := m.Shares; rhs != nil {
 		tmpContainer := make([]*PushedShare, len(rhs))
 		for k, v := range rhs {
@@ -862,6 +863,9 @@ func (this *WorkerResponse) EqualVT(that *WorkerResponse) bool {
 		}
 	}
 	if !this.Directory.EqualVT(that.Directory) {
+		return false
+	}
+	if this.ExecOfferId != that.ExecOfferId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1786,6 +1790,14 @@ func (m *WorkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExecOfferId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExecOfferId))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.Directory != nil {
 		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2642,6 +2654,9 @@ func (m *WorkerResponse) SizeVT() (n int) {
 	if m.Directory != nil {
 		l = m.Directory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExecOfferId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4987,6 +5002,16 @@ func (m *WorkerResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExecOfferId", wireType)
+			}
+			m.ExecOfferId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExecOfferId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

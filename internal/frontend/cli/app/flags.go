@@ -28,7 +28,8 @@ func rejectEmptyValues(command *cobra.Command, arguments []string) (err error) {
 		}
 	})
 	// The arguments of a task may be empty.
-	if index := slices.Index(arguments, ""); index >= 0 && command.CommandPath() != "quorate service create" && command.Name() != cobra.ShellCompRequestCmd {
+	hasProgram := slices.Contains([]string{"quorate service create", "quorate task exec"}, command.CommandPath())
+	if index := slices.Index(arguments, ""); index >= 0 && !hasProgram && command.Name() != cobra.ShellCompRequestCmd {
 		err = fmt.Errorf("argument %d is empty", index+1)
 	}
 	return err

@@ -175,6 +175,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 		d.disableGates("the worker has no router, and its data directory is mounted with noexec")
 	}
 	d.problem.Store(d.findProblem(engineSetup{}))
+	d.killAbandonedProcesses()
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
 	return d, nil
 }

@@ -49,7 +49,10 @@ func newOperatorListCommand(
 }
 
 func buildOperatorRow(operator *api.Operator, now time.Time) []any {
-	state := "active"
+	state, noExec := "active", ""
+	if operator.NoExec {
+		noExec = " no-exec"
+	}
 	if operator.Suspended {
 		state = "suspended"
 	} else if operator.ExpiresAtMs != 0 && operator.ExpiresAtMs <= now.UnixMilli() {
@@ -57,7 +60,7 @@ func buildOperatorRow(operator *api.Operator, now time.Time) []any {
 	}
 	return []any{
 		operator.Name, api.FormatRole(operator), operator.ServicePrefix, output.FormatKey(operator.Key),
-		state, formatExpiry(operator.ExpiresAtMs), formatBounds(operator.Bounds),
+		state, formatExpiry(operator.ExpiresAtMs), strings.TrimSpace(formatBounds(operator.Bounds) + noExec),
 	}
 }
 
@@ -170,6 +173,8 @@ func addBoundFlags(flags *pflag.FlagSet, constraintFlag string) func(*api.Operat
 
 const expiryUsage = "when the key loses its rights: a duration such as 90d, a date or time in UTC, or never"
 
+const noExecUsage = "refuse the key's task exec, task cp and task port-forward"
+
 // NewOperatorCommand returns `quorate operator`.
 func NewOperatorCommand(a *app.App) *cobra.Command {
 	newNamesCommand := func(use, summary string, newOperation func(name string) *api.Operation) *cobra.Command {
@@ -240,6 +245,7 @@ func newOperatorAddCommand(a *app.App) *cobra.Command {
 	flags.StringVar(&operator.ServicePrefix, "prefix", "", "limit the operator to names that start with these whole parts: team covers team-web, not team2")
 	var expiry operatorExpiry
 	expiryValue.Bind(flags, "expires", expiryUsage, func(value operatorExpiry) { expiry = value })
+	flags.BoolVar(&operator.NoExec, "no-exec", false, noExecUsage)
 	editBounds := addBoundFlags(flags, "constraint")
 	app.RequireFlags(command, "key", "role")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
@@ -263,7 +269,11 @@ func newOperatorUpdateCommand(a *app.App) *cobra.Command {
 	expiryValue.Bind(flags, "expires", expiryUsage, func(value operatorExpiry) { expiry, update.ExpiresAtMs = value, new(int64) })
 	editBounds := addBoundFlags(flags, "constraint-add")
 	removedConstraints := flags.StringArray("constraint-rm", nil, "remove a constraint")
+	noExec := flags.Bool("no-exec", false, noExecUsage+"; --no-exec=false allows them")
 	updateOperator := func(ctx context.Context, conn *app.Connection, names []string) error {
+		if flags.Changed("no-exec") {
+			update.NoExec = noExec
+		}
 		operators, err := listAllOperators(ctx, conn)
 		if err == nil && update.ExpiresAtMs != nil {
 			*update.ExpiresAtMs, err = expiry.resolveTimeMs(ctx, conn)
@@ -285,7 +295,7 @@ func newOperatorUpdateCommand(a *app.App) *cobra.Command {
 				return app.NewUsageError("operator %q has no constraint %q", names[0], constraint)
 			}
 		}
-		if update.Bounds == nil && update.ExpiresAtMs == nil {
+		if update.Bounds == nil && update.ExpiresAtMs == nil && update.NoExec == nil {
 			return app.NewUsageError("no flag says what to change")
 		}
 		outcome, err := conn.ExecuteIf(ctx, preconditions, &api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: update}})

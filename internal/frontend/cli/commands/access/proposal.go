@@ -46,6 +46,9 @@ func describeChange(change *api.AccessChange, operators []*api.Operator, cluster
 			summary, "role: " + api.FormatRole(operator), "key: " + output.FormatKey(operator.Key), "prefix: " + cmp.Or(operator.ServicePrefix, "(none)"),
 			"expires: " + formatExpiry(operator.ExpiresAtMs), "bounds: " + describeBounds(operator.Bounds),
 		}
+		if operator.NoExec {
+			lines = append(lines, "no-exec: true")
+		}
 		if operator.Suspended {
 			lines = append(lines, "suspended: yes")
 		}
@@ -66,6 +69,9 @@ func describeChange(change *api.AccessChange, operators []*api.Operator, cluster
 		}
 		if update.ExpiresAtMs != nil {
 			lines = append(lines, "new expiry: "+formatExpiry(*update.ExpiresAtMs))
+		}
+		if update.NoExec != nil {
+			lines = append(lines, fmt.Sprint("new no-exec: ", *update.NoExec))
 		}
 		if update.Bounds != nil {
 			lines = append(lines, "new bounds: "+describeBounds(update.Bounds))

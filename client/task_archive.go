@@ -1,0 +1,173 @@
+package client
+
+import (
+	"archive/tar"
+	"bufio"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// archiveBufferBytes fills a message of an exec session.
+const archiveBufferBytes = 32 << 10
+
+var errEmptyArchive = errors.New("the task has sent an empty archive")
+
+// extractArchive writes the entry name of archive, and the entries below it, to target. The archive is untrusted: any other entry
+// is an error, and no link or special file is created.
+func extractArchive(archive io.Reader, name, target string, reportSkip func(name string)) error {
+	reader := tar.NewReader(archive)
+	header, err := reader.Next()
+	if errors.Is(err, io.EOF) {
+		// The reason, such as a missing file, follows the archive.
+		if _, err = io.Copy(io.Discard, archive); err == nil {
+			err = errEmptyArchive
+		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case path.Clean(header.Name) != name:
+		return fmt.Errorf("the task has sent the entry %.128q, expected %q", header.Name, name)
+	case header.Typeflag == tar.TypeDir:
+		return extractDirectory(reader, header, target, reportSkip)
+	case header.Typeflag == tar.TypeSymlink:
+		return fmt.Errorf("%q is a symbolic link to %.128q: copy that path instead", name, header.Linkname)
+	case header.Typeflag != tar.TypeReg:
+		return fmt.Errorf("%q is neither a regular file nor a directory", name)
+	}
+	if info, err := os.Lstat(target); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists, and is not a regular file", target)
+	}
+	root, err := os.OpenRoot(filepath.Dir(target))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return extractFile(root, filepath.Base(target), header, reader, func() error {
+		// tar pads a file that it cannot read to its end, and reports that only in its exit code.
+		_, err := io.Copy(io.Discard, archive)
+		return err
+	})
+}
+
+func extractDirectory(reader *tar.Reader, first *tar.Header, target string, reportSkip func(name string)) error {
+	// The owner needs these rights to create the entries.
+	getMode := func(header *tar.Header) fs.FileMode { return header.FileInfo().Mode().Perm() | 0o700 }
+	if err := os.Mkdir(target, getMode(first)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	root, err := os.OpenRoot(target)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	prefix := strings.TrimPrefix(path.Clean(first.Name)+"/", "./")
+	for {
+		header, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		name, hasPrefix := strings.CutPrefix(path.Clean(header.Name), prefix)
+		switch {
+		case !hasPrefix || !filepath.IsLocal(name):
+			err = fmt.Errorf("the task has sent the entry %.128q, which is outside of the copied directory", header.Name)
+		case header.Typeflag == tar.TypeDir:
+			err = root.MkdirAll(name, getMode(header))
+		case header.Typeflag == tar.TypeReg:
+			err = extractFile(root, name, header, reader, func() error { return nil })
+		default:
+			reportSkip(prefix + name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// extractFile replaces name only once content is complete and confirm has succeeded. The umask applies to the file's permissions.
+func extractFile(root *os.Root, name string, header *tar.Header, content io.Reader, confirm func() error) error {
+	temporaryName := filepath.Join(filepath.Dir(name), ".quorate-"+rand.Text())
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, header.FileInfo().Mode().Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, content)
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = errors.Join(confirm(), root.Chtimes(temporaryName, header.ModTime, header.ModTime))
+	}
+	if err == nil {
+		err = root.Rename(temporaryName, name)
+	}
+	if err != nil {
+		_ = root.Remove(temporaryName)
+	}
+	return err
+}
+
+// writeArchive writes the file or directory at source under name, without owners. It follows source if that is a symbolic link.
+func writeArchive(output io.Writer, source, name string, reportSkip func(name string)) error {
+	source, err := filepath.EvalSymlinks(source)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(output, archiveBufferBytes)
+	writer := tar.NewWriter(buffered)
+	err = filepath.Walk(source, func(entryPath string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return err
+		}
+		relativePath, err := filepath.Rel(source, entryPath)
+		entryName := path.Join(name, filepath.ToSlash(relativePath))
+		switch {
+		case err != nil || entryName == ".":
+			// The existing directory keeps its mode.
+			return err
+		case info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0:
+			reportSkip(entryPath)
+			return nil
+		}
+		return writeArchiveEntry(writer, entryPath, entryName, info)
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.Close(), buffered.Flush())
+}
+
+func writeArchiveEntry(writer *tar.Writer, source, name string, info fs.FileInfo) (err error) {
+	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
+	switch {
+	case info.IsDir():
+		header.Typeflag = tar.TypeDir
+		return writer.WriteHeader(header)
+	case !info.Mode().IsRegular():
+		header.Typeflag = tar.TypeSymlink
+		if header.Linkname, err = os.Readlink(source); err != nil {
+			return err
+		}
+		return writer.WriteHeader(header)
+	}
+	file, err := os.Open(source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	header.Typeflag, header.Size = tar.TypeReg, info.Size()
+	if err := writer.WriteHeader(header); err != nil {
+		return err
+	}
+	if _, err = io.CopyN(writer, file, header.Size); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s has become shorter during the copy", source)
+	}
+	return err
+}

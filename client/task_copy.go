@@ -1,0 +1,166 @@
+package client
+
+import (
+	"archive/tar"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/link"
+)
+
+// maxTarErrorBytes is how much of the error output of tar a copy keeps.
+const maxTarErrorBytes = 1 << 10
+
+// CopyOptions configures CopyFromTask and CopyToTask.
+type CopyOptions struct {
+	// User runs tar in the container, and owns the files that it creates. The default is the task's user.
+	User string
+	// Manager is as in ExecOptions.
+	Manager string
+	// OnSkip, unless nil, is called with the name of each link or special file that is not copied. The task may have chosen it.
+	OnSkip func(name string)
+}
+
+func (o CopyOptions) reportSkip(name string) {
+	if o.OnSkip != nil {
+		o.OnSkip(name)
+	}
+}
+
+// CopyFromTask copies the file or directory at taskPath, in a running container whose image has tar. If localPath is a directory,
+// the copy goes into it, and otherwise it gets that path. A taskPath that ends with "/." selects the content of a directory.
+// Links and special files are skipped. Whatever the task sends, nothing outside of the copy is written.
+func (c *Client) CopyFromTask(ctx context.Context, task *api.TaskReference, taskPath, localPath string, options CopyOptions) error {
+	if taskPath == "" || localPath == "" {
+		return errors.New("a path of the copy is empty")
+	}
+	directory, name := splitSourcePath(taskPath)
+	if info, err := os.Stat(localPath); err == nil && info.IsDir() {
+		localPath = filepath.Join(localPath, name)
+	} else if strings.HasSuffix(localPath, "/") {
+		return fmt.Errorf("%s is not a directory", localPath)
+	}
+	return c.readArchive(ctx, task, directory, name, options, func(archive io.Reader) error {
+		if err := extractArchive(archive, name, localPath, options.reportSkip); err != nil {
+			return err
+		}
+		// Padding follows the last entry.
+		_, err := io.Copy(io.Discard, archive)
+		return err
+	})
+}
+
+// splitSourcePath returns the directory in which to archive name. name is "." for the content of directory.
+func splitSourcePath(source string) (directory, name string) {
+	directory, name = path.Split(strings.TrimRight(source, "/"))
+	if name == "" || name == ".." {
+		return source, "."
+	}
+	return cmp.Or(directory, "."), name
+}
+
+// readArchive passes the archive of name in directory to read. A failure of tar or of the session reaches read in place of the end.
+func (c *Client) readArchive(
+	ctx context.Context, task *api.TaskReference, directory, name string, options CopyOptions, read func(io.Reader) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	reader, writer := io.Pipe()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		writer.CloseWithError(c.runTar(ctx, task, options, nil, writer, "-c", "-f", "-", "-C", directory, "./"+name))
+	}()
+	err := read(reader)
+	cancel()
+	_ = reader.Close()
+	<-ended
+	return err
+}
+
+// CopyToTask copies the file or directory at localPath into a running container whose image has tar, with the rules of CopyFromTask.
+// Symbolic links below a directory are copied as links.
+func (c *Client) CopyToTask(ctx context.Context, task *api.TaskReference, localPath, taskPath string, options CopyOptions) error {
+	if taskPath == "" || localPath == "" {
+		return errors.New("a path of the copy is empty")
+	}
+	info, err := os.Stat(localPath)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is neither a regular file nor a directory", localPath)
+	}
+	directory := taskPath
+	_, name := splitSourcePath(localPath)
+	if !strings.HasSuffix(taskPath, "/") {
+		isDirectory, err := c.isTaskDirectory(ctx, task, taskPath, options)
+		if err != nil {
+			return err
+		}
+		if !isDirectory {
+			directory, name = splitSourcePath(taskPath)
+		}
+	}
+	reader, writer := io.Pipe()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		writer.CloseWithError(writeArchive(writer, localPath, name, options.reportSkip))
+	}()
+	err = c.runTar(ctx, task, options, reader, nil, "-x", "-o", "-f", "-", "-C", directory)
+	_ = reader.Close()
+	<-ended
+	return err
+}
+
+// isTaskDirectory uses tar, because the image need not have another program. It stops tar after the first entry.
+func (c *Client) isTaskDirectory(ctx context.Context, task *api.TaskReference, taskPath string, options CopyOptions) (bool, error) {
+	err := c.readArchive(ctx, task, taskPath, ".", options, func(archive io.Reader) error {
+		if _, err := tar.NewReader(archive).Next(); !errors.Is(err, io.EOF) {
+			return err
+		}
+		_, err := io.Copy(io.Discard, archive)
+		return cmp.Or(err, errEmptyArchive)
+	})
+	if _, hasTarFailed := errors.AsType[*tarError](err); hasTarFailed {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// tarError is an exit code of tar other than 0.
+type tarError struct {
+	exitCode int
+	output   []byte
+}
+
+func (e *tarError) Error() string {
+	return fmt.Sprintf("tar in the task exited with %d: %s", e.exitCode, link.QuoteRemoteText(strings.TrimSpace(string(e.output))))
+}
+
+// Write keeps the start of the error output.
+func (e *tarError) Write(data []byte) (int, error) {
+	e.output = append(e.output, data[:min(len(data), maxTarErrorBytes-len(e.output))]...)
+	return len(data), nil
+}
+
+func (c *Client) runTar(ctx context.Context, task *api.TaskReference, options CopyOptions, input io.Reader, output io.Writer, arguments ...string) error {
+	failure := &tarError{}
+	exitCode, err := c.Exec(ctx, task, ExecOptions{
+		// GNU tar takes further options from TAR_OPTIONS, and would replace escape sequences in the names that it is given.
+		Command: append([]string{"tar"}, arguments...), Environment: []string{"TAR_OPTIONS=--no-unquote"},
+		User: options.User, Manager: options.Manager, Stdin: input, Stdout: output, Stderr: failure,
+	})
+	if failure.exitCode = exitCode; err == nil && exitCode != 0 {
+		return failure
+	}
+	return err
+}
