@@ -1,0 +1,104 @@
+package client
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+)
+
+// buildArchive takes "NAME/" for a directory, "NAME -> TARGET" for a symbolic link and "NAME" for a file with the content "new".
+func buildArchive(t *testing.T, entries ...string) []byte {
+	var archive bytes.Buffer
+	writer := tar.NewWriter(&archive)
+	for _, entry := range entries {
+		name, target, isLink := strings.Cut(entry, " -> ")
+		header := &tar.Header{Name: name, Mode: 0o4755, Typeflag: tar.TypeReg, Size: 3}
+		if isLink {
+			header.Typeflag, header.Linkname, header.Size = tar.TypeSymlink, target, 0
+		} else if strings.HasSuffix(name, "/") {
+			header.Typeflag, header.Size = tar.TypeDir, 0
+		}
+		require.NoError(t, writer.WriteHeader(header))
+		_, err := writer.Write([]byte("new")[:header.Size])
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Close())
+	return archive.Bytes()
+}
+
+// readRegularFiles returns the content of each regular file below directory, by its relative path.
+func readRegularFiles(t *testing.T, directory string) map[string]string {
+	contents := map[string]string{}
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			require.Zero(t, info.Mode()&fs.ModeSetuid, path)
+			var content []byte
+			content, err = os.ReadFile(path)
+			contents[strings.TrimPrefix(path, directory+"/")] = string(content)
+		}
+		return err
+	}))
+	return contents
+}
+
+func TestExtractionWritesNothingOutsideOfTheCopy(t *testing.T) {
+	for _, test := range []struct {
+		name, entries, expectedError, expectedFile string
+	}{
+		{"data", "./data/,./data/sub/,./data/sub/x", "", "copy/sub/x"},
+		{".", "./,./x", "", "copy/x"},
+		{"data", "../x", "expected \"data\"", ""},
+		{"data", "./data/,../x", "outside of the copied directory", ""},
+		{"data", "./data/,./data/../x", "outside of the copied directory", ""},
+		{"data", "./data/,./x", "outside of the copied directory", ""},
+		{".", "./,../x", "outside of the copied directory", ""},
+		{".", "./,OUTER/x", "outside of the copied directory", ""},
+		{"data", "./data/,./data/link -> ..,./data/link/x", "no such file", ""},
+		{"data", "./data/,./data/existing-link/x", "escapes", ""},
+		{"data", "./data -> OUTER/x", "symbolic link", ""},
+	} {
+		outer := t.TempDir()
+		target := filepath.Join(outer, "copy")
+		require.NoError(t, errors.Join(os.Mkdir(target, 0o700), os.Symlink("..", target+"/existing-link"), os.WriteFile(outer+"/x", []byte("old"), 0o600)))
+		archive := buildArchive(t, strings.Split(strings.ReplaceAll(test.entries, "OUTER", outer), ",")...)
+		err := extractArchive(bytes.NewReader(archive), test.name, target, func(string) {})
+		expected := map[string]string{"x": "old"}
+		if test.expectedError == "" {
+			require.NoError(t, err, test.entries)
+			expected[test.expectedFile] = "new"
+		} else {
+			require.ErrorContains(t, err, test.expectedError, test.entries)
+		}
+		require.Equal(t, expected, readRegularFiles(t, outer), test.entries)
+	}
+}
+
+func TestFailedExtractionKeepsTheExistingFile(t *testing.T) {
+	archive, failure := buildArchive(t, "./x"), errors.New("the session has ended")
+	// The second length is the whole archive, after which tar reports a failure.
+	for _, length := range []int{513, len(archive)} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(directory+"/x", []byte("old"), 0o600))
+		err := extractArchive(io.MultiReader(bytes.NewReader(archive[:length]), iotest.ErrReader(failure)), "x", directory+"/x", nil)
+		require.ErrorIs(t, err, failure)
+		require.Equal(t, map[string]string{"x": "old"}, readRegularFiles(t, directory))
+	}
+}
+
+func TestSourcePathIsSplitAsByCp(t *testing.T) {
+	for source, expected := range map[string][2]string{
+		"/etc/hosts": {"/etc/", "hosts"}, "/etc/": {"/", "etc"}, "/etc/.": {"/etc/", "."}, "/": {"/", "."}, "file": {".", "file"}, "a/..": {"a/..", "."},
+	} {
+		directory, name := splitSourcePath(source)
+		require.Equal(t, expected, [2]string{directory, name}, source)
+	}
+}
