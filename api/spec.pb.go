@@ -2600,8 +2600,10 @@ type Operator struct {
 	// With a prefix: the events up to this number are not the operator's own, whatever their signer's name. The cluster sets it,
 	// from feature level 4.
 	AddedAfterEvent uint64 `protobuf:"varint,9,opt,name=added_after_event,json=addedAfterEvent,proto3" json:"added_after_event,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The key gets no ExecGrant. From feature level 5.
+	NoExec        bool `protobuf:"varint,190,opt,name=no_exec,json=noExec,proto3" json:"no_exec,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operator) Reset() {
@@ -2695,6 +2697,13 @@ func (x *Operator) GetAddedAfterEvent() uint64 {
 		return x.AddedAfterEvent
 	}
 	return 0
+}
+
+func (x *Operator) GetNoExec() bool {
+	if x != nil {
+		return x.NoExec
+	}
+	return false
 }
 
 // OperatorBounds restricts the commands of one key.
@@ -3260,7 +3269,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x06labels\x18\a \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12-\n" +
 	"\aruntime\x18\b \x01(\x0e2\x13.quorate.v1.RuntimeR\aruntime\x12\"\n" +
 	"\farchitecture\x18\t \x01(\tR\farchitecture\x12\x13\n" +
-	"\x04gpus\x18\x8c\x01 \x01(\rR\x04gpus\"\xc0\x02\n" +
+	"\x04gpus\x18\x8c\x01 \x01(\rR\x04gpus\"\xda\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12$\n" +
@@ -3271,7 +3280,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\vbackup_only\x18\a \x01(\bR\n" +
 	"backupOnly\x122\n" +
 	"\x06bounds\x18\b \x01(\v2\x1a.quorate.v1.OperatorBoundsR\x06bounds\x12*\n" +
-	"\x11added_after_event\x18\t \x01(\x04R\x0faddedAfterEvent\"\xd7\x02\n" +
+	"\x11added_after_event\x18\t \x01(\x04R\x0faddedAfterEvent\x12\x18\n" +
+	"\ano_exec\x18\xbe\x01 \x01(\bR\x06noExec\"\xd7\x02\n" +
 	"\x0eOperatorBounds\x12#\n" +
 	"\rreplica_quota\x18\x01 \x01(\x04R\freplicaQuota\x12#\n" +
 	"\rservice_quota\x18\x02 \x01(\x04R\fserviceQuota\x12!\n" +

@@ -673,6 +673,7 @@ func (m *Operator) CloneVT() *Operator {
 	r.BackupOnly = m.BackupOnly
 	r.Bounds = m.Bounds.CloneVT()
 	r.AddedAfterEvent = m.AddedAfterEvent
+	r.NoExec = m.NoExec
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1889,6 +1890,9 @@ func (this *Operator) EqualVT(that *Operator) bool {
 		return false
 	}
 	if this.AddedAfterEvent != that.AddedAfterEvent {
+		return false
+	}
+	if this.NoExec != that.NoExec {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3944,6 +3948,18 @@ func (m *Operator) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NoExec {
+		i--
+		if m.NoExec {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.AddedAfterEvent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedAfterEvent))
 		i--
@@ -5117,6 +5133,9 @@ func (m *Operator) SizeVT() (n int) {
 	}
 	if m.AddedAfterEvent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedAfterEvent))
+	}
+	if m.NoExec {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10509,6 +10528,26 @@ func (m *Operator) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoExec", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoExec = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
