@@ -61,7 +61,7 @@ func TestJSONSpellsValuesAsTheCommandLineDoes(t *testing.T) {
 		apijson.ConvertMessage(&api.RollbackService{Revision: 7}),
 	}
 	require.NoError(t, apijson.Write(&output, values, false))
-	expected := `[{"command_id":"ab01","kind":"worker_down","signer":"","worker":""},{"added_after_event":0,"backup_only":false,"expires_at_ms":0,"key":"__8","name":"","role":"99","service_prefix":"","suspended":false},{"name":"","revision":7}]` + "\n"
+	expected := `[{"command_id":"ab01","kind":"worker_down","signer":"","worker":""},{"added_after_event":0,"backup_only":false,"expires_at_ms":0,"key":"__8","name":"","no_exec":false,"role":"99","service_prefix":"","suspended":false},{"name":"","revision":7}]` + "\n"
 	if output.String() != expected {
 		t.Errorf("got %s, expected %s", output.String(), expected)
 	}
