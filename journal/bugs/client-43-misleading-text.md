@@ -12,4 +12,4 @@
 | `encrypted` was refused because traffic "is not encrypted". | The message predated WireGuard. | It names the tunnel. |
 | The documented `live-restore` stops a Swarm node's engine. | | The manual says so. |
 
-**Test.** `TestAdviceForAnExternalNetworkFitsThePrefixOfTheKey`, `TestAllMissingGrantsAreListed`, `alerts_test.yml`.
+**Test.** `TestAdviceForAnExternalNetworkFitsThePrefixOfTheKey`, `TestOneLoadListsAllProblemsAndMissingObjects`, `alerts_test.yml`.

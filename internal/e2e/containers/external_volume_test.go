@@ -1,6 +1,8 @@
 package containers
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/moby/moby/client"
@@ -42,4 +44,17 @@ func TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt(t *testing.T) {
 	f.expectSuccess("volume rm records", "")
 	f.waitUntil("the removal of the holder", func() bool { return countContainers("quorate.holder") == 0 })
 	require.Equal(t, []string{"records"}, pruneSystem())
+}
+
+func TestSwarmGuideAdoptsAVolumeWithItsData(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	t.Parallel()
+	f, _, machines := startMachines(t, 1, testcluster.Options{})
+	volume := lo.Must(machines[0].engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{
+		Name: "shop_data", Labels: map[string]string{"com.docker.stack.namespace": "shop"},
+	})).Volume
+	require.NoError(t, os.WriteFile(filepath.Join(volume.Mountpoint, "rows"), []byte("written under Swarm"), 0o644))
+	runPage(f, "from-swarm.md")
+	f.expectSuccess("service update shop_db --detach --restart-delay 1h --args read=/var/lib/postgresql/data/rows", "")
+	f.waitForOutput("service logs shop_db", "written under Swarm")
 }

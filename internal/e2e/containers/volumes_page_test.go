@@ -23,10 +23,13 @@ type pageRunner struct {
 	realIDs map[string]string
 }
 
-func TestVolumesPageRunsAsWritten(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/volumes.md")
+func TestVolumesPageRunsAsWritten(t *testing.T) { runPage(newFixture(t, 3), "volumes.md") }
+
+// runPage runs all examples of a page of the operator's guide.
+func runPage(f *fixture, name string) {
+	t, runner := f.t, pageRunner{f, map[string]string{}}
+	page, err := os.ReadFile("../../../docs/" + name)
 	require.NoError(t, err)
-	runner := pageRunner{newFixture(t, 3), map[string]string{}}
 	blocks := blockPattern.FindAllStringSubmatch(string(page), -1)
 	require.NotEmpty(t, blocks)
 	for _, block := range blocks {
@@ -34,10 +37,14 @@ func TestVolumesPageRunsAsWritten(t *testing.T) {
 			runner.writeStackFile(block[2])
 			continue
 		}
-		for _, step := range strings.Split("\n"+block[2], "\n$ quorate ")[1:] {
-			lines := strings.Split(step, "\n")
-			runner.runStep(lines[0], lines[1:])
-		}
+		runner.runConsoleBlock(block[2])
+	}
+}
+
+func (r pageRunner) runConsoleBlock(content string) {
+	for _, step := range strings.Split("\n"+content, "\n$ quorate ")[1:] {
+		lines := strings.Split(step, "\n")
+		r.runStep(lines[0], lines[1:])
 	}
 }
 

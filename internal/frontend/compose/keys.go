@@ -72,8 +72,8 @@ func formatKey(parts []string) string {
 	return strings.ReplaceAll(tree.NewPath(parts...).String(), "."+tree.PathMatchList, "")
 }
 
-// reportUnenforcedKeys adds a notice for each key of project without effect, or returns an error if one must not be ignored.
-func reportUnenforcedKeys(project *project, notices *noticeSet) error {
+// reportUnenforcedKeys adds a notice for each key of project without effect, and returns a problem for each that must not be ignored.
+func reportUnenforcedKeys(project *project, notices *noticeSet) (problems []error) {
 	for _, attribute := range project.unenforced {
 		parts, value := attribute.Path.Parts(), fmt.Sprint(attribute.Value)
 		var service string
@@ -85,18 +85,18 @@ func reportUnenforcedKeys(project *project, notices *noticeSet) error {
 		case isDisabled, attribute.Path.Matches("networks.*.driver") && value == "overlay":
 		case attribute.Path.Matches("services.*.volumes.[].bind.create_host_path") && !requestsHostPath(attribute.Value):
 		case slices.ContainsFunc(restrictingKeys, attribute.Path.Matches) && !slices.Contains(unrestrictedValues, value):
-			return fmt.Errorf("%s: %w", formatKey(parts), newRestrictionError(value))
+			problems = append(problems, fmt.Errorf("%s: %w", formatKey(parts), newRestrictionError(value)))
 		case slices.ContainsFunc(deviceKeys, attribute.Path.Matches) && value != "[]":
-			return fmt.Errorf("%s: %w", formatKey(parts), ErrDevicesUnsupported)
+			problems = append(problems, fmt.Errorf("%s: %w", formatKey(parts), ErrDevicesUnsupported))
 		case slices.ContainsFunc(contentKeys, attribute.Path.Matches):
-			return fmt.Errorf("%s: drivers are not supported, so the file would have another content than in Swarm", formatKey(parts))
+			problems = append(problems, fmt.Errorf("%s: drivers are not supported, so the file would have another content than in Swarm", formatKey(parts)))
 		case service != "":
 			notices.addServiceKey(formatKey(parts[2:]), service)
 		default:
 			notices.addServiceKey("top-level " + formatKey(parts))
 		}
 	}
-	return nil
+	return problems
 }
 
 // requestsHostPath reports whether a file itself sets create_host_path. The library also sets the key for the short

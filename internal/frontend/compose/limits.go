@@ -1,6 +1,8 @@
 package compose
 
 const (
+	// maxListedProblems bounds the lines of one error.
+	maxListedProblems = 100
 	// maxResetKeys bounds the work that aliases of tagged values can cause.
 	maxResetKeys = 1 << 20
 	// maxNestedVariables bounds the variables in one default, each level of which scans its text again.

@@ -85,6 +85,12 @@ func Merge(ctx context.Context, files []File, environment []string, skipInterpol
 
 // attributeError makes err, which may be nil, name the files at fault.
 func attributeError(files []File, err error) error {
+	if list, isList := errors.AsType[*ProblemsError](err); isList {
+		for index, problem := range list.Problems {
+			list.Problems[index] = attributeError(files, problem)
+		}
+		return list
+	}
 	if attributed, found := errors.AsType[*fileError](err); found {
 		return attributed
 	} else if err == nil || len(files) == 0 {
@@ -120,9 +126,7 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 	if err != nil {
 		return nil, err
 	}
-	if err := reportUnenforcedKeys(project, notices); err != nil {
-		return nil, err
-	}
+	problems := reportUnenforcedKeys(project, notices)
 	if count := len(project.Services); count == 0 || count > maxServices {
 		return nil, fmt.Errorf("services: the stack has %d services, expected 1 to %d", count, maxServices)
 	}
@@ -133,10 +137,11 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 	for _, key := range slices.Sorted(maps.Keys(project.Secrets)) {
 		secret, err := loadSecret(stackName, key, project.Secrets[key])
 		if err != nil {
-			return nil, fmt.Errorf("secrets.%s: %w", key, err)
+			problems = append(problems, fmt.Errorf("secrets.%s: %w", key, err))
+			continue
 		}
 		if slices.ContainsFunc(stack.Secrets, func(other Secret) bool { return other.Name == secret.Name && (!other.External || !secret.External) }) {
-			return nil, fmt.Errorf("secrets.%s: another secret has the name %q", key, secret.Name)
+			problems = append(problems, fmt.Errorf("secrets.%s: another secret has the name %q", key, secret.Name))
 		}
 		stack.Secrets = append(stack.Secrets, secret)
 	}
@@ -147,17 +152,17 @@ func loadStack(ctx context.Context, stackName string, files []File, environment 
 	}
 	for _, name := range slices.Sorted(maps.Keys(project.Services)) {
 		converter := &serviceConverter{defaults: defaults, name: name, stackName: stackName, project: project, notices: notices}
-		service, err := converter.convertService(project.Services[name])
-		if err != nil {
-			return nil, err
-		}
-		stack.Services = append(stack.Services, service)
+		stack.Services = append(stack.Services, converter.convertService(project.Services[name]))
+		problems = append(problems, converter.problems...)
 	}
 	for name := range project.DisabledServices {
 		notices.add("services with profiles are not deployed", name)
 	}
 	stack.externalNetworks = listExternalNetworks(project.Project, stack.Services)
 	stack.Notices = notices.formatLines()
+	if len(problems) > 0 {
+		return nil, &ProblemsError{Problems: problems, Stack: stack}
+	}
 	return stack, nil
 }
 

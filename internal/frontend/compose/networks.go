@@ -1,6 +1,7 @@
 package compose
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -39,16 +40,20 @@ func hasAttachment(task *api.TaskSpec, network string) bool {
 // CheckExternalNetworks fails for an external network of the stack that none of services is attached to. A network
 // exists only while it has a service, so the stack would be alone on it. prefix is that of the operator.
 func (s *Stack) CheckExternalNetworks(services []*api.ServiceInfo, prefix string) error {
+	return cmp.Or(s.listMissingNetworks(services, prefix)...)
+}
+
+func (s *Stack) listMissingNetworks(services []*api.ServiceInfo, prefix string) (problems []error) {
 	for _, name := range s.externalNetworks {
 		switch {
 		case slices.ContainsFunc(services, func(service *api.ServiceInfo) bool { return isAttached(service.Spec, name) }):
 		case !spec.Scope{Prefix: prefix}.Covers(name):
-			return fmt.Errorf("external network %q is outside this key's prefix %q, so the stack cannot join it: "+
-				"ask an administrator to attach the services on it to a network of this stack", name, prefix)
+			problems = append(problems, fmt.Errorf("external network %q is outside this key's prefix %q, so the stack cannot join it: "+
+				"ask an administrator to attach the services on it to a network of this stack", name, prefix))
 		default:
-			return fmt.Errorf("external network %q does not exist, because no service that this key sees is attached to it: "+
-				"correct its name or, to create it with this stack, declare it with `name: %[1]s` instead of `external`", name)
+			problems = append(problems, fmt.Errorf("external network %q does not exist, because no service that this key sees is attached to it: "+
+				"correct its name or, to create it with this stack, declare it with `name: %[1]s` instead of `external`", name))
 		}
 	}
-	return nil
+	return problems
 }

@@ -133,7 +133,7 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 		plan.Preconditions.ExpectSecret(declared.Name, existing)
 		switch {
 		case declared.External && existing == nil:
-			return nil, fmt.Errorf("external secret %q does not exist: create it with `quorate secret create %[1]s FILE`", declared.Name)
+			return nil, newMissingSecretError(declared.Name)
 		case declared.External:
 			if GetOwningStack(existing) == s.Name && !slices.Contains(s.undeclaredSecrets, declared.Name) {
 				release := &api.ReleaseSecret{Name: declared.Name}

@@ -14,7 +14,8 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
-func (c *serviceConverter) convertService(config types.ServiceConfig) (*api.ServiceSpec, error) {
+// convertService returns a valid spec, unless it adds to c.problems.
+func (c *serviceConverter) convertService(config types.ServiceConfig) *api.ServiceSpec {
 	if config.Image == "" {
 		c.failKey("image", "the key is missing or empty, and a stack deploy builds no images")
 	}
@@ -49,14 +50,15 @@ func (c *serviceConverter) convertService(config types.ServiceConfig) (*api.Serv
 	for _, notice := range notices {
 		c.notices.add(notice, c.name)
 	}
-	if c.err != nil {
-		return nil, c.err
+	if len(c.problems) > 0 {
+		return service
 	}
 	normalized, err := spec.NormalizeService(service)
 	if err != nil {
-		return nil, fmt.Errorf("services.%s: %s", c.name, strings.TrimPrefix(err.Error(), fmt.Sprintf("service %q: ", service.Name)))
+		c.problems = []error{fmt.Errorf("services.%s: %s", c.name, strings.TrimPrefix(err.Error(), fmt.Sprintf("service %q: ", service.Name)))}
+		return service
 	}
-	return normalized, nil
+	return normalized
 }
 
 func (c *serviceConverter) convertEnvironment(environment types.MappingWithEquals) (entries []string) {

@@ -39,11 +39,6 @@ func ApplySwarmRules(service *api.ServiceSpec, current *api.TaskSpec) (notices [
 			notices = []string{"values with a {{...}} that is not a supported placeholder are passed unexpanded"}
 		}
 	}
-	if slices.ContainsFunc(task.Ports, func(port *api.Port) bool {
-		return port.Published == 0 && port.Ingress == 0 && !slices.ContainsFunc(current.GetPorts(), port.EqualVT)
-	}) {
-		notices = append(notices, "a port without a published number is not published, where Swarm would choose a number")
-	}
 	signal, err := taskspec.ParseSignal(task.StopSignal)
 	if strings.Contains(task.StopSignal, "+") {
 		// Every release of the managers and workers accepts the number.

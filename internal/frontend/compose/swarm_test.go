@@ -46,7 +46,7 @@ func TestKeysMeanWhatTheyMeanInSwarm(t *testing.T) {
 			"existing host path", "volumes: ['/a:/a', {type: bind, source: /a, target: /b, bind: {create_host_path: false}}]", "",
 			`task { container { mounts [{type: MOUNT_TYPE_BIND source: "/a" target: "/a"}, {type: MOUNT_TYPE_BIND source: "/a" target: "/b"}] } }`, "",
 		},
-		{"unpublished port", "ports: [80]", "", `task { ports { target: 80 } }`, "not published"},
+		{"unpublished port", "ports: [80]", "", `task { ports { target: 80 } }`, ""},
 		{"placeholder", "hostname: 'a{{.Task.Slot}}'", "", `task { container { hostname: "a{{.Task.Slot}}" } }`, ""},
 		{
 			"label placeholder", `environment: ['A={{index .Service.Labels "com.docker.stack.namespace"}}']`, "",

@@ -15,19 +15,20 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// serviceConverter converts one service. After an error it goes on with zero values, and keeps the first error.
+// serviceConverter converts one service. After an error it goes on with zero values, and keeps the first error of each key.
 type serviceConverter struct {
 	// defaults is the result of readStackDefaults.
 	defaults        *api.ServiceSpec
 	name, stackName string
 	project         *project
 	notices         *noticeSet
-	err             error
+	problems        []error
+	failedKeys      []string
 }
 
 func (c *serviceConverter) checkError(key string, err error) {
-	if c.err == nil && err != nil {
-		c.err = fmt.Errorf("services.%s.%s: %w", c.name, key, err)
+	if err != nil && !slices.Contains(c.failedKeys, key) {
+		c.problems, c.failedKeys = append(c.problems, fmt.Errorf("services.%s.%s: %w", c.name, key, err)), append(c.failedKeys, key)
 	}
 }
 

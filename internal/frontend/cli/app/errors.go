@@ -97,6 +97,10 @@ func (a *App) ReportError(command *cobra.Command, err error) int {
 	if isProposed {
 		output.PrintLine(a.Stderr, "Not applied yet: %v", err)
 		output.PrintLine(a.Stderr, "Another administrator approves it with: quorate proposal approve %s", proposed.ID)
+	} else if list, isList := errors.AsType[listError](err); isList {
+		for _, line := range list.ListLines() {
+			output.PrintLine(a.Stderr, "Error: %s", line)
+		}
 	} else {
 		output.PrintLine(a.Stderr, "Error: %v", err)
 	}
@@ -127,4 +131,10 @@ func (a *App) ReportError(command *cobra.Command, err error) int {
 		_ = apijson.Write(a.Stdout, document, true)
 	}
 	return code
+}
+
+// listError is an error with several causes, each of which gets a line.
+type listError interface {
+	error
+	ListLines() []string
 }

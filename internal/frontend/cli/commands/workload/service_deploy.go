@@ -99,6 +99,12 @@ func adaptSpec(
 	if !spec.Task.EqualVT(current) {
 		editor.AddNotice(compose.AdaptToCluster(spec, current, cluster)...)
 	}
+	if !spec.Task.EqualVT(current) {
+		notices, err := assignPortNumbers(ctx, conn, []*api.ServiceSpec{spec}, []*api.ServiceInfo{deployed}, cluster)
+		if editor.AddNotice(notices...); err != nil {
+			return nil, err
+		}
+	}
 	conn.PrintNotices(editor.Notices)
 	editor.Notices = nil
 	if !spec.Task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {

@@ -2,45 +2,42 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/samber/lo"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/compose"
-	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// addMissingGrants extends err, the outcome of a deploy of stack, by the grants that its other services lack. The managers
-// stop at the first such service, and each round may need another administrator's approval.
-func addMissingGrants(ctx context.Context, conn *app.Connection, stack *compose.Stack, cluster *api.ClusterInfo, err error) error {
-	if client.GetResultCode(err) != api.ResultCode_RESULT_CODE_PERMISSION_DENIED || !strings.Contains(err.Error(), "quorate grant add ") {
-		return err
-	}
-	result, readErr := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_GRANTS})
-	if readErr != nil {
-		return err
-	}
-	if commands := listGrantCommands(cluster.GetFeatureLevel(), stack.Services, result.Grants, err.Error()); len(commands) > 0 {
-		return fmt.Errorf("%w; other services need: %s", err, strings.Join(commands, "; "))
-	}
-	return err
-}
-
-// listGrantCommands returns a command for each of services that lacks a grant, unless rejection has one for it.
-func listGrantCommands(level uint32, services []*api.ServiceSpec, grants []*api.Grant, rejection string) (commands []string) {
-	grantsByService := lo.KeyBy(grants, (*api.Grant).GetService)
-	for _, service := range services {
-		command := "quorate grant add " + service.Name + " "
-		missing := spec.ListMissingPermissionsAtLevel(level, service.Task, grantsByService[service.Name].GetPermissions())
-		if len(missing) > 0 && !strings.Contains(rejection, command) {
-			commands = append(commands, command+strings.Join(missing, " "))
+// addMissingObjects extends err, the failure of a deploy of stack, by the networks, secrets and grants that the stack also lacks.
+// A deploy stops at its first problem, and each round may need another administrator's approval.
+func addMissingObjects(ctx context.Context, conn *app.Connection, stack *compose.Stack, err error) error {
+	current := &api.QueryResult{}
+	for _, kind := range []api.QueryKind{
+		api.QueryKind_QUERY_KIND_CLUSTER, api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_SECRETS, api.QueryKind_QUERY_KIND_GRANTS,
+	} {
+		result, readErr := conn.Read(ctx, &api.Query{Kind: kind})
+		if readErr != nil {
+			return err
 		}
+		proto.Merge(current, result)
 	}
-	return commands
+	problems := []error{err}
+	if list, isList := errors.AsType[*compose.ProblemsError](err); isList {
+		problems = list.Problems
+	}
+	stack.AdaptToCluster(current.Services, current.Cluster)
+	further := slices.DeleteFunc(stack.ListMissingObjects(current), func(problem error) bool { return strings.Contains(err.Error(), problem.Error()) })
+	if len(further) == 0 {
+		return err
+	}
+	return &compose.ProblemsError{Problems: append(problems, further...), Stack: stack}
 }
 
 // listSkippedJobs returns a notice for each job in current that has completed, and whose tasks plan leaves as they are.

@@ -9,15 +9,6 @@ import (
 	"github.com/quorate/quorate/internal/frontend/compose"
 )
 
-func TestAllMissingGrantsAreListed(t *testing.T) {
-	var services []*api.ServiceSpec
-	for _, name := range []string{"rejected", "granted", "other"} {
-		services = append(services, &api.ServiceSpec{Name: name, Task: &api.TaskSpec{Container: &api.ContainerSpec{HostPid: true}}})
-	}
-	grants := []*api.Grant{{Service: "granted", Permissions: []string{"host-pid"}}}
-	require.Equal(t, []string{"quorate grant add other host-pid"}, listGrantCommands(5, services, grants, "quorate grant add rejected host-pid"))
-}
-
 func TestRedeployNamesTheJobsThatItDoesNotRun(t *testing.T) {
 	plan := &compose.Plan{}
 	var current []*api.ServiceInfo

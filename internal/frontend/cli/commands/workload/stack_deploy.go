@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/cli/progress"
@@ -41,11 +43,21 @@ func newStackDeployCommand(a *app.App) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		// A wrong file is reported even if no cluster is reachable.
 		stack, err := loadStack(command.Context(), a, arguments[0], options.paths)
+		if list, isList := errors.AsType[*compose.ProblemsError](err); isList && options.dryRun {
+			_ = a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
+				err = addMissingObjects(ctx, conn, list.Stack, err)
+				return nil
+			})(command, arguments)
+		}
 		if err != nil {
 			return err
 		}
 		return a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
-			return app.RetryAfterChange(func() error { return deployStack(ctx, conn, stack.Clone(), options) })
+			err := app.RetryAfterChange(func() error { return deployStack(ctx, conn, stack.Clone(), options) })
+			if err != nil && options.dryRun && !client.IsTransient(err) || client.GetResultCode(err) == api.ResultCode_RESULT_CODE_PERMISSION_DENIED {
+				return addMissingObjects(ctx, conn, stack, err)
+			}
+			return err
 		})(command, arguments)
 	}
 	return command
@@ -148,6 +160,12 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		isJob[service.Name] = compose.AdaptJob(service, current.Cluster)
 	}
 	conn.PrintNotices(stack.AdaptToCluster(current.Services, current.Cluster))
+	portNotices, err := assignPortNumbers(ctx, conn, stack.Services, current.Services, current.Cluster)
+	if err != nil {
+		return err
+	}
+	conn.PrintNotices(portNotices)
+	stack.Notices = append(stack.Notices, portNotices...)
 	if err := applyImageOptionsToStack(ctx, conn, options.image, stack, current); err != nil {
 		return err
 	}
@@ -179,11 +197,11 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 		plan.HideValues()
 	}
 	if options.dryRun {
-		return addMissingGrants(ctx, conn, stack, current.Cluster, dryRunPlan(ctx, conn, stack, plan, current.Cluster))
+		return dryRunPlan(ctx, conn, stack, plan, current.Cluster)
 	}
 	outcome, err := conn.ExecuteIf(ctx, plan.Preconditions, plan.Operations...)
 	if err != nil {
-		return addMissingGrants(ctx, conn, stack, current.Cluster, err)
+		return err
 	}
 	var observers []progress.Observer
 	for _, change := range plan.Changes {
