@@ -30,8 +30,7 @@ type directoryPoll struct {
 }
 
 // startDirectoryRequest passes request to a builder, because the caller may be the one goroutine of a trunk, whose
-// heartbeats must not wait for proofs. A newer request replaces one that waits. Directory updates share no lock or window with
-// assignment updates.
+// heartbeats must not wait for proofs. A newer request replaces one that waits.
 func (d *Dispatcher) startDirectoryRequest(worker *workerStream, request *workerpb.DirectoryRequest, requests requestgroup.Group) error {
 	if count, size := len(request.Queries), request.SizeVT(); count > directory.MaxQueries || size > maxDirectoryRequestBytes {
 		return fmt.Errorf("the directory request has %d queries and %d bytes, limits %d and %d",
@@ -89,14 +88,12 @@ func (d *Dispatcher) tryImmediateDirectoryUpdate(worker *workerStream, request *
 	if response.IsEmpty() {
 		return true
 	}
-	if worker.directoryRequest.Load() != nil || d.resources.directoryBytes.GetDelay(key, now) > 0 ||
-		d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) > 0 {
+	if worker.directoryRequest.Load() != nil || d.resources.directoryBytes.GetDelay(key, now) > 0 || !d.hasDirectoryCapacity(now) {
 		return false
 	}
 	proofs, isSmall := response.BuildSmallProofs(maxImmediateDirectoryBytes)
 	if size := float64(d.sendDirectoryUpdate(worker, committed, proofs)); size > 0 {
 		d.resources.directoryBytes.Charge(key, size, now)
-		d.resources.directoryLinkBytes.Charge(struct{}{}, size, now)
 	}
 	return isSmall
 }
@@ -114,9 +111,7 @@ func (d *Dispatcher) serveDirectoryRequest(ctx context.Context, worker *workerSt
 			size = float64(d.sendDirectoryUpdate(worker, committed, response.BuildProofs()))
 			response.Release()
 			// Closing the stream must not free the slot before the link has carried the update.
-			linkContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), directoryRequestTimeout)
-			defer cancel()
-			_ = d.resources.directoryLinkBytes.ChargeAndWait(linkContext, struct{}{}, size)
+			d.waitForDirectoryCapacity(context.WithoutCancel(ctx))
 		})
 		return size
 	})
@@ -143,7 +138,7 @@ func (d *Dispatcher) sendDirectoryUpdate(worker *workerStream, committed *states
 	update := newDirectoryUpdate(committed)
 	update.Proofs = proofs
 	size := update.SizeVT()
-	worker.stream.Send(&workerpb.WorkerResponse{Directory: update})
+	worker.stream.Send(&workerpb.WorkerResponse{Directory: update, Probe: d.recordDirectoryUpdate(worker.index, size)})
 	d.config.Metrics.DirectoryBytes.Add(float64(size))
 	return size
 }

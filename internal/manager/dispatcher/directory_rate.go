@@ -1,6 +1,37 @@
 package dispatcher
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
+)
+
+// A directory update leaves if it is within the rate of the fleetAllowance, or if the pacer's window has room. The rate
+// holds while workers are slow to echo probes. The window grows with the updates that the link delivers, so it returns to
+// their need within a few round trips after a congestion, and yields only what the link cannot carry.
+
+func (d *Dispatcher) hasDirectoryCapacity(now time.Time) bool {
+	return d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) == 0 || d.pacer.GetFreeBytes(pacer.KindDirectory) > 0
+}
+
+// waitForDirectoryCapacity blocks until hasDirectoryCapacity holds, but at most for directoryRequestTimeout.
+func (d *Dispatcher) waitForDirectoryCapacity(ctx context.Context) {
+	if delay := d.resources.directoryLinkBytes.GetDelay(struct{}{}, time.Now()); delay > 0 {
+		ctx, cancel := context.WithTimeout(ctx, min(delay, directoryRequestTimeout))
+		defer cancel()
+		d.pacer.Admit(ctx, pacer.KindDirectory, func() {})
+	}
+}
+
+// recordDirectoryUpdate charges an update of size bytes, and returns the probe that it must carry, or 0. One that the window
+// has admitted beyond the rate is not charged to the rate.
+func (d *Dispatcher) recordDirectoryUpdate(workerIndex uint32, size int) (probe uint64) {
+	if now := time.Now(); d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) == 0 {
+		d.resources.directoryLinkBytes.Charge(struct{}{}, float64(size), now)
+	}
+	return d.pacer.RecordSend(pacer.KindDirectory, workerIndex, size)
+}
 
 const (
 	// allowanceBytesPerWorker is the whole rate of a fleetAllowance for each worker, in a second. The peak workload needs 3 KB.
@@ -15,8 +46,7 @@ const (
 	maxTimelyProbeAge = 2 * time.Second
 )
 
-// fleetAllowance is a rate of directory updates that grows with the fleet. The pacer's window alone cannot supply that:
-// it grows only with assignment updates, which are a fraction of the directory's bytes. The allowance is withdrawn when
+// fleetAllowance is a rate of directory updates that grows with the fleet. It is withdrawn when
 // the pacer finds the link congested, and rises linearly while probes are timely. The zero value is the whole rate.
 type fleetAllowance struct {
 	// withheldFraction is the part of the whole rate that congestion has removed.

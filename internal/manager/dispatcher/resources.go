@@ -26,7 +26,7 @@ type resources struct {
 	// largeSecretSlot admits one large secret at a time to the queue of the pacer.
 	largeSecretSlot *fairshare.Semaphore[certificate.PublicKey]
 
-	// A directory update is sent in one of directorySlots, which it holds until directoryLinkBytes has covered it.
+	// A directory update is sent in one of directorySlots, which it holds until the link has room for another.
 	directoryBytes     *fairshare.Rate[certificate.PublicKey]
 	directorySlots     *fairshare.Semaphore[certificate.PublicKey]
 	directoryLinkBytes *fairshare.Rate[struct{}]

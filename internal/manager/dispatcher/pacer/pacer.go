@@ -7,7 +7,8 @@
 // in about 100 ms.
 //
 // Faulty workers can request large responses and withhold the echoes. The responses to requests therefore wait in a
-// queue of their own, and take at most half of the window from pushes.
+// queue of their own, and take at most half of the window from pushes. Directory updates have a third queue, and share
+// that half. The others take at most half of the window from them, because late endpoints misdirect connections.
 package pacer
 
 import (
@@ -39,6 +40,8 @@ const (
 	KindPush Kind = iota
 	// KindResponse follows a request of its worker.
 	KindResponse
+	// KindDirectory follows a poll of the directory.
+	KindDirectory
 	kindCount
 )
 
@@ -91,11 +94,17 @@ func New(countWorkers func() int) *Pacer {
 func (p *Pacer) GetFreeBytes(kind Kind) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	responseBytes := p.inFlightBytes[KindResponse]
-	if kind == KindPush {
-		responseBytes = min(responseBytes, p.windowBytes/2)
+	pushBytes, responseBytes, directoryBytes := p.inFlightBytes[KindPush], p.inFlightBytes[KindResponse], p.inFlightBytes[KindDirectory]
+	var usedBytes int
+	switch half := p.windowBytes / 2; kind {
+	case KindPush:
+		usedBytes = pushBytes + min(responseBytes+directoryBytes, half)
+	case KindResponse:
+		usedBytes = pushBytes + responseBytes + min(directoryBytes, half/2)
+	default:
+		usedBytes = directoryBytes + min(pushBytes+responseBytes, half)
 	}
-	return max(0, p.windowBytes-p.inFlightBytes[KindPush]-responseBytes)
+	return max(0, p.windowBytes-usedBytes)
 }
 
 // GetWindowBytes returns the size of the window.
