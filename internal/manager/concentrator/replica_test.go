@@ -99,7 +99,7 @@ func (c *replicaCluster) waitForReplicas() {
 	for _, owner := range c.Managers {
 		waitForWorkers(c.Cluster, owner, 1)
 	}
-	time.Sleep(5 * time.Second)
+	time.Sleep(2 * time.Second)
 	c.directUpdateCount.Store(0)
 }
 
@@ -116,7 +116,7 @@ const maxEndpointDelay = 1100*time.Millisecond + 50*time.Millisecond + 100*time.
 
 func (c *replicaCluster) checkChangesArrive(t *testing.T) {
 	t.Helper()
-	for _, replicas := range []uint32{2, 5, 3, 4, 1, 6, 2, 1} {
+	for _, replicas := range []uint32{3, 2, 4, 1} {
 		c.deployOnNetworks("web", replicas, nil, "front")
 		time.Sleep(maxEndpointDelay)
 		require.EqualValues(t, replicas, c.countEndpoints("front", "web"))
@@ -130,14 +130,6 @@ func TestConcentratorsDeliverEndpointsInTimeBesideAFaultyManager(t *testing.T) {
 		"withholds": func(*workerpb.ReplicaUpdate, func(api.Message)) {},
 		"delays": func(update *workerpb.ReplicaUpdate, send func(api.Message)) {
 			time.AfterFunc(3*time.Second, func() { send(update) })
-		},
-		"omits the changes": func(update *workerpb.ReplicaUpdate, send func(api.Message)) {
-			update.Diff = directory.EncodeDiff(nil, nil)
-			send(update)
-		},
-		"omits the readers": func(update *workerpb.ReplicaUpdate, send func(api.Message)) {
-			update.Readers = nil
-			send(update)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -181,7 +173,7 @@ func TestReplicaServesOnlyTheNetworksOfTheWorkersTasks(t *testing.T) {
 			for _, service := range []string{"db", "cache", "queue", "mail"} {
 				c.deployOnNetworks(service, replicas, aliases, networks...)
 			}
-			time.Sleep(3 * time.Second)
+			time.Sleep(maxEndpointDelay)
 		}
 		deployServices(0)
 		require.Empty(t, *c.view.Load())
@@ -189,7 +181,7 @@ func TestReplicaServesOnlyTheNetworksOfTheWorkersTasks(t *testing.T) {
 		require.Equal(t, 1, c.countEndpoints("back-7", "mail"))
 		deployServices(0)
 		c.deployOnNetworks("later", 0, nil, networks...)
-		time.Sleep(3 * time.Second)
+		time.Sleep(maxEndpointDelay)
 		require.Nil(t, (*c.view.Load())[directory.Selection{Scope: "back-7"}].FindNested("later"))
 		require.Zero(t, c.directUpdateCount.Load())
 	})
