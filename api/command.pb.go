@@ -588,6 +588,9 @@ type Operation struct {
 	//	*Operation_PromoteService
 	//	*Operation_PauseService
 	//	*Operation_ResumeService
+	//	*Operation_RestoreSecret
+	//	*Operation_PurgeService
+	//	*Operation_PurgeSecret
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1017,6 +1020,33 @@ func (x *Operation) GetResumeService() *ResumeService {
 	return nil
 }
 
+func (x *Operation) GetRestoreSecret() *RestoreSecret {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RestoreSecret); ok {
+			return x.RestoreSecret
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetPurgeService() *PurgeService {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_PurgeService); ok {
+			return x.PurgeService
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetPurgeSecret() *PurgeSecret {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_PurgeSecret); ok {
+			return x.PurgeSecret
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1193,6 +1223,18 @@ type Operation_ResumeService struct {
 	ResumeService *ResumeService `protobuf:"bytes,142,opt,name=resume_service,json=resumeService,proto3,oneof"`
 }
 
+type Operation_RestoreSecret struct {
+	RestoreSecret *RestoreSecret `protobuf:"bytes,160,opt,name=restore_secret,json=restoreSecret,proto3,oneof"`
+}
+
+type Operation_PurgeService struct {
+	PurgeService *PurgeService `protobuf:"bytes,161,opt,name=purge_service,json=purgeService,proto3,oneof"`
+}
+
+type Operation_PurgeSecret struct {
+	PurgeSecret *PurgeSecret `protobuf:"bytes,162,opt,name=purge_secret,json=purgeSecret,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -1279,6 +1321,12 @@ func (*Operation_PauseService) isOperation_Kind() {}
 
 func (*Operation_ResumeService) isOperation_Kind() {}
 
+func (*Operation_RestoreSecret) isOperation_Kind() {}
+
+func (*Operation_PurgeService) isOperation_Kind() {}
+
+func (*Operation_PurgeSecret) isOperation_Kind() {}
+
 // DeployService creates a service or replaces its spec. From feature level 5, the services that one command deploys may write a
 // volume together, so the deploy of a stack must include its unchanged services that have volumes.
 type DeployService struct {
@@ -1291,8 +1339,11 @@ type DeployService struct {
 	// they do not change when the service is scaled. From feature level 3.
 	ExpectedServiceId uint64 `protobuf:"varint,60,opt,name=expected_service_id,json=expectedServiceId,proto3" json:"expected_service_id,omitempty"`
 	ExpectedRevision  uint64 `protobuf:"varint,61,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, the operation creates the service and deletes its tombstone, which must have this Tombstone.removal_number.
+	// From feature level 5.
+	RestoredRemovalNumber uint64 `protobuf:"varint,160,opt,name=restored_removal_number,json=restoredRemovalNumber,proto3" json:"restored_removal_number,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DeployService) Reset() {
@@ -1360,6 +1411,13 @@ func (x *DeployService) GetExpectedRevision() uint64 {
 	return 0
 }
 
+func (x *DeployService) GetRestoredRemovalNumber() uint64 {
+	if x != nil {
+		return x.RestoredRemovalNumber
+	}
+	return 0
+}
+
 // ScaleService sets the replica count.
 type ScaleService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1413,7 +1471,7 @@ func (x *ScaleService) GetReplicas() uint32 {
 	return 0
 }
 
-// RemoveService deletes a service and stops its tasks.
+// RemoveService deletes a service and stops its tasks. From feature level 5 it leaves a Tombstone.
 type RemoveService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1458,6 +1516,51 @@ func (x *RemoveService) GetName() string {
 	return ""
 }
 
+// PurgeService deletes the tombstone of a service, and never a service. From feature level 5.
+type PurgeService struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeService) Reset() {
+	*x = PurgeService{}
+	mi := &file_api_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeService) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeService) ProtoMessage() {}
+
+func (x *PurgeService) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeService.ProtoReflect.Descriptor instead.
+func (*PurgeService) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PurgeService) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // RollbackService returns to an earlier revision.
 type RollbackService struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1473,7 +1576,7 @@ type RollbackService struct {
 
 func (x *RollbackService) Reset() {
 	*x = RollbackService{}
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1588,7 @@ func (x *RollbackService) String() string {
 func (*RollbackService) ProtoMessage() {}
 
 func (x *RollbackService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1601,7 @@ func (x *RollbackService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackService.ProtoReflect.Descriptor instead.
 func (*RollbackService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{9}
+	return file_api_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RollbackService) GetName() string {
@@ -1533,7 +1636,7 @@ type UpdateReference struct {
 
 func (x *UpdateReference) Reset() {
 	*x = UpdateReference{}
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1648,7 @@ func (x *UpdateReference) String() string {
 func (*UpdateReference) ProtoMessage() {}
 
 func (x *UpdateReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1661,7 @@ func (x *UpdateReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateReference.ProtoReflect.Descriptor instead.
 func (*UpdateReference) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{10}
+	return file_api_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateReference) GetServiceId() uint64 {
@@ -1587,7 +1690,7 @@ type PromoteService struct {
 
 func (x *PromoteService) Reset() {
 	*x = PromoteService{}
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1702,7 @@ func (x *PromoteService) String() string {
 func (*PromoteService) ProtoMessage() {}
 
 func (x *PromoteService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1715,7 @@ func (x *PromoteService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteService.ProtoReflect.Descriptor instead.
 func (*PromoteService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{11}
+	return file_api_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PromoteService) GetName() string {
@@ -1639,7 +1742,7 @@ type PauseService struct {
 
 func (x *PauseService) Reset() {
 	*x = PauseService{}
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1754,7 @@ func (x *PauseService) String() string {
 func (*PauseService) ProtoMessage() {}
 
 func (x *PauseService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1767,7 @@ func (x *PauseService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseService.ProtoReflect.Descriptor instead.
 func (*PauseService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{12}
+	return file_api_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PauseService) GetName() string {
@@ -1684,7 +1787,7 @@ type ResumeService struct {
 
 func (x *ResumeService) Reset() {
 	*x = ResumeService{}
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1799,7 @@ func (x *ResumeService) String() string {
 func (*ResumeService) ProtoMessage() {}
 
 func (x *ResumeService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1812,7 @@ func (x *ResumeService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeService.ProtoReflect.Descriptor instead.
 func (*ResumeService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{13}
+	return file_api_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResumeService) GetName() string {
@@ -1729,7 +1832,7 @@ type RebalanceService struct {
 
 func (x *RebalanceService) Reset() {
 	*x = RebalanceService{}
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1844,7 @@ func (x *RebalanceService) String() string {
 func (*RebalanceService) ProtoMessage() {}
 
 func (x *RebalanceService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1857,7 @@ func (x *RebalanceService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceService.ProtoReflect.Descriptor instead.
 func (*RebalanceService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{14}
+	return file_api_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RebalanceService) GetName() string {
@@ -1778,7 +1881,7 @@ type MoveTask struct {
 
 func (x *MoveTask) Reset() {
 	*x = MoveTask{}
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1893,7 @@ func (x *MoveTask) String() string {
 func (*MoveTask) ProtoMessage() {}
 
 func (x *MoveTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1906,7 @@ func (x *MoveTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTask.ProtoReflect.Descriptor instead.
 func (*MoveTask) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{15}
+	return file_api_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveTask) GetService() string {
@@ -1837,7 +1940,7 @@ type AddWorker struct {
 
 func (x *AddWorker) Reset() {
 	*x = AddWorker{}
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1952,7 @@ func (x *AddWorker) String() string {
 func (*AddWorker) ProtoMessage() {}
 
 func (x *AddWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1965,7 @@ func (x *AddWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorker.ProtoReflect.Descriptor instead.
 func (*AddWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{16}
+	return file_api_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddWorker) GetSpec() *WorkerSpec {
@@ -1884,7 +1987,7 @@ type JoinWorker struct {
 
 func (x *JoinWorker) Reset() {
 	*x = JoinWorker{}
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1999,7 @@ func (x *JoinWorker) String() string {
 func (*JoinWorker) ProtoMessage() {}
 
 func (x *JoinWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2012,7 @@ func (x *JoinWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorker.ProtoReflect.Descriptor instead.
 func (*JoinWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{17}
+	return file_api_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinWorker) GetSpec() *WorkerSpec {
@@ -1941,7 +2044,7 @@ type UpdateWorker struct {
 
 func (x *UpdateWorker) Reset() {
 	*x = UpdateWorker{}
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2056,7 @@ func (x *UpdateWorker) String() string {
 func (*UpdateWorker) ProtoMessage() {}
 
 func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2069,7 @@ func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorker.ProtoReflect.Descriptor instead.
 func (*UpdateWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{18}
+	return file_api_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdateWorker) GetName() string {
@@ -2016,7 +2119,7 @@ type RemoveWorker struct {
 
 func (x *RemoveWorker) Reset() {
 	*x = RemoveWorker{}
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2131,7 @@ func (x *RemoveWorker) String() string {
 func (*RemoveWorker) ProtoMessage() {}
 
 func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2144,7 @@ func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorker.ProtoReflect.Descriptor instead.
 func (*RemoveWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{19}
+	return file_api_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveWorker) GetName() string {
@@ -2068,7 +2171,7 @@ type RemoveOperator struct {
 
 func (x *RemoveOperator) Reset() {
 	*x = RemoveOperator{}
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2183,7 @@ func (x *RemoveOperator) String() string {
 func (*RemoveOperator) ProtoMessage() {}
 
 func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2196,7 @@ func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveOperator.ProtoReflect.Descriptor instead.
 func (*RemoveOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{20}
+	return file_api_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveOperator) GetName() string {
@@ -2120,7 +2223,7 @@ type UpdateOperator struct {
 
 func (x *UpdateOperator) Reset() {
 	*x = UpdateOperator{}
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2235,7 @@ func (x *UpdateOperator) String() string {
 func (*UpdateOperator) ProtoMessage() {}
 
 func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2248,7 @@ func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
 func (*UpdateOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{21}
+	return file_api_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateOperator) GetName() string {
@@ -2193,7 +2296,7 @@ type SuspendOperator struct {
 
 func (x *SuspendOperator) Reset() {
 	*x = SuspendOperator{}
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2308,7 @@ func (x *SuspendOperator) String() string {
 func (*SuspendOperator) ProtoMessage() {}
 
 func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2321,7 @@ func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
 func (*SuspendOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{22}
+	return file_api_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SuspendOperator) GetName() string {
@@ -2238,7 +2341,7 @@ type SetApprovalThreshold struct {
 
 func (x *SetApprovalThreshold) Reset() {
 	*x = SetApprovalThreshold{}
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2353,7 @@ func (x *SetApprovalThreshold) String() string {
 func (*SetApprovalThreshold) ProtoMessage() {}
 
 func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2366,7 @@ func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
 func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{23}
+	return file_api_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetApprovalThreshold) GetThreshold() uint32 {
@@ -2296,7 +2399,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2411,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2424,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{24}
+	return file_api_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccessChange) GetKind() isAccessChange_Kind {
@@ -2495,7 +2598,7 @@ type CreateProposal struct {
 
 func (x *CreateProposal) Reset() {
 	*x = CreateProposal{}
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2610,7 @@ func (x *CreateProposal) String() string {
 func (*CreateProposal) ProtoMessage() {}
 
 func (x *CreateProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2623,7 @@ func (x *CreateProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
 func (*CreateProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{25}
+	return file_api_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateProposal) GetChanges() []*AccessChange {
@@ -2540,7 +2643,7 @@ type ApproveProposal struct {
 
 func (x *ApproveProposal) Reset() {
 	*x = ApproveProposal{}
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2655,7 @@ func (x *ApproveProposal) String() string {
 func (*ApproveProposal) ProtoMessage() {}
 
 func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2668,7 @@ func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
 func (*ApproveProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{26}
+	return file_api_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApproveProposal) GetId() []byte {
@@ -2585,7 +2688,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2700,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2713,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{27}
+	return file_api_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WithdrawProposal) GetId() []byte {
@@ -2635,7 +2738,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2750,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2763,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{28}
+	return file_api_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Proposal) GetId() []byte {
@@ -2701,7 +2804,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2816,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2829,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{29}
+	return file_api_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -2750,7 +2853,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2865,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2878,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{30}
+	return file_api_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PutSecret) GetName() string {
@@ -2813,7 +2916,7 @@ func (x *PutSecret) GetLabels() []*Label {
 	return nil
 }
 
-// RemoveSecret deletes a secret that no service uses.
+// RemoveSecret deletes a secret that no service uses. From feature level 5 it leaves a Tombstone.
 type RemoveSecret struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2823,7 +2926,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2938,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,10 +2951,109 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RemoveSecret) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// RestoreSecret creates a secret from its tombstone, which it deletes. From feature level 5.
+type RestoreSecret struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Tombstone.removal_number.
+	RemovalNumber uint64 `protobuf:"varint,2,opt,name=removal_number,json=removalNumber,proto3" json:"removal_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSecret) Reset() {
+	*x = RestoreSecret{}
+	mi := &file_api_command_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSecret) ProtoMessage() {}
+
+func (x *RestoreSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSecret.ProtoReflect.Descriptor instead.
+func (*RestoreSecret) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RestoreSecret) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RestoreSecret) GetRemovalNumber() uint64 {
+	if x != nil {
+		return x.RemovalNumber
+	}
+	return 0
+}
+
+// PurgeSecret deletes the tombstone of a secret, and never a secret. From feature level 5.
+type PurgeSecret struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeSecret) Reset() {
+	*x = PurgeSecret{}
+	mi := &file_api_command_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeSecret) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeSecret) ProtoMessage() {}
+
+func (x *PurgeSecret) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeSecret.ProtoReflect.Descriptor instead.
+func (*PurgeSecret) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PurgeSecret) GetName() string {
 	if x != nil {
 		return x.Name
 	}
@@ -2868,7 +3070,7 @@ type ReleaseSecret struct {
 
 func (x *ReleaseSecret) Reset() {
 	*x = ReleaseSecret{}
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3082,7 @@ func (x *ReleaseSecret) String() string {
 func (*ReleaseSecret) ProtoMessage() {}
 
 func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3095,7 @@ func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSecret.ProtoReflect.Descriptor instead.
 func (*ReleaseSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReleaseSecret) GetName() string {
@@ -2910,14 +3112,16 @@ type ReshareSecret struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Shares  *SecretShares          `protobuf:"bytes,3,opt,name=shares,proto3" json:"shares,omitempty"`
 	// The digest of the payload whose key was split.
-	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The shares are for the secret's tombstone. The operation has no effect if no tombstone has the digest. From feature level 5.
+	IsRemoved     bool `protobuf:"varint,160,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3133,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3146,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -2973,6 +3177,13 @@ func (x *ReshareSecret) GetDigest() []byte {
 	return nil
 }
 
+func (x *ReshareSecret) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 // BeginReplacement lets the learner, newcomer, copy the state, and asks the remaining managers for new keys.
 type BeginReplacement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2984,7 +3195,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3207,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3220,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -3037,7 +3248,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3260,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3273,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{35}
+	return file_api_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -3082,7 +3293,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3305,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3318,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{36}
+	return file_api_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -3126,7 +3337,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3349,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3362,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{37}
+	return file_api_command_proto_rawDescGZIP(), []int{40}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -3166,7 +3377,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3389,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3402,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{38}
+	return file_api_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -3219,7 +3430,7 @@ type SetRoundTrips struct {
 
 func (x *SetRoundTrips) Reset() {
 	*x = SetRoundTrips{}
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3442,7 @@ func (x *SetRoundTrips) String() string {
 func (*SetRoundTrips) ProtoMessage() {}
 
 func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3455,7 @@ func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundTrips.ProtoReflect.Descriptor instead.
 func (*SetRoundTrips) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{39}
+	return file_api_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetRoundTrips) GetRoundTripsUs() []uint32 {
@@ -3264,7 +3475,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3487,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3500,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{40}
+	return file_api_command_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -3311,7 +3522,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3534,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3547,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{41}
+	return file_api_command_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -3371,7 +3582,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_api_command_proto_msgTypes[42]
+	mi := &file_api_command_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3594,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[42]
+	mi := &file_api_command_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3607,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{42}
+	return file_api_command_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -3416,7 +3627,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_api_command_proto_msgTypes[43]
+	mi := &file_api_command_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3639,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[43]
+	mi := &file_api_command_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3652,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{43}
+	return file_api_command_proto_rawDescGZIP(), []int{46}
 }
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
@@ -3458,7 +3669,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[44]
+	mi := &file_api_command_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3681,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[44]
+	mi := &file_api_command_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3694,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{44}
+	return file_api_command_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LogGrant) GetService() string {
@@ -3545,7 +3756,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[45]
+	mi := &file_api_command_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3768,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[45]
+	mi := &file_api_command_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3781,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{45}
+	return file_api_command_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -3703,7 +3914,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa0\x17\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xe6\x18\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -3752,18 +3963,24 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0efinish_restore\x18g \x01(\v2\x19.quorate.v1.FinishRestoreH\x00R\rfinishRestore\x12F\n" +
 	"\x0fpromote_service\x18\x8c\x01 \x01(\v2\x1a.quorate.v1.PromoteServiceH\x00R\x0epromoteService\x12@\n" +
 	"\rpause_service\x18\x8d\x01 \x01(\v2\x18.quorate.v1.PauseServiceH\x00R\fpauseService\x12C\n" +
-	"\x0eresume_service\x18\x8e\x01 \x01(\v2\x19.quorate.v1.ResumeServiceH\x00R\rresumeServiceB\x06\n" +
-	"\x04kind\"\xef\x01\n" +
+	"\x0eresume_service\x18\x8e\x01 \x01(\v2\x19.quorate.v1.ResumeServiceH\x00R\rresumeService\x12C\n" +
+	"\x0erestore_secret\x18\xa0\x01 \x01(\v2\x19.quorate.v1.RestoreSecretH\x00R\rrestoreSecret\x12@\n" +
+	"\rpurge_service\x18\xa1\x01 \x01(\v2\x18.quorate.v1.PurgeServiceH\x00R\fpurgeService\x12=\n" +
+	"\fpurge_secret\x18\xa2\x01 \x01(\v2\x17.quorate.v1.PurgeSecretH\x00R\vpurgeSecretB\x06\n" +
+	"\x04kind\"\xa8\x02\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x15.quorate.v1.WriteModeR\x04mode\x12)\n" +
 	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12.\n" +
 	"\x13expected_service_id\x18< \x01(\x04R\x11expectedServiceId\x12+\n" +
-	"\x11expected_revision\x18= \x01(\x04R\x10expectedRevision\">\n" +
+	"\x11expected_revision\x18= \x01(\x04R\x10expectedRevision\x127\n" +
+	"\x17restored_removal_number\x18\xa0\x01 \x01(\x04R\x15restoredRemovalNumber\">\n" +
 	"\fScaleService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\"#\n" +
 	"\rRemoveService\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\"\n" +
+	"\fPurgeService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"u\n" +
 	"\x0fRollbackService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -3852,14 +4069,21 @@ const file_api_command_proto_rawDesc = "" +
 	"\x06shares\x18\x04 \x01(\v2\x18.quorate.v1.SecretSharesR\x06shares\x12)\n" +
 	"\x06labels\x18\x05 \x03(\v2\x11.quorate.v1.LabelR\x06labels\"\"\n" +
 	"\fRemoveSecret\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"J\n" +
+	"\rRestoreSecret\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eremoval_number\x18\x02 \x01(\x04R\rremovalNumber\"!\n" +
+	"\vPurgeSecret\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"#\n" +
 	"\rReleaseSecret\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x87\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa7\x01\n" +
 	"\rReshareSecret\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x120\n" +
 	"\x06shares\x18\x03 \x01(\v2\x18.quorate.v1.SecretSharesR\x06shares\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"Y\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1e\n" +
+	"\n" +
+	"is_removed\x18\xa0\x01 \x01(\bR\tisRemoved\"Y\n" +
 	"\x10BeginReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\"?\n" +
@@ -3940,7 +4164,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
@@ -3953,61 +4177,64 @@ var file_api_command_proto_goTypes = []any{
 	(*DeployService)(nil),        // 8: quorate.v1.DeployService
 	(*ScaleService)(nil),         // 9: quorate.v1.ScaleService
 	(*RemoveService)(nil),        // 10: quorate.v1.RemoveService
-	(*RollbackService)(nil),      // 11: quorate.v1.RollbackService
-	(*UpdateReference)(nil),      // 12: quorate.v1.UpdateReference
-	(*PromoteService)(nil),       // 13: quorate.v1.PromoteService
-	(*PauseService)(nil),         // 14: quorate.v1.PauseService
-	(*ResumeService)(nil),        // 15: quorate.v1.ResumeService
-	(*RebalanceService)(nil),     // 16: quorate.v1.RebalanceService
-	(*MoveTask)(nil),             // 17: quorate.v1.MoveTask
-	(*AddWorker)(nil),            // 18: quorate.v1.AddWorker
-	(*JoinWorker)(nil),           // 19: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),         // 20: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),         // 21: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),       // 22: quorate.v1.RemoveOperator
-	(*UpdateOperator)(nil),       // 23: quorate.v1.UpdateOperator
-	(*SuspendOperator)(nil),      // 24: quorate.v1.SuspendOperator
-	(*SetApprovalThreshold)(nil), // 25: quorate.v1.SetApprovalThreshold
-	(*AccessChange)(nil),         // 26: quorate.v1.AccessChange
-	(*CreateProposal)(nil),       // 27: quorate.v1.CreateProposal
-	(*ApproveProposal)(nil),      // 28: quorate.v1.ApproveProposal
-	(*WithdrawProposal)(nil),     // 29: quorate.v1.WithdrawProposal
-	(*Proposal)(nil),             // 30: quorate.v1.Proposal
-	(*RevokeJoinToken)(nil),      // 31: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),            // 32: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),         // 33: quorate.v1.RemoveSecret
-	(*ReleaseSecret)(nil),        // 34: quorate.v1.ReleaseSecret
-	(*ReshareSecret)(nil),        // 35: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),     // 36: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),      // 37: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil),  // 38: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),    // 39: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),       // 40: quorate.v1.GrantLogAccess
-	(*SetRoundTrips)(nil),        // 41: quorate.v1.SetRoundTrips
-	(*SetFeatureLevel)(nil),      // 42: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),          // 43: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),        // 44: quorate.v1.CancelCommand
-	(*DryRun)(nil),               // 45: quorate.v1.DryRun
-	(*LogGrant)(nil),             // 46: quorate.v1.LogGrant
-	(*Result)(nil),               // 47: quorate.v1.Result
-	(*Operator)(nil),             // 48: quorate.v1.Operator
-	(*JoinToken)(nil),            // 49: quorate.v1.JoinToken
-	(*GrantExecAccess)(nil),      // 50: quorate.v1.GrantExecAccess
-	(*UpdateNetwork)(nil),        // 51: quorate.v1.UpdateNetwork
-	(*SelectVolume)(nil),         // 52: quorate.v1.SelectVolume
-	(*RemoveVolume)(nil),         // 53: quorate.v1.RemoveVolume
-	(*MoveVolume)(nil),           // 54: quorate.v1.MoveVolume
-	(*FinishRestore)(nil),        // 55: quorate.v1.FinishRestore
-	(*ServiceSpec)(nil),          // 56: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 57: quorate.v1.WorkerSpec
-	(Availability)(0),            // 58: quorate.v1.Availability
-	(*Label)(nil),                // 59: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 60: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 61: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 62: quorate.v1.SecretShares
-	(*Manager)(nil),              // 63: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 64: quorate.v1.KeyOffer
-	(*ExecGrant)(nil),            // 65: quorate.v1.ExecGrant
+	(*PurgeService)(nil),         // 11: quorate.v1.PurgeService
+	(*RollbackService)(nil),      // 12: quorate.v1.RollbackService
+	(*UpdateReference)(nil),      // 13: quorate.v1.UpdateReference
+	(*PromoteService)(nil),       // 14: quorate.v1.PromoteService
+	(*PauseService)(nil),         // 15: quorate.v1.PauseService
+	(*ResumeService)(nil),        // 16: quorate.v1.ResumeService
+	(*RebalanceService)(nil),     // 17: quorate.v1.RebalanceService
+	(*MoveTask)(nil),             // 18: quorate.v1.MoveTask
+	(*AddWorker)(nil),            // 19: quorate.v1.AddWorker
+	(*JoinWorker)(nil),           // 20: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),         // 21: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),         // 22: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),       // 23: quorate.v1.RemoveOperator
+	(*UpdateOperator)(nil),       // 24: quorate.v1.UpdateOperator
+	(*SuspendOperator)(nil),      // 25: quorate.v1.SuspendOperator
+	(*SetApprovalThreshold)(nil), // 26: quorate.v1.SetApprovalThreshold
+	(*AccessChange)(nil),         // 27: quorate.v1.AccessChange
+	(*CreateProposal)(nil),       // 28: quorate.v1.CreateProposal
+	(*ApproveProposal)(nil),      // 29: quorate.v1.ApproveProposal
+	(*WithdrawProposal)(nil),     // 30: quorate.v1.WithdrawProposal
+	(*Proposal)(nil),             // 31: quorate.v1.Proposal
+	(*RevokeJoinToken)(nil),      // 32: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),            // 33: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),         // 34: quorate.v1.RemoveSecret
+	(*RestoreSecret)(nil),        // 35: quorate.v1.RestoreSecret
+	(*PurgeSecret)(nil),          // 36: quorate.v1.PurgeSecret
+	(*ReleaseSecret)(nil),        // 37: quorate.v1.ReleaseSecret
+	(*ReshareSecret)(nil),        // 38: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),     // 39: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),      // 40: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),  // 41: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),    // 42: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),       // 43: quorate.v1.GrantLogAccess
+	(*SetRoundTrips)(nil),        // 44: quorate.v1.SetRoundTrips
+	(*SetFeatureLevel)(nil),      // 45: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 46: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 47: quorate.v1.CancelCommand
+	(*DryRun)(nil),               // 48: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 49: quorate.v1.LogGrant
+	(*Result)(nil),               // 50: quorate.v1.Result
+	(*Operator)(nil),             // 51: quorate.v1.Operator
+	(*JoinToken)(nil),            // 52: quorate.v1.JoinToken
+	(*GrantExecAccess)(nil),      // 53: quorate.v1.GrantExecAccess
+	(*UpdateNetwork)(nil),        // 54: quorate.v1.UpdateNetwork
+	(*SelectVolume)(nil),         // 55: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),         // 56: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),           // 57: quorate.v1.MoveVolume
+	(*FinishRestore)(nil),        // 58: quorate.v1.FinishRestore
+	(*ServiceSpec)(nil),          // 59: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 60: quorate.v1.WorkerSpec
+	(Availability)(0),            // 61: quorate.v1.Availability
+	(*Label)(nil),                // 62: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 63: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 64: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 65: quorate.v1.SecretShares
+	(*Manager)(nil),              // 66: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 67: quorate.v1.KeyOffer
+	(*ExecGrant)(nil),            // 68: quorate.v1.ExecGrant
 }
 var file_api_command_proto_depIdxs = []int32{
 	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -4019,84 +4246,87 @@ var file_api_command_proto_depIdxs = []int32{
 	8,  // 6: quorate.v1.Operation.deploy_service:type_name -> quorate.v1.DeployService
 	9,  // 7: quorate.v1.Operation.scale_service:type_name -> quorate.v1.ScaleService
 	10, // 8: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
-	11, // 9: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
-	16, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
-	18, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
-	20, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
-	21, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
-	19, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	48, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
-	22, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	49, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
-	31, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
-	32, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
-	33, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
-	35, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
-	36, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	37, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
-	38, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
-	39, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	40, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	50, // 27: quorate.v1.Operation.grant_exec_access:type_name -> quorate.v1.GrantExecAccess
-	42, // 28: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	43, // 29: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	44, // 30: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	23, // 31: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
-	24, // 32: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	25, // 33: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	27, // 34: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
-	28, // 35: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
-	29, // 36: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	17, // 37: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
-	41, // 38: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
-	45, // 39: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	51, // 40: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	34, // 41: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
-	52, // 42: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
-	53, // 43: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
-	54, // 44: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
-	55, // 45: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
-	13, // 46: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
-	14, // 47: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
-	15, // 48: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
-	56, // 49: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 50: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	12, // 51: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
-	12, // 52: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
-	57, // 53: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	57, // 54: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	58, // 55: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	59, // 56: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	60, // 57: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	48, // 58: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	22, // 59: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	36, // 60: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	39, // 61: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	42, // 62: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	43, // 63: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	23, // 64: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	24, // 65: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	25, // 66: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	51, // 67: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	26, // 68: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	26, // 69: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 70: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	61, // 71: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	62, // 72: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	59, // 73: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	62, // 74: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	63, // 75: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	64, // 76: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 77: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	46, // 78: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	65, // 79: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
-	5,  // 80: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	5,  // 81: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	12, // 9: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
+	17, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
+	19, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
+	21, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
+	22, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
+	20, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
+	51, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	23, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
+	52, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	32, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
+	33, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
+	34, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
+	38, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
+	39, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	40, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
+	41, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
+	42, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	43, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
+	53, // 27: quorate.v1.Operation.grant_exec_access:type_name -> quorate.v1.GrantExecAccess
+	45, // 28: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	46, // 29: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	47, // 30: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	24, // 31: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	25, // 32: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	26, // 33: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	28, // 34: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	29, // 35: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	30, // 36: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	18, // 37: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
+	44, // 38: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
+	48, // 39: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	54, // 40: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	37, // 41: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
+	55, // 42: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
+	56, // 43: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
+	57, // 44: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
+	58, // 45: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
+	14, // 46: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
+	15, // 47: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
+	16, // 48: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
+	35, // 49: quorate.v1.Operation.restore_secret:type_name -> quorate.v1.RestoreSecret
+	11, // 50: quorate.v1.Operation.purge_service:type_name -> quorate.v1.PurgeService
+	36, // 51: quorate.v1.Operation.purge_secret:type_name -> quorate.v1.PurgeSecret
+	59, // 52: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 53: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	13, // 54: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
+	13, // 55: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
+	60, // 56: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	60, // 57: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	61, // 58: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	62, // 59: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	63, // 60: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	51, // 61: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	23, // 62: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	39, // 63: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	42, // 64: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	45, // 65: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	46, // 66: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	24, // 67: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	25, // 68: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	26, // 69: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	54, // 70: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	27, // 71: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	27, // 72: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 73: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	64, // 74: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	65, // 75: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	62, // 76: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	65, // 77: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	66, // 78: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	67, // 79: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 80: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	49, // 81: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	68, // 82: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
+	5,  // 83: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	5,  // 84: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -4153,10 +4383,13 @@ func file_api_command_proto_init() {
 		(*Operation_PromoteService)(nil),
 		(*Operation_PauseService)(nil),
 		(*Operation_ResumeService)(nil),
+		(*Operation_RestoreSecret)(nil),
+		(*Operation_PurgeService)(nil),
+		(*Operation_PurgeSecret)(nil),
 	}
-	file_api_command_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[24].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[25].OneofWrappers = []any{
 		(*AccessChange_AddOperator)(nil),
 		(*AccessChange_RemoveOperator)(nil),
 		(*AccessChange_BeginReplacement)(nil),
@@ -4174,7 +4407,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,6 +62,10 @@ const (
 	// QueryResult.volume_instances by volume name and number, the unnumbered ones last. Optionally only those of Query.volume,
 	// those with a copy on Query.worker, or with Query.only_lost the lost ones. From feature level 5.
 	QueryKind_QUERY_KIND_VOLUME_INSTANCES QueryKind = 101
+	// QueryResult.tombstones of services by name, optionally only that of Query.service or those of Query.stack. From feature level 5.
+	QueryKind_QUERY_KIND_REMOVED_SERVICES QueryKind = 160
+	// The same for secrets, and Query.secret.
+	QueryKind_QUERY_KIND_REMOVED_SECRETS QueryKind = 161
 )
 
 // Enum value maps for QueryKind.
@@ -85,6 +89,8 @@ var (
 		20:  "QUERY_KIND_TASK_HISTORY",
 		100: "QUERY_KIND_VOLUMES",
 		101: "QUERY_KIND_VOLUME_INSTANCES",
+		160: "QUERY_KIND_REMOVED_SERVICES",
+		161: "QUERY_KIND_REMOVED_SECRETS",
 	}
 	QueryKind_value = map[string]int32{
 		"QUERY_KIND_UNSPECIFIED":      0,
@@ -105,6 +111,8 @@ var (
 		"QUERY_KIND_TASK_HISTORY":     20,
 		"QUERY_KIND_VOLUMES":          100,
 		"QUERY_KIND_VOLUME_INSTANCES": 101,
+		"QUERY_KIND_REMOVED_SERVICES": 160,
+		"QUERY_KIND_REMOVED_SECRETS":  161,
 	}
 )
 
@@ -866,6 +874,7 @@ type QueryResult struct {
 	Proposals       []*Proposal           `protobuf:"bytes,40,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	Volumes         []*VolumeInfo         `protobuf:"bytes,100,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	VolumeInstances []*VolumeInstanceInfo `protobuf:"bytes,101,rep,name=volume_instances,json=volumeInstances,proto3" json:"volume_instances,omitempty"`
+	Tombstones      []*Tombstone          `protobuf:"bytes,160,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1022,6 +1031,13 @@ func (x *QueryResult) GetVolumes() []*VolumeInfo {
 func (x *QueryResult) GetVolumeInstances() []*VolumeInstanceInfo {
 	if x != nil {
 		return x.VolumeInstances
+	}
+	return nil
+}
+
+func (x *QueryResult) GetTombstones() []*Tombstone {
+	if x != nil {
+		return x.Tombstones
 	}
 	return nil
 }
@@ -2713,6 +2729,120 @@ func (x *SecretVersionInfo) GetHasVoidShares() bool {
 	return false
 }
 
+// Tombstone is what the cluster keeps of the last removed service or secret of a name, so that it can be restored.
+type Tombstone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The stack to which the service or the secret belonged, if any.
+	Stack string `protobuf:"bytes,2,opt,name=stack,proto3" json:"stack,omitempty"`
+	// The same for all removals of one command, and higher for those of a later one.
+	RemovalNumber uint64 `protobuf:"varint,3,opt,name=removal_number,json=removalNumber,proto3" json:"removal_number,omitempty"`
+	RemovedAtMs   int64  `protobuf:"varint,4,opt,name=removed_at_ms,json=removedAtMs,proto3" json:"removed_at_ms,omitempty"`
+	ExpiresAtMs   int64  `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The operator that signed the removal.
+	Remover string `protobuf:"bytes,6,opt,name=remover,proto3" json:"remover,omitempty"`
+	// A later service or secret has the name, so a restore is rejected.
+	IsNameInUse bool `protobuf:"varint,7,opt,name=is_name_in_use,json=isNameInUse,proto3" json:"is_name_in_use,omitempty"`
+	// Exactly one of these two is set. service is the newest spec with the replica count, and secret has only the newest version.
+	Service       *ServiceSpec `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
+	Secret        *SecretInfo  `protobuf:"bytes,9,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_api_query_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_api_query_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_api_query_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Tombstone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tombstone) GetStack() string {
+	if x != nil {
+		return x.Stack
+	}
+	return ""
+}
+
+func (x *Tombstone) GetRemovalNumber() uint64 {
+	if x != nil {
+		return x.RemovalNumber
+	}
+	return 0
+}
+
+func (x *Tombstone) GetRemovedAtMs() int64 {
+	if x != nil {
+		return x.RemovedAtMs
+	}
+	return 0
+}
+
+func (x *Tombstone) GetExpiresAtMs() int64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *Tombstone) GetRemover() string {
+	if x != nil {
+		return x.Remover
+	}
+	return ""
+}
+
+func (x *Tombstone) GetIsNameInUse() bool {
+	if x != nil {
+		return x.IsNameInUse
+	}
+	return false
+}
+
+func (x *Tombstone) GetService() *ServiceSpec {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+func (x *Tombstone) GetSecret() *SecretInfo {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // Event is an entry of the audit trail.
 type Event struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2742,7 +2872,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2884,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2897,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{16}
+	return file_api_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -2880,7 +3010,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3022,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3035,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{17}
+	return file_api_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetField() string {
@@ -2943,7 +3073,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3085,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3098,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{18}
+	return file_api_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamPosition) GetSequence() uint64 {
@@ -3013,7 +3143,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_api_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3155,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3168,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{19}
+	return file_api_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamInfo) GetStream() EventStream {
@@ -3082,7 +3212,7 @@ type EventHistory struct {
 
 func (x *EventHistory) Reset() {
 	*x = EventHistory{}
-	mi := &file_api_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3224,7 @@ func (x *EventHistory) String() string {
 func (*EventHistory) ProtoMessage() {}
 
 func (x *EventHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3237,7 @@ func (x *EventHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
 func (*EventHistory) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{20}
+	return file_api_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EventHistory) GetStreams() []*StreamInfo {
@@ -3150,7 +3280,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_api_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3292,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3305,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{21}
+	return file_api_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Endpoint) GetService() string {
@@ -3274,7 +3404,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x04slot\x18) \x01(\rR\x04slot\x12,\n" +
 	"\x12removed_service_id\x18P \x01(\x04R\x10removedServiceId\x12\x16\n" +
 	"\x06volume\x18d \x01(\tR\x06volume\x12\x1b\n" +
-	"\tonly_lost\x18e \x01(\bR\bonlyLost\"\x94\a\n" +
+	"\tonly_lost\x18e \x01(\bR\bonlyLost\"\xcc\a\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -3295,7 +3425,10 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06grants\x18\x14 \x03(\v2\x11.quorate.v1.GrantR\x06grants\x122\n" +
 	"\tproposals\x18( \x03(\v2\x14.quorate.v1.ProposalR\tproposals\x120\n" +
 	"\avolumes\x18d \x03(\v2\x16.quorate.v1.VolumeInfoR\avolumes\x12I\n" +
-	"\x10volume_instances\x18e \x03(\v2\x1e.quorate.v1.VolumeInstanceInfoR\x0fvolumeInstances\"\xdd\x04\n" +
+	"\x10volume_instances\x18e \x03(\v2\x1e.quorate.v1.VolumeInstanceInfoR\x0fvolumeInstances\x126\n" +
+	"\n" +
+	"tombstones\x18\xa0\x01 \x03(\v2\x15.quorate.v1.TombstoneR\n" +
+	"tombstones\"\xdd\x04\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -3462,7 +3595,17 @@ const file_api_query_proto_rawDesc = "" +
 	"\x0ekey_commitment\x18\x04 \x01(\fR\rkeyCommitment\x12.\n" +
 	"\x13recovery_sealed_key\x18\x05 \x01(\fR\x11recoverySealedKey\x12,\n" +
 	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\x12&\n" +
-	"\x0fhas_void_shares\x18\a \x01(\bR\rhasVoidShares\"\xbd\x03\n" +
+	"\x0fhas_void_shares\x18\a \x01(\bR\rhasVoidShares\"\xc6\x02\n" +
+	"\tTombstone\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05stack\x18\x02 \x01(\tR\x05stack\x12%\n" +
+	"\x0eremoval_number\x18\x03 \x01(\x04R\rremovalNumber\x12\"\n" +
+	"\rremoved_at_ms\x18\x04 \x01(\x03R\vremovedAtMs\x12\"\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x03R\vexpiresAtMs\x12\x18\n" +
+	"\aremover\x18\x06 \x01(\tR\aremover\x12#\n" +
+	"\x0eis_name_in_use\x18\a \x01(\bR\visNameInUse\x121\n" +
+	"\aservice\x18\b \x01(\v2\x17.quorate.v1.ServiceSpecR\aservice\x12.\n" +
+	"\x06secret\x18\t \x01(\v2\x16.quorate.v1.SecretInfoR\x06secret\"\xbd\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +
@@ -3509,7 +3652,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
 	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports\x12&\n" +
 	"\x0fhas_own_network\x18\a \x01(\bR\rhasOwnNetwork\x12!\n" +
-	"\ftask_address\x18\b \x01(\tR\vtaskAddress*\xda\x03\n" +
+	"\ftask_address\x18\b \x01(\tR\vtaskAddress*\x9d\x04\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +
@@ -3529,7 +3672,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x14QUERY_KIND_PROPOSALS\x10(\x12\x1b\n" +
 	"\x17QUERY_KIND_TASK_HISTORY\x10\x14\x12\x16\n" +
 	"\x12QUERY_KIND_VOLUMES\x10d\x12\x1f\n" +
-	"\x1bQUERY_KIND_VOLUME_INSTANCES\x10e*\xa7\x02\n" +
+	"\x1bQUERY_KIND_VOLUME_INSTANCES\x10e\x12 \n" +
+	"\x1bQUERY_KIND_REMOVED_SERVICES\x10\xa0\x01\x12\x1f\n" +
+	"\x1aQUERY_KIND_REMOVED_SECRETS\x10\xa1\x01*\xa7\x02\n" +
 	"\fRolloutState\x12\x16\n" +
 	"\x12ROLLOUT_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16ROLLOUT_STATE_UPDATING\x10\x01\x12\x18\n" +
@@ -3605,7 +3750,7 @@ func file_api_query_proto_rawDescGZIP() []byte {
 }
 
 var file_api_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_query_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_query_proto_goTypes = []any{
 	(QueryKind)(0),              // 0: quorate.v1.QueryKind
 	(RolloutState)(0),           // 1: quorate.v1.RolloutState
@@ -3630,98 +3775,102 @@ var file_api_query_proto_goTypes = []any{
 	(*WorkerInfo)(nil),          // 20: quorate.v1.WorkerInfo
 	(*SecretInfo)(nil),          // 21: quorate.v1.SecretInfo
 	(*SecretVersionInfo)(nil),   // 22: quorate.v1.SecretVersionInfo
-	(*Event)(nil),               // 23: quorate.v1.Event
-	(*Change)(nil),              // 24: quorate.v1.Change
-	(*StreamPosition)(nil),      // 25: quorate.v1.StreamPosition
-	(*StreamInfo)(nil),          // 26: quorate.v1.StreamInfo
-	(*EventHistory)(nil),        // 27: quorate.v1.EventHistory
-	(*Endpoint)(nil),            // 28: quorate.v1.Endpoint
-	(ResultCode)(0),             // 29: quorate.v1.ResultCode
-	(*Operator)(nil),            // 30: quorate.v1.Operator
-	(*JoinToken)(nil),           // 31: quorate.v1.JoinToken
-	(*Result)(nil),              // 32: quorate.v1.Result
-	(*Grant)(nil),               // 33: quorate.v1.Grant
-	(*Proposal)(nil),            // 34: quorate.v1.Proposal
-	(*VolumeInfo)(nil),          // 35: quorate.v1.VolumeInfo
-	(*VolumeInstanceInfo)(nil),  // 36: quorate.v1.VolumeInstanceInfo
-	(*ManagerSet)(nil),          // 37: quorate.v1.ManagerSet
-	(*NetworkSettings)(nil),     // 38: quorate.v1.NetworkSettings
-	(*VolumeClusterInfo)(nil),   // 39: quorate.v1.VolumeClusterInfo
-	(*Manager)(nil),             // 40: quorate.v1.Manager
-	(*ServiceSpec)(nil),         // 41: quorate.v1.ServiceSpec
-	(Runtime)(0),                // 42: quorate.v1.Runtime
-	(*WorkerSpec)(nil),          // 43: quorate.v1.WorkerSpec
-	(Availability)(0),           // 44: quorate.v1.Availability
-	(*WorkerTunnel)(nil),        // 45: quorate.v1.WorkerTunnel
-	(*WorkerProblem)(nil),       // 46: quorate.v1.WorkerProblem
-	(*VolumeStoreStatus)(nil),   // 47: quorate.v1.VolumeStoreStatus
-	(*Label)(nil),               // 48: quorate.v1.Label
-	(*Port)(nil),                // 49: quorate.v1.Port
+	(*Tombstone)(nil),           // 23: quorate.v1.Tombstone
+	(*Event)(nil),               // 24: quorate.v1.Event
+	(*Change)(nil),              // 25: quorate.v1.Change
+	(*StreamPosition)(nil),      // 26: quorate.v1.StreamPosition
+	(*StreamInfo)(nil),          // 27: quorate.v1.StreamInfo
+	(*EventHistory)(nil),        // 28: quorate.v1.EventHistory
+	(*Endpoint)(nil),            // 29: quorate.v1.Endpoint
+	(ResultCode)(0),             // 30: quorate.v1.ResultCode
+	(*Operator)(nil),            // 31: quorate.v1.Operator
+	(*JoinToken)(nil),           // 32: quorate.v1.JoinToken
+	(*Result)(nil),              // 33: quorate.v1.Result
+	(*Grant)(nil),               // 34: quorate.v1.Grant
+	(*Proposal)(nil),            // 35: quorate.v1.Proposal
+	(*VolumeInfo)(nil),          // 36: quorate.v1.VolumeInfo
+	(*VolumeInstanceInfo)(nil),  // 37: quorate.v1.VolumeInstanceInfo
+	(*ManagerSet)(nil),          // 38: quorate.v1.ManagerSet
+	(*NetworkSettings)(nil),     // 39: quorate.v1.NetworkSettings
+	(*VolumeClusterInfo)(nil),   // 40: quorate.v1.VolumeClusterInfo
+	(*Manager)(nil),             // 41: quorate.v1.Manager
+	(*ServiceSpec)(nil),         // 42: quorate.v1.ServiceSpec
+	(Runtime)(0),                // 43: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 44: quorate.v1.WorkerSpec
+	(Availability)(0),           // 45: quorate.v1.Availability
+	(*WorkerTunnel)(nil),        // 46: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),       // 47: quorate.v1.WorkerProblem
+	(*VolumeStoreStatus)(nil),   // 48: quorate.v1.VolumeStoreStatus
+	(*Label)(nil),               // 49: quorate.v1.Label
+	(*Port)(nil),                // 50: quorate.v1.Port
 }
 var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
 	6,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
-	29, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	30, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
 	9,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
 	13, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
 	16, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
 	20, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	30, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	31, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	31, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	32, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
 	21, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	23, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	27, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
-	32, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	28, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	33, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	34, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	35, // 16: quorate.v1.QueryResult.volumes:type_name -> quorate.v1.VolumeInfo
-	36, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
-	37, // 18: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	12, // 19: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	10, // 20: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	11, // 21: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	30, // 22: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
-	38, // 23: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
-	39, // 24: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
-	40, // 25: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	37, // 26: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	41, // 27: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 28: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	14, // 29: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	41, // 30: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 31: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 32: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 33: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	15, // 34: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	42, // 35: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	19, // 36: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 37: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	42, // 38: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 39: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	17, // 40: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 41: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	43, // 42: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	44, // 43: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	45, // 44: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
-	46, // 45: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
-	47, // 46: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	48, // 47: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	22, // 48: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	29, // 49: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 50: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	24, // 51: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	17, // 52: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 53: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	25, // 54: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	25, // 55: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	26, // 56: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	49, // 57: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	24, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	28, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
+	33, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	29, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	34, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	35, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	36, // 16: quorate.v1.QueryResult.volumes:type_name -> quorate.v1.VolumeInfo
+	37, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
+	23, // 18: quorate.v1.QueryResult.tombstones:type_name -> quorate.v1.Tombstone
+	38, // 19: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	12, // 20: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	10, // 21: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	11, // 22: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	31, // 23: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
+	39, // 24: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
+	40, // 25: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
+	41, // 26: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	38, // 27: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	42, // 28: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 29: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	14, // 30: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	42, // 31: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 32: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 33: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 34: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	15, // 35: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	43, // 36: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	19, // 37: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 38: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	43, // 39: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 40: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	17, // 41: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 42: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	44, // 43: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	45, // 44: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	46, // 45: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
+	47, // 46: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
+	48, // 47: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	49, // 48: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	22, // 49: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	42, // 50: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
+	21, // 51: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
+	30, // 52: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 53: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	25, // 54: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	17, // 55: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 56: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	26, // 57: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	26, // 58: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	27, // 59: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	50, // 60: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_query_proto_init() }
@@ -3742,7 +3891,7 @@ func file_api_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_query_proto_rawDesc), len(file_api_query_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -147,11 +147,11 @@ func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error
 	if r.index < 0 {
 		return fmt.Errorf("the manager set of epoch %d has no manager %q", managers.Epoch(), r.OldName)
 	}
-	secrets, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Limit: 1})
+	secrets, err := c.listSharedSecrets(ctx, 1)
 	if err != nil {
-		return fmt.Errorf("list the secrets: %w", err)
+		return err
 	}
-	if len(secrets.Secrets) > 0 || r.RecoveryKey != nil {
+	if len(secrets) > 0 || r.RecoveryKey != nil {
 		if err := c.checkRecoveryKey(r.RecoveryKey); err != nil {
 			return err
 		}

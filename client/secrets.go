@@ -77,7 +77,7 @@ func (c *Client) ReshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey
 // checkRecoveryKey checks that recoveryKey is the cluster's.
 func (c *Client) checkRecoveryKey(recoveryKey hpke.PrivateKey) error {
 	if recoveryKey == nil {
-		return errors.New("the cluster has secrets, and splitting them afresh requires the recovery key")
+		return errors.New("the cluster has secrets or removed ones, and splitting them afresh requires the recovery key")
 	}
 	if trust := c.Trust(); !bytes.Equal(recoveryKey.PublicKey().Bytes(), trust.Genesis().RecoveryKey) {
 		return fmt.Errorf("the recovery key is not that of cluster %s", trust.ClusterID())
@@ -85,16 +85,42 @@ func (c *Client) checkRecoveryKey(recoveryKey hpke.PrivateKey) error {
 	return nil
 }
 
+// sharedSecret is a secret, or a removed one, of which the managers need shares.
+type sharedSecret struct {
+	*api.SecretInfo
+	isRemoved bool
+}
+
+// listSharedSecrets returns at most limit secrets and as many removed ones, or all for the limit 0.
+func (c *Client) listSharedSecrets(ctx context.Context, limit uint32) (secrets []sharedSecret, err error) {
+	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Limit: limit})
+	if err != nil {
+		return nil, fmt.Errorf("list the secrets: %w", err)
+	}
+	for _, info := range result.Secrets {
+		secrets = append(secrets, sharedSecret{info, false})
+	}
+	// Below the feature level of tombstones, their query is invalid.
+	result, _, err = c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_REMOVED_SECRETS, Limit: limit})
+	if err != nil && GetResultCode(err) != api.ResultCode_RESULT_CODE_INVALID {
+		return nil, fmt.Errorf("list the removed secrets: %w", err)
+	}
+	for _, tombstone := range result.GetTombstones() {
+		secrets = append(secrets, sharedSecret{tombstone.Secret, true})
+	}
+	return secrets, nil
+}
+
 // reshareSecrets stores shares for managers. It lists the secrets again if one is removed meanwhile.
 // onMalformed is passed to splitSecrets.
 func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error)) (count int, err error) {
 	for range maxAttempts {
-		result, _, readErr := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
+		secrets, readErr := c.listSharedSecrets(ctx, 0)
 		if readErr != nil {
-			return count, fmt.Errorf("list the secrets: %w", readErr)
+			return count, readErr
 		}
 		// One malformed secret must not keep the others unreadable.
-		operations, splitErr := c.splitSecrets(result.Secrets, recoveryKey, managers, onMalformed)
+		operations, splitErr := c.splitSecrets(secrets, recoveryKey, managers, onMalformed)
 		err = nil
 		for chunk := range slices.Chunk(operations, maxReshareOperations) {
 			if err = c.Execute(ctx, chunk...).Err; err != nil {
@@ -114,9 +140,9 @@ func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey
 
 // splitSecrets returns an operation for each version that lacks shares for managers, and an error for those that
 // cannot be split. If onMalformed is not nil, it receives those errors instead, and the versions get void shares.
-// So does a superseded version, without an error: a new value is the only remedy, and it has one.
+// So does a superseded or removed version, without an error, because no new task needs it.
 func (c *Client) splitSecrets(
-	secrets []*api.SecretInfo, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error),
+	secrets []sharedSecret, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error),
 ) ([]*api.Operation, error) {
 	var operations []*api.Operation
 	var failures []error
@@ -134,13 +160,13 @@ func (c *Client) splitSecrets(
 				err = fmt.Errorf("%w: it is malformed, or sealed to an earlier recovery key", err)
 				if onMalformed != nil {
 					onMalformed(err)
-				} else if index == len(info.Versions)-1 {
+				} else if index == len(info.Versions)-1 && !info.isRemoved {
 					failures = append(failures, fmt.Errorf("%w, so update or remove it", err))
 					continue
 				}
 				shares = secret.CreateVoidShares(managers)
 			}
-			reshare := &api.ReshareSecret{Name: info.Name, Version: version.Version, Shares: shares, Digest: version.Digest}
+			reshare := &api.ReshareSecret{Name: info.Name, Version: version.Version, Shares: shares, Digest: version.Digest, IsRemoved: info.isRemoved}
 			operations = append(operations, &api.Operation{Kind: &api.Operation_ReshareSecret{ReshareSecret: reshare}})
 		}
 	}

@@ -16,7 +16,7 @@ func (c *Client) ScaleService(ctx context.Context, name string, replicas uint32)
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: name, Replicas: replicas}}})
 }
 
-// RemoveService deletes a service and stops its tasks.
+// RemoveService deletes a service and stops its tasks. From feature level 5, RestoreService undoes it.
 func (c *Client) RemoveService(ctx context.Context, name string) Outcome {
-	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: name}}})
+	return c.Execute(ctx, api.MakeServiceRemoval(name))
 }

@@ -21,6 +21,7 @@ func TestEveryOperationNeedsItsRole(t *testing.T) {
 		"dry_run": api.Role_ROLE_SCALER, "move_task": api.Role_ROLE_DEPLOYER, "release_secret": api.Role_ROLE_DEPLOYER,
 		"grant_exec_access": api.Role_ROLE_DEPLOYER,
 
+		"restore_secret": api.Role_ROLE_DEPLOYER, "purge_service": api.Role_ROLE_DEPLOYER, "purge_secret": api.Role_ROLE_DEPLOYER,
 		"remove_volume": api.Role_ROLE_DEPLOYER, "move_volume": api.Role_ROLE_DEPLOYER,
 		"promote_service": api.Role_ROLE_DEPLOYER, "pause_service": api.Role_ROLE_DEPLOYER, "resume_service": api.Role_ROLE_DEPLOYER,
 	}

@@ -212,7 +212,9 @@ func (s *State) getQuota(operator *api.Operator) (quota usage) {
 func checkQuotas(before, after *State, request *request) error {
 	const code = api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED
 	operator, operations := request.signer.operator, request.command.Body.Operations
-	writesSecrets := slices.ContainsFunc(operations, func(operation *api.Operation) bool { return operation.GetPutSecret() != nil })
+	writesSecrets := slices.ContainsFunc(operations, func(operation *api.Operation) bool {
+		return operation.GetPutSecret() != nil || operation.GetRestoreSecret() != nil
+	})
 	if writesSecrets {
 		request.scanCost += after.measureUsageCost(operator.ServicePrefix)
 	}

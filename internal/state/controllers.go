@@ -47,12 +47,13 @@ func (s *State) getSessions() sessionController {
 // secretController keeps the versions of secrets and their shares (secrets.go).
 type secretController struct {
 	*clusterContext
-	secrets  *table.Table[string, *statepb.Secret]
-	payloads *table.Table[string, *api.SecretPayload]
+	secrets    *table.Table[string, *statepb.Secret]
+	payloads   *table.Table[string, *api.SecretPayload]
+	tombstones *tombstoneStore
 }
 
 func (s *State) getSecrets() secretController {
-	return secretController{clusterContext: &s.clusterContext, secrets: &s.secrets, payloads: &s.payloads}
+	return secretController{clusterContext: &s.clusterContext, secrets: &s.secrets, payloads: &s.payloads, tombstones: &s.tombstones}
 }
 
 // witnessController applies what enough managers have reported (witness.go, status_updates.go, conditions.go).

@@ -15,6 +15,13 @@ const (
 	// MaxTotalSecretBytes is the largest size of all secret ciphertexts together.
 	MaxTotalSecretBytes = 256 << 20
 
+	// A tombstone lasts for tombstoneLifetimeMs, unless all together exceed maxTombstoneBytes. Each is charged its size and
+	// tombstoneOverheadBytes. A block deletes at most tombstoneSweepRows, and two more for each that it adds.
+	tombstoneLifetimeMs    = 24 * 3_600_000
+	maxTombstoneBytes      = 64 << 20
+	tombstoneOverheadBytes = 1 << 10
+	tombstoneSweepRows     = 256
+
 	// volumesPerReplicaQuota is the number of volumes, and of copies, that a key may have for each replica of its quota.
 	volumesPerReplicaQuota = 64
 

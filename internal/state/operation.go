@@ -217,7 +217,7 @@ func (s *State) admitOperation(request *request, definition *operationDefinition
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the command's secret writes and rollbacks have revised more than %d services or KiB of specs: send the others in separate commands", maxRevisionCost)
 	}
-	if request.scanCost > maxScanCost && (request.operationIndex > 0 || request.isApproved) && !s.IsBelowLevel4() && (scansState(operation) || s.isChargedWorkerRemoval(operation)) {
+	if request.scanCost > maxScanCost && (request.operationIndex > 0 || request.isApproved) && !s.IsBelowLevel4() && (scansState(operation) || s.isChargedRemoval(operation)) {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the command has read more than %d volume claims or KiB of stored state: send the remaining operations in separate commands", maxScanCost)
 	}

@@ -16,8 +16,8 @@ var operationTable []operationDefinition[*api.Operation]
 
 // A variable initializer cannot build the table, because the operations on proposals refer to it.
 func init() {
-	operationTable = slices.Concat(addRolloutOperations(defineServiceOperations()), defineWorkerOperations(), defineSecretOperations(),
-		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations())
+	operationTable = slices.Concat(addRestoreOperation(addRolloutOperations(defineServiceOperations())), defineWorkerOperations(), defineSecretOperations(),
+		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations(), defineTombstoneOperations())
 }
 
 const (
@@ -77,7 +77,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			getTarget: (*api.RemoveService).GetName,
 			apply: func(s *State, r *request, remove *api.RemoveService) error {
 				r.removedServices = append(r.removedServices, s.getServiceRevision(remove.Name))
-				return s.orchestrator.RemoveService(r.command.ID, remove)
+				return s.removeService(r, remove)
 			},
 			captureFields: (*State).captureServiceFields,
 		}),
@@ -166,8 +166,8 @@ func defineSecretOperations() []operationDefinition[*api.Operation] {
 			checkPrecondition: func(s *State, r *request) error {
 				return s.getSecrets().checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_CONFLICT)
 			},
-			apply: func(s *State, _ *request, remove *api.RemoveSecret) error {
-				return s.getSecrets().removeSecret(remove.Name)
+			apply: func(s *State, r *request, remove *api.RemoveSecret) error {
+				return s.getSecrets().removeSecret(r, remove.Name)
 			},
 			captureFields: (*State).captureSecretFields,
 		}),

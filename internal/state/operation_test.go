@@ -10,8 +10,8 @@ import (
 
 func TestEveryOperationHasOneDefinitionWithTheLevelOfItsSchema(t *testing.T) {
 	fields := (&api.Operation{}).ProtoReflect().Descriptor().Fields()
-	// An abort is a second definition of RollbackService.
-	require.Len(t, operationTable, fields.Len()+1)
+	// An abort is a second definition of RollbackService, and a restore one of DeployService.
+	require.Len(t, operationTable, fields.Len()+2)
 	isActionUsed := map[string]bool{}
 	for index := range fields.Len() {
 		field, operation := fields.Get(index), &api.Operation{}

@@ -102,6 +102,8 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 		result.JoinTokens, result.NextPageToken = fillPage(s.joinTokens.byName.Ascend(string(query.PageToken)), query.Limit)
 	case api.QueryKind_QUERY_KIND_SECRETS:
 		return result, s.getSecrets().querySecrets(s.getAuthority(operator), query, result)
+	case api.QueryKind_QUERY_KIND_REMOVED_SERVICES, api.QueryKind_QUERY_KIND_REMOVED_SECRETS:
+		return result, s.queryTombstones(s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_GRANTS:
 		s.getAccess().queryGrants(s.getAuthority(operator).scope, query, result)
 	case api.QueryKind_QUERY_KIND_PROPOSALS:
@@ -169,7 +171,7 @@ func (c secretController) querySecrets(reader authority, query *api.Query, resul
 		if !found {
 			return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", query.Secret)
 		}
-		result.Secrets = []*api.SecretInfo{c.describeSecret(query.Secret, stored)}
+		result.Secrets = []*api.SecretInfo{describeSecret(query.Secret, stored, c.payloads)}
 		return nil
 	}
 	result.Secrets, result.NextPageToken = fillPage(func(yield func(string, *api.SecretInfo) bool) {
@@ -177,7 +179,7 @@ func (c secretController) querySecrets(reader authority, query *api.Query, resul
 			if !strings.HasPrefix(name, reader.scope.Prefix) {
 				return
 			}
-			if reader.scope.Covers(name) && !yield(name, c.describeSecret(name, stored)) {
+			if reader.scope.Covers(name) && !yield(name, describeSecret(name, stored, c.payloads)) {
 				return
 			}
 		}

@@ -2,8 +2,10 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -216,13 +219,12 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q already exists", name)
 	case !exists && operation.Mode == api.WriteMode_WRITE_MODE_UPDATE:
 		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %q does not exist", name)
-	case !exists && c.secrets.Len() >= MaxSecrets:
-		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d secrets, which is the limit", MaxSecrets)
 	case len(used) >= MaxSecretVersions:
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"secret %q has %d versions in use, which is the limit: let the rollouts of its services finish", name, len(used))
-	case totalBytes > max(MaxTotalSecretBytes, c.header.SecretBytes):
-		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "secrets would take %d bytes, limit %d", totalBytes, MaxTotalSecretBytes)
+	}
+	if err := c.checkClusterQuota(!exists, totalBytes); err != nil {
+		return err
 	}
 
 	digest := secret.Digest(payload)
@@ -243,13 +245,27 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 	return nil
 }
 
-func (c secretController) removeSecret(name string) error {
+// checkClusterQuota rejects a write after which the secrets would take totalBytes, and be one more if addsSecret is set.
+func (c secretController) checkClusterQuota(addsSecret bool, totalBytes uint64) error {
+	switch {
+	case addsSecret && c.secrets.Len() >= MaxSecrets:
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "the cluster has %d secrets, which is the limit", MaxSecrets)
+	case totalBytes > max(MaxTotalSecretBytes, c.header.SecretBytes):
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "secrets would take %d bytes, limit %d", totalBytes, MaxTotalSecretBytes)
+	}
+	return nil
+}
+
+func (c secretController) removeSecret(request *request, name string) error {
 	stored, found := c.secrets.Get(name)
 	if !found {
 		return rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND, "secret %.64q does not exist", name)
 	}
 	if service, found := c.getStore().FindSecretConsumer(name); found {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "secret %q is in use by service %q", name, service)
+	}
+	if !c.IsBelowLevel5() {
+		c.addSecretTombstone(request, name, stored)
 	}
 	c.deletePayloads(name, stored.Versions)
 	c.header.SecretBytes -= c.measureLabelBytes(stored.Labels)
@@ -281,6 +297,13 @@ func (c secretController) reshareSecret(operation *api.ReshareSecret) error {
 	if err != nil {
 		return err
 	}
+	if operation.IsRemoved {
+		// The tombstone may have expired or been displaced after the client had listed it. It then needs no shares.
+		if stored := c.tombstones.findSecret(operation.Name); stored != nil && bytes.Equal(getNewestVersion(stored).Digest, operation.Digest) {
+			c.tombstones.replaceSecret(operation.Name, addShares(stored, 0, shares))
+		}
+		return nil
+	}
 	stored, _ := c.secrets.Get(operation.Name)
 	index := findVersionIndex(stored, operation.Version)
 	switch {
@@ -293,39 +316,53 @@ func (c secretController) reshareSecret(operation *api.ReshareSecret) error {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has digest %x, and the shares are for %.32x",
 			operation.Version, operation.Name, stored.Versions[index].Digest, operation.Digest)
 	}
+	c.secrets.Set(operation.Name, addShares(stored, index, shares))
+	return nil
+}
+
+// addShares returns a copy of stored whose version at index has shares, instead of any others of their epoch.
+func addShares(stored *statepb.Secret, index int, shares *api.SecretShares) *statepb.Secret {
 	stored = stored.CloneVT()
 	version := stored.Versions[index]
 	version.Shares = slices.DeleteFunc(version.Shares, func(other *api.SecretShares) bool { return other.Epoch == shares.Epoch })
 	version.Shares = append(version.Shares, shares)
-	c.secrets.Set(operation.Name, stored)
-	return nil
+	return stored
 }
 
-// retainShares deletes all shares but those for the manager set with setHash.
+// retainShares deletes all shares but those for the manager set with setHash, in tombstones too.
 func (c secretController) retainShares(setHash certificate.Hash) {
+	retainSharesOf(c.secrets.All(), setHash, c.secrets.Set)
+	retainSharesOf(c.tombstones.iterateSecrets, setHash, c.tombstones.replaceSecret)
+}
+
+// retainSharesOf calls replace, after the iteration, for each of secrets that has shares for another set than that with setHash.
+func retainSharesOf(secrets iter.Seq2[string, *statepb.Secret], setHash certificate.Hash, replace func(name string, stored *statepb.Secret)) {
 	isObsolete := func(shares *api.SecretShares) bool { return !equalsHash(shares.ManagerSetHash, setHash) }
 	var names []string
-	for name, stored := range c.secrets.All() {
+	var copies []*statepb.Secret
+	for name, stored := range secrets {
 		if slices.ContainsFunc(stored.Versions, func(version *statepb.SecretVersion) bool { return slices.ContainsFunc(version.Shares, isObsolete) }) {
-			names = append(names, name)
+			names, copies = append(names, name), append(copies, stored.CloneVT())
 		}
 	}
-	for _, name := range names {
-		stored, _ := c.secrets.Get(name)
-		stored = stored.CloneVT()
+	for index, stored := range copies {
 		for _, version := range stored.Versions {
 			version.Shares = slices.DeleteFunc(version.Shares, isObsolete)
 		}
-		c.secrets.Set(name, stored)
+		replace(names[index], stored)
 	}
 }
 
-// checkAllShared rejects a manager set for which some stored version of a secret has no shares.
+// checkAllShared rejects a manager set for which some stored version of a secret, or a tombstone, has no shares.
 func (c secretController) checkAllShared(setHash certificate.Hash) error {
-	for name, stored := range c.secrets.All() {
+	return cmp.Or(checkSharesOf(c.secrets.All(), "secret", setHash), checkSharesOf(c.tombstones.iterateSecrets, "the removed secret", setHash))
+}
+
+func checkSharesOf(secrets iter.Seq2[string, *statepb.Secret], subject string, setHash certificate.Hash) error {
+	for name, stored := range secrets {
 		for _, version := range stored.Versions {
 			if findShares(version, setHash) == nil {
-				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of secret %q has no shares for the staged manager set", version.Version, name)
+				return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "version %d of %s %q has no shares for the staged manager set", version.Version, subject, name)
 			}
 		}
 	}
@@ -354,10 +391,11 @@ func areSharesVoid(shares *api.SecretShares) bool {
 	return !slices.ContainsFunc(shares.SealedShares, func(share []byte) bool { return bytes.Count(share, []byte{0}) < len(share) })
 }
 
-func (c secretController) describeSecret(name string, stored *statepb.Secret) *api.SecretInfo {
+// describeSecret finds the payloads of stored in payloads.
+func describeSecret(name string, stored *statepb.Secret, payloads *table.Table[string, *api.SecretPayload]) *api.SecretInfo {
 	info := &api.SecretInfo{Name: name, Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs}
 	for _, version := range stored.Versions {
-		payload, _ := c.payloads.Get(encodePayloadKey(name, version.Version))
+		payload, _ := payloads.Get(encodePayloadKey(name, version.Version))
 		versionInfo := &api.SecretVersionInfo{
 			Version: version.Version, Digest: version.Digest, CiphertextBytes: version.CiphertextBytes,
 			KeyCommitment: payload.GetKeyCommitment(), RecoverySealedKey: payload.GetRecoverySealedKey(),

@@ -84,6 +84,8 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	if !s.IsBelowLevel5() {
 		table.ReadSnapshot(reader, &s.witnesses.volumeClaims)
 		table.ReadSnapshot(reader, &s.logReaders)
+		table.ReadSnapshot(reader, &s.tombstones.rows)
+		table.ReadSnapshot(reader, &s.tombstones.payloads)
 	}
 	if s.history = history.New(); !s.IsLevel1() {
 		copy(s.writesHash[:], reader.ReadBytes())
@@ -139,6 +141,9 @@ func (s *State) rebuildIndexes() (err error) {
 	for _, operator := range s.operators.byName.All() {
 		s.getStore().TrackPrefix(operator.ServicePrefix, 1)
 	}
+	if err := s.tombstones.rebuildIndexes(); err != nil {
+		return err
+	}
 	s.operators.rebuildIndex()
 	s.joinTokens.rebuildIndex()
 	return s.sessions.rebuildIndexes()
@@ -146,7 +151,7 @@ func (s *State) rebuildIndexes() (err error) {
 
 // Restore returns the state at height 0 of a new cluster whose genesis names the snapshot backup.
 //
-// Services, tasks, workers, secrets, unsealed events and operators below the role admin are kept. Managers and
+// Services, tasks, workers, secrets, tombstones, unsealed events and operators below the role admin are kept. Managers and
 // administrators come from the genesis. The approval threshold, proposals, sessions, join tokens, unconfirmed claims
 // and secret shares are dropped: the administrator reshares the secrets with the recovery key or, if the genesis has a
 // new one, gives them new values.

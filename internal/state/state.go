@@ -51,8 +51,10 @@ type State struct {
 	// byteUsages is keyed by signer.
 	byteUsages table.Table[string, *statepb.ByteUsage]
 	// payloads is keyed by encodePayloadKey.
-	payloads  table.Table[string, *api.SecretPayload]
-	witnesses witnessStore
+	payloads table.Table[string, *api.SecretPayload]
+	// tombstones is empty below feature level 5.
+	tombstones tombstoneStore
+	witnesses  witnessStore
 	// events holds the trails of feature level 1, and history the events from level 2.
 	events  [level1ClassCount]table.Table[uint64, *api.Event]
 	history history.History
@@ -131,6 +133,7 @@ func (s *State) fork() *State {
 		sessions:       s.sessions.fork(),
 		secrets:        s.secrets.Fork(),
 		payloads:       s.payloads.Fork(),
+		tombstones:     s.tombstones.fork(),
 		witnesses:      s.witnesses.fork(),
 		newEvents:      s.newEvents,
 		history:        s.history.Fork(),

@@ -95,14 +95,14 @@ func (s *State) chargeWorkerRemoval(r *request, err error) error {
 	return s.chargeScanCost(r, err)
 }
 
-// isChargedWorkerRemoval reports whether operation removes a worker, and maxScanCost applies to that.
-func (s *State) isChargedWorkerRemoval(operation *api.Operation) bool {
-	return operation.GetRemoveWorker() != nil && !s.IsBelowLevel5()
+// isChargedRemoval reports whether operation removes a worker, a service or a secret, and maxScanCost applies to that.
+func (s *State) isChargedRemoval(operation *api.Operation) bool {
+	return (operation.GetRemoveWorker() != nil || operation.GetRemoveService() != nil || operation.GetRemoveSecret() != nil) && !s.IsBelowLevel5()
 }
 
-// scansVolumes reports whether maxScanCost applies to operation because of the volumes that it may read.
-func (s *State) scansVolumes(operation *api.Operation) bool {
-	return s.isChargedWorkerRemoval(operation) || s.needsVolumeAdmission(operation)
+// scansAtLevel5 reports whether maxScanCost applies to operation because of the volumes that it may read, or its tombstone.
+func (s *State) scansAtLevel5(operation *api.Operation) bool {
+	return s.isChargedRemoval(operation) || s.needsVolumeAdmission(operation)
 }
 
 func (s *State) getMoveAuthority(r *request) orchestrator.MoveAuthority {

@@ -44,7 +44,8 @@ func (g *gateway) listCommandRoutes() []route {
 		},
 		{
 			method: http.MethodDelete, path: servicePath, operationID: "removeService", summary: "Remove a service and stop its tasks",
-			describeResponse: describeOutcomeSchema, handle: g.newCommandHandler(parseRemove),
+			switches:         map[string]string{purgeParameter: "Make the removal final, or an earlier one. Otherwise it can be undone for 24 hours."},
+			describeResponse: describeOutcomeSchema, handle: g.removeService,
 		},
 		{
 			method: http.MethodPost, path: "/v1/operators/{name}/suspend", operationID: "suspendOperator",
@@ -89,11 +90,6 @@ func parseScale(request *http.Request, body []byte) (*api.Operation, error) {
 	}
 	scale := &api.ScaleService{Name: request.PathValue("name"), Replicas: uint32(replicas.Uint())}
 	return &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: scale}}, nil
-}
-
-func parseRemove(request *http.Request, body []byte) (*api.Operation, error) {
-	remove := &api.RemoveService{Name: request.PathValue("name")}
-	return &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: remove}}, checkEmptyBody(body)
 }
 
 // suspendOperator spares administrators, so that access to a gateway cannot lock them out.
@@ -170,8 +166,8 @@ func parseOperation(request *http.Request, parse operationParser) (*api.Operatio
 // escapePattern matches an escaped backslash, an escaped surrogate pair or, in its group, a single escaped surrogate.
 var escapePattern = regexp.MustCompile(`(?i)\\(?:\\|ud[89ab]..\\ud[c-f]..|(ud[89a-f]..))`)
 
-func (g *gateway) executeOperation(ctx context.Context, preconditions *api.Preconditions, operation *api.Operation) client.Outcome {
-	pending := g.Client.SubmitIf(preconditions, operation)
+func (g *gateway) executeOperation(ctx context.Context, preconditions *api.Preconditions, operations ...*api.Operation) client.Outcome {
+	pending := g.Client.SubmitIf(preconditions, operations...)
 	outcome := pending.Wait(ctx)
 	if outcome.Status == client.StatusUnknown {
 		g.unknown.add(outcome.CommandID, pending)

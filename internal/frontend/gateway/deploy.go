@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -18,12 +17,9 @@ const detachParameter = "detach"
 
 // deployService applies a spec and, if it is a job, waits for its end.
 func (g *gateway) deployService(ctx context.Context, request *http.Request) (any, error) {
-	isDetached := false
-	if text := request.URL.Query().Get(detachParameter); text != "" {
-		var err error
-		if isDetached, err = strconv.ParseBool(text); err != nil {
-			return nil, newBadRequest("query parameter %s is %.64q, expected true or false", detachParameter, text)
-		}
+	isDetached, err := parseSwitch(request, detachParameter)
+	if err != nil {
+		return nil, err
 	}
 	operation, err := parseOperation(request, parseDeploy)
 	if err != nil {

@@ -56,9 +56,9 @@ type route struct {
 func New(config Config) http.Handler {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	g := &gateway{Config: config, readSlots: make(chan struct{}, maxConcurrentReads), watchSlots: make(chan struct{}, maxConcurrentWatches)}
-	routes := g.listReadRoutes()
+	routes := append(g.listReadRoutes(), g.listTombstoneReadRoutes()...)
 	if !config.ReadOnly {
-		routes = slices.Concat(routes, g.listCommandRoutes(), g.listRolloutRoutes(), g.listVolumeCommandRoutes())
+		routes = slices.Concat(routes, g.listCommandRoutes(), g.listRolloutRoutes(), g.listVolumeCommandRoutes(), g.listRestoreRoutes())
 	}
 	routes = appendDescriptionRoute(routes, config.Version)
 

@@ -186,6 +186,7 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	scaler.send("GET", "/v1/services", "", 403)
 
 	callRolloutRoutes(t, cluster, c)
+	callTombstoneRoutes(t, cluster, c)
 	callVolumeRoutes(t, cluster, c)
 
 	for path, operations := range c.description["paths"].(apijson.Object) {

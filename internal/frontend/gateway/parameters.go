@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -43,4 +44,14 @@ func applyParameters(request *http.Request, parameters []parameter, target proto
 		target.ProtoReflect().Set(parameter.field, value)
 	}
 	return nil
+}
+
+// parseSwitch returns the boolean query parameter name, or false if request has none.
+func parseSwitch(request *http.Request, name string) (bool, error) {
+	text := request.URL.Query().Get(name)
+	isSet, err := strconv.ParseBool(text)
+	if err != nil && text != "" {
+		return false, newBadRequest("query parameter %s is %.64q, expected true or false", name, text)
+	}
+	return isSet, nil
 }

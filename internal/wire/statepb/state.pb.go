@@ -630,6 +630,109 @@ func (x *SecretVersion) GetShares() []*api.SecretShares {
 	return nil
 }
 
+// StoredTombstone is the row of a Tombstone, without the payload of a secret. From feature level 5.
+type StoredTombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RemovalNumber uint64                 `protobuf:"varint,1,opt,name=removal_number,json=removalNumber,proto3" json:"removal_number,omitempty"`
+	RemovedAtMs   int64                  `protobuf:"varint,2,opt,name=removed_at_ms,json=removedAtMs,proto3" json:"removed_at_ms,omitempty"`
+	Remover       string                 `protobuf:"bytes,3,opt,name=remover,proto3" json:"remover,omitempty"`
+	// The remover's prefix, to which charged_bytes are charged.
+	Prefix       string `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	ChargedBytes uint32 `protobuf:"varint,5,opt,name=charged_bytes,json=chargedBytes,proto3" json:"charged_bytes,omitempty"`
+	// Exactly one of service and secret is set. service has no replica count, and secret has one version.
+	Service       *api.ServiceSpec `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"`
+	Replicas      uint32           `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Secret        *Secret          `protobuf:"bytes,8,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredTombstone) Reset() {
+	*x = StoredTombstone{}
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredTombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredTombstone) ProtoMessage() {}
+
+func (x *StoredTombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredTombstone.ProtoReflect.Descriptor instead.
+func (*StoredTombstone) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoredTombstone) GetRemovalNumber() uint64 {
+	if x != nil {
+		return x.RemovalNumber
+	}
+	return 0
+}
+
+func (x *StoredTombstone) GetRemovedAtMs() int64 {
+	if x != nil {
+		return x.RemovedAtMs
+	}
+	return 0
+}
+
+func (x *StoredTombstone) GetRemover() string {
+	if x != nil {
+		return x.Remover
+	}
+	return ""
+}
+
+func (x *StoredTombstone) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *StoredTombstone) GetChargedBytes() uint32 {
+	if x != nil {
+		return x.ChargedBytes
+	}
+	return 0
+}
+
+func (x *StoredTombstone) GetService() *api.ServiceSpec {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+func (x *StoredTombstone) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *StoredTombstone) GetSecret() *Secret {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // Reporter is what remains of a manager's newest committed report.
 type Reporter struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -657,7 +760,7 @@ type Reporter struct {
 
 func (x *Reporter) Reset() {
 	*x = Reporter{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +772,7 @@ func (x *Reporter) String() string {
 func (*Reporter) ProtoMessage() {}
 
 func (x *Reporter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +785,7 @@ func (x *Reporter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reporter.ProtoReflect.Descriptor instead.
 func (*Reporter) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reporter) GetSequence() uint64 {
@@ -779,7 +882,7 @@ type TimeSample struct {
 
 func (x *TimeSample) Reset() {
 	*x = TimeSample{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +894,7 @@ func (x *TimeSample) String() string {
 func (*TimeSample) ProtoMessage() {}
 
 func (x *TimeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +907,7 @@ func (x *TimeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSample.ProtoReflect.Descriptor instead.
 func (*TimeSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TimeSample) GetTimeMs() int64 {
@@ -825,7 +928,7 @@ type SuspectWorker struct {
 
 func (x *SuspectWorker) Reset() {
 	*x = SuspectWorker{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +940,7 @@ func (x *SuspectWorker) String() string {
 func (*SuspectWorker) ProtoMessage() {}
 
 func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +953,7 @@ func (x *SuspectWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspectWorker.ProtoReflect.Descriptor instead.
 func (*SuspectWorker) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SuspectWorker) GetHeight() uint64 {
@@ -871,7 +974,7 @@ type TaskClaims struct {
 
 func (x *TaskClaims) Reset() {
 	*x = TaskClaims{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +986,7 @@ func (x *TaskClaims) String() string {
 func (*TaskClaims) ProtoMessage() {}
 
 func (x *TaskClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +999,7 @@ func (x *TaskClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskClaims.ProtoReflect.Descriptor instead.
 func (*TaskClaims) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TaskClaims) GetStatusUpdates() []*TaskStatusUpdate {
@@ -919,7 +1022,7 @@ type VolumeUpdateClaims struct {
 
 func (x *VolumeUpdateClaims) Reset() {
 	*x = VolumeUpdateClaims{}
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1034,7 @@ func (x *VolumeUpdateClaims) String() string {
 func (*VolumeUpdateClaims) ProtoMessage() {}
 
 func (x *VolumeUpdateClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_state_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1047,7 @@ func (x *VolumeUpdateClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeUpdateClaims.ProtoReflect.Descriptor instead.
 func (*VolumeUpdateClaims) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VolumeUpdateClaims) GetHashes() [][]byte {
@@ -1014,7 +1117,16 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x120\n" +
-	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xdf\x03\n" +
+	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xae\x02\n" +
+	"\x0fStoredTombstone\x12%\n" +
+	"\x0eremoval_number\x18\x01 \x01(\x04R\rremovalNumber\x12\"\n" +
+	"\rremoved_at_ms\x18\x02 \x01(\x03R\vremovedAtMs\x12\x18\n" +
+	"\aremover\x18\x03 \x01(\tR\aremover\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12#\n" +
+	"\rcharged_bytes\x18\x05 \x01(\rR\fchargedBytes\x121\n" +
+	"\aservice\x18\x06 \x01(\v2\x17.quorate.v1.ServiceSpecR\aservice\x12\x1a\n" +
+	"\breplicas\x18\a \x01(\rR\breplicas\x12*\n" +
+	"\x06secret\x18\b \x01(\v2\x12.quorate.v1.SecretR\x06secret\"\xdf\x03\n" +
 	"\bReporter\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x16\n" +
@@ -1053,7 +1165,7 @@ func file_internal_wire_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_state_proto_rawDescData
 }
 
-var file_internal_wire_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_statepb_state_proto_goTypes = []any{
 	(*StateHeader)(nil),        // 0: quorate.v1.StateHeader
 	(*Membership)(nil),         // 1: quorate.v1.Membership
@@ -1064,31 +1176,35 @@ var file_internal_wire_statepb_state_proto_goTypes = []any{
 	(*ByteUsage)(nil),          // 6: quorate.v1.ByteUsage
 	(*Secret)(nil),             // 7: quorate.v1.Secret
 	(*SecretVersion)(nil),      // 8: quorate.v1.SecretVersion
-	(*Reporter)(nil),           // 9: quorate.v1.Reporter
-	(*TimeSample)(nil),         // 10: quorate.v1.TimeSample
-	(*SuspectWorker)(nil),      // 11: quorate.v1.SuspectWorker
-	(*TaskClaims)(nil),         // 12: quorate.v1.TaskClaims
-	(*VolumeUpdateClaims)(nil), // 13: quorate.v1.VolumeUpdateClaims
-	(*api.ManagerSet)(nil),     // 14: quorate.v1.ManagerSet
-	(*api.Replacement)(nil),    // 15: quorate.v1.Replacement
-	(*api.Label)(nil),          // 16: quorate.v1.Label
-	(*api.SecretShares)(nil),   // 17: quorate.v1.SecretShares
-	(*WorkerCondition)(nil),    // 18: quorate.v1.WorkerCondition
-	(*TaskStatusUpdate)(nil),   // 19: quorate.v1.TaskStatusUpdate
+	(*StoredTombstone)(nil),    // 9: quorate.v1.StoredTombstone
+	(*Reporter)(nil),           // 10: quorate.v1.Reporter
+	(*TimeSample)(nil),         // 11: quorate.v1.TimeSample
+	(*SuspectWorker)(nil),      // 12: quorate.v1.SuspectWorker
+	(*TaskClaims)(nil),         // 13: quorate.v1.TaskClaims
+	(*VolumeUpdateClaims)(nil), // 14: quorate.v1.VolumeUpdateClaims
+	(*api.ManagerSet)(nil),     // 15: quorate.v1.ManagerSet
+	(*api.Replacement)(nil),    // 16: quorate.v1.Replacement
+	(*api.Label)(nil),          // 17: quorate.v1.Label
+	(*api.SecretShares)(nil),   // 18: quorate.v1.SecretShares
+	(*api.ServiceSpec)(nil),    // 19: quorate.v1.ServiceSpec
+	(*WorkerCondition)(nil),    // 20: quorate.v1.WorkerCondition
+	(*TaskStatusUpdate)(nil),   // 21: quorate.v1.TaskStatusUpdate
 }
 var file_internal_wire_statepb_state_proto_depIdxs = []int32{
-	14, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
-	15, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
-	16, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
+	15, // 0: quorate.v1.Membership.managers:type_name -> quorate.v1.ManagerSet
+	16, // 1: quorate.v1.Membership.replacement:type_name -> quorate.v1.Replacement
+	17, // 2: quorate.v1.Secret.labels:type_name -> quorate.v1.Label
 	8,  // 3: quorate.v1.Secret.versions:type_name -> quorate.v1.SecretVersion
-	17, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
-	18, // 5: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	19, // 6: quorate.v1.TaskClaims.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	18, // 4: quorate.v1.SecretVersion.shares:type_name -> quorate.v1.SecretShares
+	19, // 5: quorate.v1.StoredTombstone.service:type_name -> quorate.v1.ServiceSpec
+	7,  // 6: quorate.v1.StoredTombstone.secret:type_name -> quorate.v1.Secret
+	20, // 7: quorate.v1.Reporter.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	21, // 8: quorate.v1.TaskClaims.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_state_proto_init() }
@@ -1103,7 +1219,7 @@ func file_internal_wire_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_state_proto_rawDesc), len(file_internal_wire_statepb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,7 +57,11 @@ type FilterSet[M any] struct{ Given []filter[M] }
 // BindFilterFlag defines --filter with keys. effect begins its help text.
 func (f *FilterSet[M]) BindFilterFlag(flags *pflag.FlagSet, effect string, keys map[string]FilterKey[M]) {
 	flagvalue.Type[filter[M]]{Name: "filter", Parse: func(text string) (filter[M], error) { return parseFilter(keys, text) }}.Repeatable().Bind(flags, "filter,f",
-		effect+" with KEY=VALUE, where KEY is "+flagvalue.NewChoice(keys).Name, func(parsed filter[M]) { f.Given = append(f.Given, parsed) })
+		effect+" with KEY=VALUE, where KEY is "+flagvalue.NewChoice(keys).Name, func(parsed filter[M]) {
+			f.Given = append(f.Given, parsed)
+			// The flag exists, since it is being parsed.
+			_ = flags.SetAnnotation("filter", filterTextsAnnotation, lists.Map(f.Given, func(given filter[M]) string { return given.text }))
+		})
 }
 
 func parseFilter[M any](keys map[string]FilterKey[M], text string) (parsed filter[M], err error) {

@@ -51,7 +51,7 @@ func TestPreconditionThatFailsWithoutAChangeEndsTheAttempts(t *testing.T) {
 		err := app.RetryAfterChange(func() error {
 			attemptCount++
 			require.LessOrEqual(t, attemptCount, 5)
-			_, err := conn.ExecuteIf(t.Context(), preconditions, newRemoveServiceOperation("absent"))
+			_, err := conn.ExecuteIf(t.Context(), preconditions, api.MakeServiceRemoval("absent"))
 			return err
 		})
 		require.True(t, client.IsPreconditionFailure(err), err)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/compose"
 )
@@ -63,23 +63,35 @@ func newRegistrySecretConflict(secretName, reason string) error {
 		secretName, reason)}
 }
 
-// removeRegistrySecrets removes the secrets that --with-registry-auth wrote for services that have been removed. It warns
-// of each that remains, as one does while a task uses it.
-func removeRegistrySecrets(ctx context.Context, conn *app.Connection, serviceNames []string) {
-	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
-	if err != nil {
-		output.PrintLine(conn.Stderr, "Warning: any secret SERVICE%s remains: %v", api.RegistrySecretSuffix, err)
-	}
-	for _, secret := range result.GetSecrets() {
-		serviceName, hasSuffix := strings.CutSuffix(secret.Name, api.RegistrySecretSuffix)
-		if !hasSuffix || api.GetLabel(secret.Labels, owningServiceLabel) != serviceName || !slices.Contains(serviceNames, serviceName) {
-			continue
+// removeRegistrySecrets removes the secrets that --with-registry-auth wrote for services that have been removed, and with isPurge
+// their tombstones. It warns of each that remains, as one does while a task uses it.
+func removeRegistrySecrets(ctx context.Context, conn *app.Connection, serviceNames []string, isPurge bool) {
+	listOwned := func(kind api.QueryKind) []*api.SecretInfo {
+		result, err := conn.Read(ctx, &api.Query{Kind: kind})
+		// Below the feature level of tombstones, their query is invalid.
+		if err != nil && client.GetResultCode(err) != api.ResultCode_RESULT_CODE_INVALID {
+			output.PrintLine(conn.Stderr, "Warning: any secret SERVICE%s remains: %v", api.RegistrySecretSuffix, err)
 		}
+		secrets := append(result.GetSecrets(), lists.Map(result.GetTombstones(), (*api.Tombstone).GetSecret)...)
+		return slices.DeleteFunc(secrets, func(secret *api.SecretInfo) bool {
+			serviceName := api.GetLabel(secret.Labels, owningServiceLabel)
+			return secret.Name != serviceName+api.RegistrySecretSuffix || !slices.Contains(serviceNames, serviceName)
+		})
+	}
+	for _, secret := range listOwned(api.QueryKind_QUERY_KIND_SECRETS) {
 		preconditions := &api.Preconditions{}
 		preconditions.ExpectSecret(secret.Name, secret)
-		preconditions.ExpectService(serviceName, nil)
-		if _, err := conn.ExecuteIf(ctx, preconditions, newRemoveSecretOperation(secret.Name)); err != nil {
+		preconditions.ExpectService(api.GetLabel(secret.Labels, owningServiceLabel), nil)
+		if _, err := conn.ExecuteIf(ctx, preconditions, api.MakeSecretRemoval(secret.Name)); err != nil {
 			output.PrintLine(conn.Stderr, "Warning: the registry credentials remain until `quorate secret rm %s`: %v", secret.Name, err)
+		}
+	}
+	if !isPurge {
+		return
+	}
+	for _, secret := range listOwned(api.QueryKind_QUERY_KIND_REMOVED_SECRETS) {
+		if _, err := conn.Execute(ctx, api.MakeSecretPurge(secret.Name)); err != nil {
+			output.PrintLine(conn.Stderr, "Warning: the registry credentials can be restored until `quorate secret rm --purge %s`: %v", secret.Name, err)
 		}
 	}
 }

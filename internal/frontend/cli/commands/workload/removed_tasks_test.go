@@ -16,7 +16,7 @@ func TestTaskOfARemovedServiceShowsAsStoppingAfterItsNameIsReused(t *testing.T) 
 		cluster.Apply(deploy)
 		cluster.WaitForService("web", 1)
 		cluster.Workers[0].Stop()
-		cluster.Apply(newRemoveServiceOperation("web"), deploy)
+		cluster.Apply(api.MakeServiceRemoval("web"), deploy)
 		query := &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "web"}
 		tasks, err := listTasksWithHistory(t.Context(), newConnection(cluster), query, defaultPastTaskCount, func(err error) { t.Error(err) })
 		require.NoError(t, err)
@@ -34,7 +34,7 @@ func TestTaskThatStoppedBeforeTheRemovalOfItsServiceShowsAsStopping(t *testing.T
 		cluster.Workers[0].Stop()
 		spec.Replicas = new(uint32(0))
 		cluster.Apply(newDeployOperation(spec, api.WriteMode_WRITE_MODE_UPDATE, 0))
-		cluster.Apply(newRemoveServiceOperation("web"), newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))
+		cluster.Apply(api.MakeServiceRemoval("web"), newDeployOperation(spec, api.WriteMode_WRITE_MODE_CREATE, 0))
 		query := &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: "web"}
 		tasks, err := listTasksWithHistory(t.Context(), newConnection(cluster), query, defaultPastTaskCount, func(err error) { t.Error(err) })
 		require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/listing"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
@@ -16,11 +17,7 @@ import (
 var secretListing = listing.Definition[*api.SecretInfo]{
 	Headers: []any{"NAME", "VERSION", "CREATED", "UPDATED", "LABELS"},
 	GetRow: func(secret *api.SecretInfo) []any {
-		var newest uint64
-		for _, version := range secret.Versions {
-			newest = max(newest, version.Version)
-		}
-		return []any{secret.Name, newest, output.FormatAge(secret.CreatedAtMs), output.FormatAge(secret.UpdatedAtMs), output.FormatLabels(secret.Labels)}
+		return []any{secret.Name, getNewestVersion(secret), output.FormatAge(secret.CreatedAtMs), output.FormatAge(secret.UpdatedAtMs), output.FormatLabels(secret.Labels)}
 	},
 	Filters: map[string]listing.FilterKey[*api.SecretInfo]{
 		"id":    listing.NewTextFilter(strings.HasPrefix, (*api.SecretInfo).GetName),
@@ -35,19 +32,25 @@ func NewSecretCommand(a *app.App) *cobra.Command {
 	group := app.NewGroup("secret", "Manage secrets, which no single manager can read",
 		newSecretWriteCommand(a, "create", "Create a secret from a file, or from standard input with -", api.WriteMode_WRITE_MODE_CREATE),
 		newSecretWriteCommand(a, "update", "Add a version of a secret, and roll the services that use it", api.WriteMode_WRITE_MODE_UPDATE),
-		listing.NewListCommand(a, "List secrets", api.QueryKind_QUERY_KIND_SECRETS, (*api.QueryResult).GetSecrets, secretListing),
+		addRemovedFlag(a, listing.NewListCommand(a, "List secrets", api.QueryKind_QUERY_KIND_SECRETS, (*api.QueryResult).GetSecrets, secretListing),
+			removedSecretListing, listRestorable((*client.Client).ListRemovedSecrets)),
 		listing.NewInspectCommand(a, "inspect SECRET...", "Show secrets, without their values, as JSON", (*app.Connection).GetSecret),
 		newSecretRemoveCommand(a),
+		newSecretRestoreCommand(a),
 	)
 	return group
 }
 
-func newRemoveSecretOperation(name string) *api.Operation {
-	return &api.Operation{Kind: &api.Operation_RemoveSecret{RemoveSecret: &api.RemoveSecret{Name: name}}}
+func getNewestVersion(secret *api.SecretInfo) (newest uint64) {
+	for _, version := range secret.GetVersions() {
+		newest = max(newest, version.Version)
+	}
+	return newest
 }
 
 func newSecretRemoveCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{Use: "rm SECRET...", Aliases: []string{"remove"}, Short: "Remove secrets that no service uses", Args: cobra.MinimumNArgs(1)}
+	isPurge := addPurgeFlag(command)
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
 		var warnings []string
 		for _, name := range names {
@@ -59,7 +62,15 @@ func newSecretRemoveCommand(a *app.App) *cobra.Command {
 				warnings = append(warnings, fmt.Sprintf("the rollback target of service %s uses secret %s, so a rollback fails until it is created again", getServiceName(service), name))
 			}
 		}
-		if err := conn.ExecuteAndPrint(ctx, names, newRemoveSecretOperation); err != nil {
+		plan, err := planRemoval(ctx, conn, names, *isPurge, api.MakeSecretRemoval, conn.Client.PlanSecretPurge)
+		if err != nil {
+			return err
+		}
+		outcome, err := conn.Execute(ctx, plan.Operations...)
+		if err != nil {
+			return err
+		}
+		if err := conn.PrintOutcome(outcome, names...); err != nil {
 			return err
 		}
 		for _, warning := range warnings {

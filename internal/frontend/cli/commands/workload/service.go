@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/listing"
@@ -30,7 +31,9 @@ func NewServiceCommand(a *app.App) *cobra.Command {
 		newServiceRebalanceCommand(a),
 		newServiceMoveCommand(a),
 		newServiceRemoveCommand(a),
-		listing.NewListCommand(a, "List services", api.QueryKind_QUERY_KIND_SERVICES, (*api.QueryResult).GetServices, serviceListing),
+		newServiceRestoreCommand(a),
+		addRemovedFlag(a, listing.NewListCommand(a, "List services", api.QueryKind_QUERY_KIND_SERVICES, (*api.QueryResult).GetServices, serviceListing),
+			removedServiceListing, listRestorable((*client.Client).ListRemovedServices)),
 		newTaskListCommand(a, "ps [SERVICE...]", "List the tasks of services, by default of all", cobra.ArbitraryArgs, func(name string) *api.Query {
 			return &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name}
 		}),
@@ -111,22 +114,22 @@ func newServiceRebalanceCommand(a *app.App) *cobra.Command {
 	return command
 }
 
-func newRemoveServiceOperation(name string) *api.Operation {
-	return &api.Operation{Kind: &api.Operation_RemoveService{RemoveService: &api.RemoveService{Name: name}}}
-}
-
 func newServiceRemoveCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{
 		Use: "rm SERVICE...", Aliases: []string{"remove"}, Short: "Remove services and stop their tasks", Args: cobra.MinimumNArgs(1),
 	}
-	wait := progress.AddFlags(command)
+	wait, isPurge := progress.AddFlags(command), addPurgeFlag(command)
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
-		outcome, err := conn.Execute(ctx, lists.Map(names, newRemoveServiceOperation)...)
+		plan, err := planRemoval(ctx, conn, names, *isPurge, api.MakeServiceRemoval, conn.Client.PlanServicePurge)
 		if err != nil {
 			return err
 		}
-		err = progress.WaitForGoals(ctx, conn, wait, outcome, progress.ObserveEach(conn, names, progress.ObserveRemoval)...)
-		if removeRegistrySecrets(ctx, conn, names); err != nil {
+		outcome, err := conn.Execute(ctx, plan.Operations...)
+		if err != nil {
+			return err
+		}
+		err = progress.WaitForGoals(ctx, conn, wait, outcome, progress.ObserveEach(conn, plan.Removed, progress.ObserveRemoval)...)
+		if removeRegistrySecrets(ctx, conn, names, *isPurge); err != nil {
 			return err
 		}
 		return conn.PrintOutcome(outcome, names...)

@@ -22,10 +22,11 @@ func NewStackCommand(a *app.App) *cobra.Command {
 	group := app.NewGroup("stack", "Manage groups of services from Compose files",
 		newStackDeployCommand(a),
 		newStackConfigCommand(a),
-		newStackListCommand(a),
+		addRemovedFlag(a, newStackListCommand(a), removedStackListing, listRemovedStacks),
 		newStackServicesCommand(a),
 		newStackTasksCommand(a),
 		newStackRemoveCommand(a),
+		newStackRestoreCommand(a),
 	)
 	return app.SetCompletion(group, a.CompleteNames(api.QueryKind_QUERY_KIND_SERVICES, func(result *api.QueryResult) []string {
 		return lists.Map(summarizeStacks(result.GetServices()), func(stack stackSummary) string { return stack.Name })
@@ -124,19 +125,19 @@ func newStackRemoveCommand(a *app.App) *cobra.Command {
 		Use: "rm STACK...", Aliases: []string{"remove", "down"}, Short: "Remove the services of stacks, then the secrets that they created",
 		Args: requireStackNames(cobra.MinimumNArgs(1)),
 	}
-	wait := progress.AddFlags(command)
+	wait, isPurge := progress.AddFlags(command), addPurgeFlag(command)
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, stackNames []string) error {
 		var contents *stackContents
 		var outcome client.Outcome
 		if err := app.RetryAfterChange(func() (err error) {
-			if contents, err = listStackContents(ctx, conn, stackNames); err != nil {
+			if contents, err = listStackContents(ctx, conn, stackNames, *isPurge); err != nil {
 				return err
 			}
-			operations := lists.Map(contents.serviceNames, newRemoveServiceOperation)
+			operations := contents.purges.listRemovals(contents.serviceNames, api.MakeServiceRemoval, api.MakeServicePurge)
 			if len(operations) == 0 {
-				operations = lists.Map(contents.secretNames, newRemoveSecretOperation)
+				operations = contents.purges.listRemovals(contents.secretNames, api.MakeSecretRemoval, api.MakeSecretPurge)
 			}
-			outcome, err = conn.ExecuteIf(ctx, contents.preconditions, operations...)
+			outcome, err = conn.ExecuteIf(ctx, contents.preconditions, append(contents.purges.listEarlierPurges(), operations...)...)
 			return err
 		}); err != nil {
 			return err
@@ -152,12 +153,13 @@ func newStackRemoveCommand(a *app.App) *cobra.Command {
 		if len(serviceNames) > 0 && len(secretNames) > 0 {
 			// The stacks must have stayed without services.
 			preconditions := &api.Preconditions{Stacks: contents.preconditions.Stacks, Secrets: contents.preconditions.Secrets}
-			if _, err := conn.ExecuteIf(ctx, preconditions, lists.Map(secretNames, newRemoveSecretOperation)...); err != nil {
+			removals := contents.purges.listRemovals(secretNames, api.MakeSecretRemoval, api.MakeSecretPurge)
+			if _, err := conn.ExecuteIf(ctx, preconditions, removals...); err != nil {
 				return &app.CommandError{Outcome: outcome, Err: &app.ExitError{Code: app.ExitNotConverged,
 					Err: fmt.Errorf("the services were removed, but the secrets may remain; run the command again once nothing uses them: %w", err)}}
 			}
 		}
-		return conn.PrintOutcome(outcome, slices.Concat(serviceNames, secretNames)...)
+		return conn.PrintOutcome(outcome, slices.Concat(serviceNames, secretNames, contents.purges.serviceNames, contents.purges.secretNames)...)
 	})
 	return command
 }
@@ -166,15 +168,27 @@ func newStackRemoveCommand(a *app.App) *cobra.Command {
 type stackContents struct {
 	serviceNames, secretNames []string
 	preconditions             *api.Preconditions
+	purges                    stackPurges
 }
 
-func listStackContents(ctx context.Context, conn *app.Connection, stackNames []string) (*stackContents, error) {
+func listStackContents(ctx context.Context, conn *app.Connection, stackNames []string, isPurge bool) (*stackContents, error) {
 	secrets, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
 	if err != nil {
 		return nil, err
 	}
 	contents := &stackContents{preconditions: &api.Preconditions{Stacks: slices.Compact(slices.Sorted(slices.Values(stackNames)))}}
+	if isPurge {
+		cluster, err := conn.GetCluster(ctx)
+		if err != nil {
+			return nil, err
+		}
+		contents.purges.isEnabled = cluster.FeatureLevel >= api.TombstonesFeatureLevel
+	}
 	for _, stackName := range contents.preconditions.Stacks {
+		tombstoneCount, err := contents.purges.addStack(ctx, conn, stackName)
+		if err != nil {
+			return nil, err
+		}
 		countBefore := len(contents.serviceNames) + len(contents.secretNames)
 		services, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: stackName})
 		if err != nil {
@@ -190,7 +204,7 @@ func listStackContents(ctx context.Context, conn *app.Connection, stackNames []s
 				contents.preconditions.ExpectSecret(secret.Name, secret)
 			}
 		}
-		if len(contents.serviceNames)+len(contents.secretNames) == countBefore {
+		if len(contents.serviceNames)+len(contents.secretNames) == countBefore && tombstoneCount == 0 {
 			return nil, newStackNotFoundError(stackName)
 		}
 	}

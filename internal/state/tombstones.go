@@ -1,0 +1,201 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// addRestoreOperation returns definitions, those of the other operations on services, with the restore of a service.
+func addRestoreOperation(definitions []operationDefinition[*api.Operation]) []operationDefinition[*api.Operation] {
+	// A restore is a deploy with a precondition, so every rule for deploys applies to it.
+	index := slices.IndexFunc(definitions, func(definition operationDefinition[*api.Operation]) bool {
+		return definition.action == "service.deploy"
+	})
+	restore, deploy := definitions[index], definitions[index].apply
+	restore.action, restore.featureLevel = "service.restore", api.TombstonesFeatureLevel
+	restore.matches = func(operation *api.Operation) bool {
+		return operation.GetDeployService().GetRestoredRemovalNumber() != 0
+	}
+	restore.apply = func(s *State, r *request, operation *api.Operation) error {
+		name := getTarget(operation)
+		if _, err := s.findRestorableTombstone(serviceTombstone, name, operation.GetDeployService().RestoredRemovalNumber); err != nil {
+			return err
+		}
+		if err := deploy(s, r, operation); err != nil {
+			return err
+		}
+		s.tombstones.delete(serviceTombstone.encodeKey(name))
+		return nil
+	}
+	return slices.Insert(definitions, index, restore)
+}
+
+func defineTombstoneOperations() []operationDefinition[*api.Operation] {
+	return []operationDefinition[*api.Operation]{
+		defineOperation((*api.Operation).GetRestoreSecret, operationDefinition[*api.RestoreSecret]{
+			action: "secret.restore", featureLevel: api.TombstonesFeatureLevel, role: roleDeployer, class: eventClassWorkload, flags: flagScansState,
+			getTarget: (*api.RestoreSecret).GetName,
+			checkPrecondition: func(s *State, r *request) error {
+				return s.getSecrets().checkSecretsWritable(r.signer, api.ResultCode_RESULT_CODE_CONFLICT)
+			},
+			apply:         (*State).restoreSecret,
+			captureFields: (*State).captureSecretFields,
+		}),
+		defineOperation((*api.Operation).GetPurgeService, operationDefinition[*api.PurgeService]{
+			action: "service.purge", featureLevel: api.TombstonesFeatureLevel, role: roleDeployer, class: eventClassWorkload,
+			getTarget: (*api.PurgeService).GetName,
+			apply: func(s *State, _ *request, purge *api.PurgeService) error {
+				return s.purgeTombstone(serviceTombstone, purge.Name)
+			},
+		}),
+		defineOperation((*api.Operation).GetPurgeSecret, operationDefinition[*api.PurgeSecret]{
+			action: "secret.purge", featureLevel: api.TombstonesFeatureLevel, role: roleDeployer, class: eventClassWorkload,
+			getTarget: (*api.PurgeSecret).GetName,
+			apply: func(s *State, _ *request, purge *api.PurgeSecret) error {
+				return s.purgeTombstone(secretTombstone, purge.Name)
+			},
+		}),
+	}
+}
+
+// addTombstone completes and stores row, which the operation in execution leaves of name.
+func (c *clusterContext) addTombstone(
+	tombstones *tombstoneStore, r *request, kind tombstoneKind, name string, row *statepb.StoredTombstone, payload *api.SecretPayload,
+) {
+	// Unlike the height, the command count continues after the restore of a backup.
+	row.RemovalNumber, row.RemovedAtMs = c.header.CommandCount+1, c.header.TimeMs
+	row.Remover, row.Prefix = r.signer.name, r.signer.operator.GetServicePrefix()
+	tombstones.insert(kind, name, row, payload)
+	r.scanCost += int(row.ChargedBytes >> 10)
+}
+
+func (s *State) removeService(r *request, operation *api.RemoveService) error {
+	spec, _, replicas := s.Fleet().GetServiceValues(operation.Name)
+	err := s.orchestrator.RemoveService(r.command.ID, operation)
+	if err == nil && !s.IsBelowLevel5() {
+		s.addTombstone(&s.tombstones, r, serviceTombstone, operation.Name, &statepb.StoredTombstone{Service: spec, Replicas: replicas}, nil)
+	}
+	return err
+}
+
+// addSecretTombstone keeps the newest version of stored, whose payloads must still exist.
+func (c secretController) addSecretTombstone(r *request, name string, stored *statepb.Secret) {
+	newest := getNewestVersion(stored)
+	payload, _ := c.payloads.Get(encodePayloadKey(name, newest.Version))
+	kept := &statepb.Secret{Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs, Versions: []*statepb.SecretVersion{newest}}
+	c.addTombstone(c.tombstones, r, secretTombstone, name, &statepb.StoredTombstone{Secret: kept}, payload)
+}
+
+func (s *State) isNameInUse(kind tombstoneKind, name string) bool {
+	if kind == secretTombstone {
+		return s.secrets.Has(name)
+	}
+	return s.getStore().LookUpService(name) != nil
+}
+
+func (s *State) findTombstone(kind tombstoneKind, name string) (*statepb.StoredTombstone, error) {
+	row, found := s.tombstones.rows.Get(kind.encodeKey(name))
+	if !found {
+		return nil, rejection.New(api.ResultCode_RESULT_CODE_NOT_FOUND,
+			"%s %.64q has no tombstone: it was not removed in the last %d hours, or has been restored or purged", string(kind), name, tombstoneLifetimeMs/3_600_000)
+	}
+	return row, nil
+}
+
+// findRestorableTombstone returns the tombstone of name, if it has removalNumber and nothing has the name.
+func (s *State) findRestorableTombstone(kind tombstoneKind, name string, removalNumber uint64) (*statepb.StoredTombstone, error) {
+	const conflict = api.ResultCode_RESULT_CODE_CONFLICT
+	row, err := s.findTombstone(kind, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.isNameInUse(kind, name):
+		return nil, rejection.New(conflict, "%s %q has been created again since its removal, and a restore replaces nothing", string(kind), name)
+	case row.RemovalNumber != removalNumber:
+		return nil, rejection.New(conflict, "the tombstone of %s %q has the removal number %d, expected %d: list the tombstones again",
+			string(kind), name, row.RemovalNumber, removalNumber)
+	}
+	return row, nil
+}
+
+func (s *State) restoreSecret(r *request, operation *api.RestoreSecret) error {
+	name := operation.Name
+	row, err := s.findRestorableTombstone(secretTombstone, name, operation.RemovalNumber)
+	if err != nil {
+		return err
+	}
+	stored := row.Secret
+	totalBytes := s.header.SecretBytes + sumCiphertextBytes(stored.Versions) + s.measureLabelBytes(stored.Labels)
+	stackErr := s.getAuthority(r.signer.operator).checkStack(api.GetLabel(stored.Labels, api.StackLabel), "")
+	if err := cmp.Or(stackErr, s.getSecrets().checkClusterQuota(true, totalBytes)); err != nil {
+		return err
+	}
+	payloadKey := encodePayloadKey(name, getNewestVersion(stored).Version)
+	payload, _ := s.tombstones.payloads.Get(payloadKey)
+	s.payloads.Set(payloadKey, payload)
+	s.secrets.Set(name, stored)
+	s.header.SecretBytes = totalBytes
+	s.tombstones.delete(secretTombstone.encodeKey(name))
+	r.scanCost += int(row.ChargedBytes >> 10)
+	return nil
+}
+
+func (s *State) purgeTombstone(kind tombstoneKind, name string) error {
+	_, err := s.findTombstone(kind, name)
+	s.tombstones.delete(kind.encodeKey(name))
+	return err
+}
+
+func getTombstoneStack(row *statepb.StoredTombstone) string {
+	return cmp.Or(row.Service.GetStack(), api.GetLabel(row.Secret.GetLabels(), api.StackLabel))
+}
+
+func (s *State) describeTombstone(kind tombstoneKind, name string, row *statepb.StoredTombstone) *api.Tombstone {
+	tombstone := &api.Tombstone{
+		Name: name, Stack: getTombstoneStack(row), RemovalNumber: row.RemovalNumber, RemovedAtMs: row.RemovedAtMs,
+		ExpiresAtMs: row.RemovedAtMs + tombstoneLifetimeMs, Remover: row.Remover, IsNameInUse: s.isNameInUse(kind, name),
+	}
+	if kind == secretTombstone {
+		tombstone.Secret = describeSecret(name, row.Secret, &s.tombstones.payloads)
+	} else if tombstone.Service = row.Service.CloneVT(); !row.Service.Global {
+		tombstone.Service.Replicas = new(row.Replicas)
+	}
+	return tombstone
+}
+
+// queryTombstones lists the tombstones that are in the scope of reader.
+func (s *State) queryTombstones(reader authority, query *api.Query, result *api.QueryResult) error {
+	kind, selectedName := serviceTombstone, query.Service
+	if query.Kind == api.QueryKind_QUERY_KIND_REMOVED_SECRETS {
+		kind, selectedName = secretTombstone, query.Secret
+	}
+	if selectedName != "" {
+		if err := reader.checkName(selectedName); err != nil {
+			return err
+		}
+		row, err := s.findTombstone(kind, selectedName)
+		if err == nil {
+			result.Tombstones = []*api.Tombstone{s.describeTombstone(kind, selectedName, row)}
+		}
+		return err
+	}
+	result.Tombstones, result.NextPageToken = fillPage(func(yield func(string, *api.Tombstone) bool) {
+		keyPrefix := kind.encodeKey("")
+		for key, row := range s.tombstones.rows.Ascend(keyPrefix + max(string(query.PageToken), reader.scope.Prefix)) {
+			name, isOfKind := strings.CutPrefix(key, keyPrefix)
+			if !isOfKind || !strings.HasPrefix(name, reader.scope.Prefix) {
+				return
+			}
+			isSelected := reader.scope.Covers(name) && (query.Stack == "" || query.Stack == getTombstoneStack(row))
+			if isSelected && !yield(name, s.describeTombstone(kind, name, row)) {
+				return
+			}
+		}
+	}, query.Limit)
+	return nil
+}
