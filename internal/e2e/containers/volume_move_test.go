@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -28,20 +29,22 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// movingStack has a reader that ignores its stop signal, so that a test can act while the tasks stop.
-const movingStack = "services:\n  db:" + postgresService + `
+// formatMovingStack returns a stack with a reader that ignores its stop signal, so that a test can act while the tasks stop.
+func formatMovingStack(stopGracePeriod string) string {
+	return "services:\n  db:" + postgresService + `
   backup:
     image: REGISTRY/tool:1
     command: [wait]
     volumes: ["data:/data:ro"]
     stop_signal: SIGWINCH
-    stop_grace_period: 2s
+    stop_grace_period: ` + stopGracePeriod + `
     deploy:
       update_config: {monitor: 1ms}
       restart_policy: {delay: 100ms}
 volumes:
   data: {}
 `
+}
 
 // watchServers fails the test if both machines run the server at once.
 func (d *database) watchServers() {
@@ -87,82 +90,118 @@ func (m *machine) crashAndRestart() {
 	m.startAgent()
 }
 
-// moveWithFault moves the database to its other machine, and calls injectFault at the step with stepIndex.
+// killReaders ends the containers on m that delay the stop of the tasks.
+func (m *machine) killReaders() {
+	for _, reader := range m.listContainers("ledger_backup") {
+		// This fails only for a container that has exited meanwhile.
+		_, _ = m.engine.ContainerKill(m.t.Context(), reader.ID, client.ContainerKillOptions{})
+	}
+}
+
+// moveWithFault moves the database to its other machine, and calls injectFault at the step with stepIndex. A bandwidth limit or
+// the reader holds the move in each step, so that no poll misses one, and the fault happens within it.
 func (d *database) moveWithFault(stepIndex int, injectFault func(source, target *machine)) {
 	source := d.waitForWrites("the previous move")
 	target, ballastPath := lo.Without(d.machines, source)[0], filepath.Join(d.getDataDirectory(source), "ballast")
-	// The limit prolongs the first and the last pass. Only the last one has the ballast.
-	const command = "volume move ledger_data/1 --detach --bandwidth "
-	ballast := makeRandomBytes(2 << 20)
+	command := "volume move ledger_data/1 --detach --to " + target.name + " --bandwidth "
+	// Only the last pass has the ballast, which takes two minutes at the lowest limit.
+	ballast, readyPattern := makeRandomBytes(8<<20), regexp.MustCompile("ready +"+target.name)
+	finishMove := func() {
+		d.waitUntil("the end of the move to "+target.name, func() bool {
+			// The commands fail while the managers restart.
+			progress, _ := d.runCommand("volume ps")
+			if strings.Contains(progress, "at most") {
+				_, _ = d.runCommand(command + "0")
+			} else if strings.Contains(progress, "stopping the tasks") {
+				source.killReaders()
+			}
+			return readyPattern.MatchString(progress)
+		})
+	}
 	steps := []func(){
 		func() {
-			d.expectSuccess(command+"8M", "")
+			d.expectSuccess(command+"1M", "")
 			d.waitForOutput("volume ps", "moving to "+target.name+": copied [1-9]")
 		},
 		func() {
 			d.expectSuccess(command+"0", "")
 			d.waitForOutput("volume ps", "stopping the tasks")
 			require.NoError(d.t, os.WriteFile(ballastPath, ballast, 0o600))
-			d.expectSuccess(command+"1M", "")
+			d.expectSuccess(command+"64K", "")
 		},
-		func() { d.waitForOutput("volume ps", "sending the last changes") },
-		func() { d.waitForOutput("volume ps", "ready +"+target.name) },
+		func() {
+			source.killReaders()
+			d.waitForOutput("volume ps", "sending the last changes")
+		},
+		finishMove,
 	}
 	for _, step := range steps[:stepIndex+1] {
 		step()
 	}
 	injectFault(source, target)
-	// This command changes the limit if the move is still running, and otherwise does nothing.
-	_, _ = d.runCommand(command + "0 --to " + target.name)
-	d.waitForOutput("volume ps", "ready +"+target.name)
+	finishMove()
 	require.Equal(d.t, target, d.waitForWrites("the move"))
 	if stepIndex > 0 {
 		require.Equal(d.t, ballast, lo.Must(os.ReadFile(filepath.Join(d.getDataDirectory(target), "ballast"))))
 	}
 }
 
-func TestPostgresLosesNoAcknowledgedRowInAFaultAtEachStepOfAMove(t *testing.T) {
-	restartAgent := func(m *machine) {
-		m.killAgent()
-		m.startAgent()
+// checkFaultAtEachStepOfAMove requires that PostgreSQL loses no acknowledged row in four moves. Each fault has a test of its
+// own, so that scripts/test can divide them among its jobs.
+func checkFaultAtEachStepOfAMove(t *testing.T, injectFault func(cluster *testcluster.Cluster, source, target *machine)) {
+	dockertest.RequireIsolation(t)
+	t.Parallel()
+	n, cluster := startNetwork(t, testcluster.Options{WrapNetwork: forgeMoveUpdates})
+	d := startDatabase(t, n, executablePath, formatMovingStack("10m"))
+	d.watchServers()
+	for stepIndex := range 4 {
+		d.moveWithFault(stepIndex, func(source, target *machine) { injectFault(cluster, source, target) })
 	}
-	for name, injectFault := range map[string]func(cluster *testcluster.Cluster, source, target *machine){
-		"source agent":  func(_ *testcluster.Cluster, source, _ *machine) { restartAgent(source) },
-		"target agent":  func(_ *testcluster.Cluster, _, target *machine) { restartAgent(target) },
-		"source worker": func(_ *testcluster.Cluster, source, _ *machine) { source.crashAndRestart() },
-		"target worker": func(_ *testcluster.Cluster, _, target *machine) { target.crashAndRestart() },
-		"all managers": func(cluster *testcluster.Cluster, _, _ *machine) {
-			for _, manager := range cluster.Managers {
-				manager.Stop()
-			}
-			for _, manager := range cluster.Managers {
-				manager.Start()
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			dockertest.RequireIsolation(t)
-			t.Parallel()
-			n, cluster := startNetwork(t, testcluster.Options{WrapNetwork: forgeMoveUpdates})
-			d := startDatabase(t, n, executablePath, movingStack)
-			d.watchServers()
-			for stepIndex := range 4 {
-				d.moveWithFault(stepIndex, func(source, target *machine) { injectFault(cluster, source, target) })
-			}
-			events, err := d.runCommand("events --since 1h")
-			require.NoError(t, err, events)
-			require.Equal(t, 4, strings.Count(events, "volume.moved"), events)
-			require.NotContains(t, events, "volume.move-cancelled", "each move has resumed")
-			d.verifyRows()
-		})
-	}
+	events, err := d.runCommand("events --since 1h")
+	require.NoError(t, err, events)
+	require.Equal(t, 4, strings.Count(events, "volume.moved"), events)
+	require.NotContains(t, events, "volume.move-cancelled", "each move has resumed")
+	d.verifyRows()
+}
+
+func TestMoveLosesNoRowInARestartOfTheSourceAgent(t *testing.T) {
+	checkFaultAtEachStepOfAMove(t, func(_ *testcluster.Cluster, source, _ *machine) {
+		source.killAgent()
+		source.startAgent()
+	})
+}
+
+func TestMoveLosesNoRowInARestartOfTheTargetAgent(t *testing.T) {
+	checkFaultAtEachStepOfAMove(t, func(_ *testcluster.Cluster, _, target *machine) {
+		target.killAgent()
+		target.startAgent()
+	})
+}
+
+func TestMoveLosesNoRowInACrashOfTheSourceWorker(t *testing.T) {
+	checkFaultAtEachStepOfAMove(t, func(_ *testcluster.Cluster, source, _ *machine) { source.crashAndRestart() })
+}
+
+func TestMoveLosesNoRowInACrashOfTheTargetWorker(t *testing.T) {
+	checkFaultAtEachStepOfAMove(t, func(_ *testcluster.Cluster, _, target *machine) { target.crashAndRestart() })
+}
+
+func TestMoveLosesNoRowInARestartOfAllManagers(t *testing.T) {
+	checkFaultAtEachStepOfAMove(t, func(cluster *testcluster.Cluster, _, _ *machine) {
+		for _, manager := range cluster.Managers {
+			manager.Stop()
+		}
+		for _, manager := range cluster.Managers {
+			manager.Start()
+		}
+	})
 }
 
 func TestMoveIsCancelledByAFullDiskOrAnOperatorAndFollowsADrain(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	t.Parallel()
 	n, _ := startNetwork(t, testcluster.Options{})
-	d := startDatabase(t, n, executablePath, movingStack)
+	d := startDatabase(t, n, executablePath, formatMovingStack("2s"))
 	d.watchServers()
 	source := d.waitForWrites("the deploy")
 	target := lo.Without(d.machines, source)[0]

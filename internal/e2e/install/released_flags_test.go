@@ -25,7 +25,12 @@ func listFlags(help string) (names []string) {
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
+// This test only compiles programs and reads their help. It thereby fills the build cache for the upgrade tests on wall time.
+//
+//test:deterministic
+//test:norace
 func TestEveryFlagOfEveryReleaseStillExists(t *testing.T) {
+	t.Parallel()
 	release.RunForEachRelease(t, compareFlags)
 }
 
