@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,10 +16,12 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/storage/keystore"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/apijson"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -30,11 +33,24 @@ func findNonGraphic(text string) int {
 	return strings.IndexFunc(text, func(character rune) bool { return character != '\n' && !unicode.IsGraphic(character) })
 }
 
+// runAsAdministrator runs a command line on network, which may be in memory, and returns its exit code.
+func runAsAdministrator(t *testing.T, cluster *testcluster.Cluster, network transport.Network, stdout, stderr io.Writer, arguments ...string) int {
+	return runApp(t.Context(), &app.App{
+		Arguments: append([]string{"--config", cluster.AdminConfigPath}, arguments...), Stdin: strings.NewReader(""), Stdout: stdout, Stderr: stderr,
+		ClientOptions: []client.Option{link.WithNetwork[client.Option](network)},
+	})
+}
+
 // runCommand runs a command line as the administrator, requires its exit code, and returns its standard output.
 func runCommand(t *testing.T, cluster *testcluster.Cluster, expectedCode int, arguments ...string) string {
 	t.Helper()
+	return runCommandOnNetwork(t, cluster, cluster.NewNetwork(), expectedCode, arguments...)
+}
+
+func runCommandOnNetwork(t *testing.T, cluster *testcluster.Cluster, network transport.Network, expectedCode int, arguments ...string) string {
+	t.Helper()
 	var stdout, stderr bytes.Buffer
-	code := Run(t.Context(), append([]string{"--config", cluster.AdminConfigPath}, arguments...), strings.NewReader(""), &stdout, &stderr)
+	code := runAsAdministrator(t, cluster, network, &stdout, &stderr, arguments...)
 	if code != expectedCode {
 		t.Fatalf("%v has exit code %d, expected %d:\n%s%s", arguments, code, expectedCode, &stdout, &stderr)
 	}
@@ -43,24 +59,26 @@ func runCommand(t *testing.T, cluster *testcluster.Cluster, expectedCode int, ar
 
 func TestUnknownOutcomeIsResolvedByCommandStatus(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(_ int, network transport.Network) transport.Network {
-		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) { response.Receipts, response.ExecutedCommands = nil, nil })
-	}})
-	output := runCommand(t, cluster, app.ExitUnknown, "--format", "json", "--timeout", "5s", "service", "create", "--name", "web", "nginx")
-	var document struct {
-		Outcome   string `json:"outcome"`
-		CommandID string `json:"command_id"`
-	}
-	if err := json.Unmarshal([]byte(output), &document); err != nil || document.Outcome != "unknown" {
-		t.Fatalf("got %s, %v", output, err)
-	}
-	cluster.WaitUntil(func(ctx context.Context) error {
-		_, err := cluster.Client.GetService(ctx, "web")
-		return err
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{WrapNetwork: func(_ int, network transport.Network) transport.Network {
+			return testcluster.EditClientResponses(network, func(response *api.ClientResponse) { response.Receipts, response.ExecutedCommands = nil, nil })
+		}})
+		output := runCommand(t, cluster, app.ExitUnknown, "--format", "json", "--timeout", "5s", "service", "create", "--name", "web", "nginx")
+		var document struct {
+			Outcome   string `json:"outcome"`
+			CommandID string `json:"command_id"`
+		}
+		if err := json.Unmarshal([]byte(output), &document); err != nil || document.Outcome != "unknown" {
+			t.Fatalf("got %s, %v", output, err)
+		}
+		cluster.WaitUntil(func(ctx context.Context) error {
+			_, err := cluster.Client.GetService(ctx, "web")
+			return err
+		})
+		if output := runCommand(t, cluster, 0, "command", "status", document.CommandID); !strings.HasPrefix(output, "applied") {
+			t.Errorf("got %q, expected applied", output)
+		}
 	})
-	if output := runCommand(t, cluster, 0, "command", "status", document.CommandID); !strings.HasPrefix(output, "applied") {
-		t.Errorf("got %q, expected applied", output)
-	}
 }
 
 // signConflictingVotes returns evidence against the manager with index faultySigner, signed with the key of index signer.
@@ -78,59 +96,63 @@ func signConflictingVotes(t *testing.T, cluster *testcluster.Cluster, signer int
 
 func TestStatusSeparatesClaimsFromEvidence(t *testing.T) {
 	t.Parallel()
-	var claims atomic.Pointer[api.ManagerStatus]
-	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
-		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
-			if index == 3 && response.Status != nil {
-				response.Status = claims.Load()
-			}
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		var claims atomic.Pointer[api.ManagerStatus]
+		cluster := start(testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
+			return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
+				if index == 3 && response.Status != nil {
+					response.Status = claims.Load()
+				}
+			})
+		}})
+		genuine, forged := signConflictingVotes(t, cluster, 3, 3), signConflictingVotes(t, cluster, 3, 0)
+		claims.Store(&api.ManagerStatus{
+			Phase:    controlText + strings.Repeat("x", 1<<16),
+			Peers:    []*api.PeerStatus{{Index: 99, Suspicion: "out of range"}, {Index: 0, Suspicion: controlText}},
+			Evidence: [][]byte{forged, {1, 2, 3}, genuine, genuine},
 		})
-	}})
-	genuine, forged := signConflictingVotes(t, cluster, 3, 3), signConflictingVotes(t, cluster, 3, 0)
-	claims.Store(&api.ManagerStatus{
-		Phase:    controlText + strings.Repeat("x", 1<<16),
-		Peers:    []*api.PeerStatus{{Index: 99, Suspicion: "out of range"}, {Index: 0, Suspicion: controlText}},
-		Evidence: [][]byte{forged, {1, 2, 3}, genuine, genuine},
+
+		directory := t.TempDir()
+		output := runCommand(t, cluster, 0, "status", "--evidence-dir", directory)
+		const proven = "manager4 signed two different block votes in view 7 of epoch 1"
+		if findNonGraphic(output) >= 0 || len(output) > 1<<13 || !strings.Contains(output, "manager1 is suspected by manager4") ||
+			strings.Count(output, " signed ") != 1 || !strings.Contains(output, proven) {
+			t.Fatalf("unexpected status:\n%.8192q", output)
+		}
+		files, err := os.ReadDir(directory)
+		if err != nil || len(files) != 1 {
+			t.Fatalf("saved %v, %v; expected one file", files, err)
+		}
+
+		for _, member := range cluster.Managers {
+			member.Stop()
+		}
+		path := filepath.Join(directory, files[0].Name())
+		if output := runCommand(t, cluster, 0, "evidence", "verify", path); !strings.Contains(output, proven) {
+			t.Errorf("got %q, expected %q", output, proven)
+		}
+		runCommand(t, cluster, app.ExitFailure, "receipt", "verify", path)
+		require.NoError(t, app.SaveProof(path, apijson.EvidenceFormat, forged))
+		runCommand(t, cluster, app.ExitFailure, "evidence", "verify", path)
 	})
-
-	directory := t.TempDir()
-	output := runCommand(t, cluster, 0, "status", "--evidence-dir", directory)
-	const proven = "manager4 signed two different block votes in view 7 of epoch 1"
-	if findNonGraphic(output) >= 0 || len(output) > 1<<13 || !strings.Contains(output, "manager1 is suspected by manager4") ||
-		strings.Count(output, " signed ") != 1 || !strings.Contains(output, proven) {
-		t.Fatalf("unexpected status:\n%.8192q", output)
-	}
-	files, err := os.ReadDir(directory)
-	if err != nil || len(files) != 1 {
-		t.Fatalf("saved %v, %v; expected one file", files, err)
-	}
-
-	for _, member := range cluster.Managers {
-		member.Stop()
-	}
-	path := filepath.Join(directory, files[0].Name())
-	if output := runCommand(t, cluster, 0, "evidence", "verify", path); !strings.Contains(output, proven) {
-		t.Errorf("got %q, expected %q", output, proven)
-	}
-	runCommand(t, cluster, app.ExitFailure, "receipt", "verify", path)
-	require.NoError(t, app.SaveProof(path, apijson.EvidenceFormat, forged))
-	runCommand(t, cluster, app.ExitFailure, "evidence", "verify", path)
 }
 
 func TestCurrentTasksAreListedWhileTheHistoryIsUnavailable(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Workers: 1, WrapNetwork: func(_ int, network transport.Network) transport.Network {
-		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
-			if result := new(api.QueryResult); result.UnmarshalVT(response.GetRead().GetResult()) == nil && len(result.Tasks) > 0 && result.Tasks[0].End != nil {
-				response.Read, response.Error = nil, "the event archive lacks a segment"
-			}
-		})
-	}})
-	runCommand(t, cluster, 0, "service", "create", "--name", "web", "--replicas", "2", "nginx")
-	runCommand(t, cluster, 0, "service", "scale", "web=1")
-	var stdout, stderr strings.Builder
-	code := Run(t.Context(), []string{"--config", cluster.AdminConfigPath, "service", "ps", "web"}, nil, &stdout, &stderr)
-	if code != 0 || !strings.Contains(stdout.String(), "running") || !strings.Contains(stderr.String(), "Warning: past tasks are missing") {
-		t.Errorf("the exit code is %d, with the output:\n%s%s", code, &stdout, &stderr)
-	}
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{Workers: 1, WrapNetwork: func(_ int, network transport.Network) transport.Network {
+			return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
+				if result := new(api.QueryResult); result.UnmarshalVT(response.GetRead().GetResult()) == nil && len(result.Tasks) > 0 && result.Tasks[0].End != nil {
+					response.Read, response.Error = nil, "the event archive lacks a segment"
+				}
+			})
+		}})
+		runCommand(t, cluster, 0, "service", "create", "--name", "web", "--replicas", "2", "nginx")
+		runCommand(t, cluster, 0, "service", "scale", "web=1")
+		var stdout, stderr strings.Builder
+		code := runAsAdministrator(t, cluster, cluster.NewNetwork(), &stdout, &stderr, "service", "ps", "web")
+		if code != 0 || !strings.Contains(stdout.String(), "running") || !strings.Contains(stderr.String(), "Warning: past tasks are missing") {
+			t.Errorf("the exit code is %d, with the output:\n%s%s", code, &stdout, &stderr)
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -27,7 +28,7 @@ func addOperator(t *testing.T, cluster *testcluster.Cluster, name string, role a
 	operator := &api.Operator{Name: name, Key: key[:], Role: role, ServicePrefix: prefix}
 	require.NoError(t, cluster.Client.Execute(t.Context(), &api.Operation{Kind: &api.Operation_AddOperator{AddOperator: operator}}).Err)
 	require.NoError(t, config.Save(path))
-	connected, err := client.Dial(t.Context(), config)
+	connected, err := client.Dial(t.Context(), config, link.WithNetwork[client.Option](cluster.NewNetwork()))
 	require.NoError(t, err)
 	t.Cleanup(func() { connected.Close() })
 	return path, connected
@@ -35,29 +36,33 @@ func addOperator(t *testing.T, cluster *testcluster.Cluster, name string, role a
 
 func TestCancellationOfACommandThatOnlyTheEventsHoldIsRejected(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
-	applied := cluster.Client.DeployService(t.Context(), &api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "web"}})
-	require.NoError(t, applied.Err)
-	// The next command of the session acknowledges the result.
-	require.NoError(t, cluster.Client.ScaleService(t.Context(), "web", 0).Err)
-	_, err := cluster.Client.GetCommandResult(t.Context(), applied.CommandID)
-	require.Equal(t, api.ResultCode_RESULT_CODE_NOT_FOUND, client.GetResultCode(err))
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{})
+		applied := cluster.Client.DeployService(t.Context(), &api.ServiceSpec{Name: "web", Task: &api.TaskSpec{Image: "web"}})
+		require.NoError(t, applied.Err)
+		// The next command of the session acknowledges the result.
+		require.NoError(t, cluster.Client.ScaleService(t.Context(), "web", 0).Err)
+		_, err := cluster.Client.GetCommandResult(t.Context(), applied.CommandID)
+		require.Equal(t, api.ResultCode_RESULT_CODE_NOT_FOUND, client.GetResultCode(err))
 
-	output := runCommand(t, cluster, app.ExitRejected, "command", "cancel", applied.CommandID.String(), "--format", "json")
-	require.Contains(t, output, `"outcome": "rejected"`)
+		output := runCommand(t, cluster, app.ExitRejected, "command", "cancel", applied.CommandID.String(), "--format", "json")
+		require.Contains(t, output, `"outcome": "rejected"`)
+	})
 }
 
 func TestRejectionsDisplaceNoChangeFromTheEvents(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
-	runCommand(t, cluster, 0, "service", "create", "--detach", "--name", "payments", "app")
-	_, scaler := addOperator(t, cluster, "scaler", api.Role_ROLE_SCALER, "shop-")
-	for range 120 {
-		require.Equal(t, client.StatusRejected, scaler.ScaleService(t.Context(), "payments", 2).Status)
-	}
-	output := runCommand(t, cluster, 0, "events", "--service", "payments")
-	require.Regexp(t, `^\S+ service.deploy payments by admin applied`, output)
-	require.Equal(t, 100, strings.Count(output, "permission_denied"), "rejections")
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{})
+		runCommand(t, cluster, 0, "service", "create", "--detach", "--name", "payments", "app")
+		_, scaler := addOperator(t, cluster, "scaler", api.Role_ROLE_SCALER, "shop-")
+		for range 120 {
+			require.Equal(t, client.StatusRejected, scaler.ScaleService(t.Context(), "payments", 2).Status)
+		}
+		output := runCommand(t, cluster, 0, "events", "--service", "payments")
+		require.Regexp(t, `^\S+ service.deploy payments by admin applied`, output)
+		require.Equal(t, 100, strings.Count(output, "permission_denied"), "rejections")
+	})
 }
 
 func TestScalerDoesNotMakeAnUpdateFail(t *testing.T) {
@@ -83,29 +88,31 @@ func TestScalerDoesNotMakeAnUpdateFail(t *testing.T) {
 
 func TestUnchangedSecretIsRecognizedByAnotherKeyDespiteAFaultyManager(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
-		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
-			if index == 0 && response.SecretComparison != nil {
-				response.SecretComparison = make([]byte, len(response.SecretComparison))
-			}
-		})
-	}})
-	directory := t.TempDir()
-	stackPath := filepath.Join(directory, "stack.yml")
-	const stackFile = "services: {db: {image: postgres, secrets: [password]}}\nsecrets: {password: {file: password}}"
-	require.NoError(t, os.WriteFile(stackPath, []byte(stackFile), 0o600))
-	deployValue := func(configPath, value string) string {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "password"), []byte(value), 0o600))
-		output := runCommand(t, cluster, 0, "--config", configPath, "stack", "deploy", "--detach", "-c", stackPath, "shop")
-		return strings.Join(strings.Fields(output), " ")
-	}
-	ciPath, _ := addOperator(t, cluster, "ci", api.Role_ROLE_DEPLOYER, "shop_")
-	const unchanged, updated = "unchanged secret shop_password unchanged service shop_db", "update secret shop_password update service shop_db"
-	deployValue(cluster.AdminConfigPath, "first")
-	require.Equal(t, unchanged, deployValue(ciPath, "first"))
-	require.Equal(t, updated, deployValue(ciPath, "second"))
-	require.Equal(t, unchanged, deployValue(cluster.AdminConfigPath, "second"))
-	// This write keeps the labels, whose fingerprints are then those of an earlier version.
-	require.NoError(t, cluster.Client.PutSecret(t.Context(), "shop_password", []byte("third"), api.WriteMode_WRITE_MODE_UPDATE, nil).Err)
-	require.Equal(t, updated, deployValue(cluster.AdminConfigPath, "second"))
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{WrapNetwork: func(index int, network transport.Network) transport.Network {
+			return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
+				if index == 0 && response.SecretComparison != nil {
+					response.SecretComparison = make([]byte, len(response.SecretComparison))
+				}
+			})
+		}})
+		directory := t.TempDir()
+		stackPath := filepath.Join(directory, "stack.yml")
+		const stackFile = "services: {db: {image: postgres, secrets: [password]}}\nsecrets: {password: {file: password}}"
+		require.NoError(t, os.WriteFile(stackPath, []byte(stackFile), 0o600))
+		deployValue := func(configPath, value string) string {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "password"), []byte(value), 0o600))
+			output := runCommand(t, cluster, 0, "--config", configPath, "stack", "deploy", "--detach", "-c", stackPath, "shop")
+			return strings.Join(strings.Fields(output), " ")
+		}
+		ciPath, _ := addOperator(t, cluster, "ci", api.Role_ROLE_DEPLOYER, "shop_")
+		const unchanged, updated = "unchanged secret shop_password unchanged service shop_db", "update secret shop_password update service shop_db"
+		deployValue(cluster.AdminConfigPath, "first")
+		require.Equal(t, unchanged, deployValue(ciPath, "first"))
+		require.Equal(t, updated, deployValue(ciPath, "second"))
+		require.Equal(t, unchanged, deployValue(cluster.AdminConfigPath, "second"))
+		// This write keeps the labels, whose fingerprints are then those of an earlier version.
+		require.NoError(t, cluster.Client.PutSecret(t.Context(), "shop_password", []byte("third"), api.WriteMode_WRITE_MODE_UPDATE, nil).Err)
+		require.Equal(t, updated, deployValue(cluster.AdminConfigPath, "second"))
+	})
 }

@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -24,30 +24,72 @@ type racingCluster struct {
 	onRead atomic.Pointer[func(*api.QueryResult)]
 }
 
-func startRacingCluster(t *testing.T) *racingCluster {
-	t.Parallel()
-	c := &racingCluster{t: t}
-	c.Cluster = testcluster.Start(t, testcluster.Options{WrapNetwork: func(_ int, network transport.Network) transport.Network {
-		return testcluster.EditClientResponses(network, func(response *api.ClientResponse) {
-			if result, onRead := new(api.QueryResult), c.onRead.Load(); onRead != nil && result.UnmarshalVT(response.GetRead().GetResult()) == nil {
-				(*onRead)(result)
-			}
-		})
-	}})
-	return c
+func startRacingCluster(t *testing.T, start testcluster.StartFunc) *racingCluster {
+	return &racingCluster{t: t, Cluster: start(testcluster.Options{})}
+}
+
+// runCommand is the function of that name, on a network that passes each result to onRead before the CLI gets it.
+// A manager could not withhold the result on virtual time, because it sends with a locked mutex.
+func (c *racingCluster) runCommand(expectedCode int, arguments ...string) string {
+	c.t.Helper()
+	return runCommandOnNetwork(c.t, c.Cluster, racingNetwork{c.NewNetwork(), c}, expectedCode, arguments...)
+}
+
+type racingNetwork struct {
+	transport.Network
+	cluster *racingCluster
+}
+
+func (n racingNetwork) Dial(ctx context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
+	stream, err := n.Network.Dial(ctx, address, channel, key)
+	if err != nil {
+		return nil, err
+	}
+	return racingStream{stream, n.cluster}, nil
+}
+
+type racingStream struct {
+	transport.Stream
+	cluster *racingCluster
+}
+
+func (s racingStream) Receive(message api.Message) error {
+	received := &copiedResponse{Message: message}
+	err := s.Stream.Receive(received)
+	if result, onRead := new(api.QueryResult), s.cluster.onRead.Load(); err == nil && onRead != nil && result.UnmarshalVT(received.response.GetRead().GetResult()) == nil {
+		(*onRead)(result)
+	}
+	return err
+}
+
+// copiedResponse decodes a frame into Message, whose type package link hides, and into response.
+type copiedResponse struct {
+	api.Message
+	response api.ClientResponse
+}
+
+func (c *copiedResponse) UnmarshalVT(encoded []byte) error {
+	// The frames of the greeting have other types.
+	_ = c.response.UnmarshalVT(encoded)
+	return c.Message.UnmarshalVT(encoded)
 }
 
 // applyAfterRead withholds the results for which countItems is positive until operations have applied.
 func (c *racingCluster) applyAfterRead(countItems func(*api.QueryResult) int, operations ...*api.Operation) {
-	apply := sync.OnceFunc(func() {
-		if err := c.Client.Execute(c.t.Context(), operations...).Err; err != nil {
-			c.t.Errorf("the concurrent command: %v", err)
-		}
-	})
+	// Virtual time would stand still while a stream waits for the mutex of a sync.Once.
+	var hasStarted atomic.Bool
+	applied := make(chan struct{})
 	c.onRead.Store(new(func(result *api.QueryResult) {
-		if countItems(result) > 0 {
-			apply()
+		if countItems(result) == 0 {
+			return
 		}
+		if !hasStarted.Swap(true) {
+			if err := c.Client.Execute(c.t.Context(), operations...).Err; err != nil {
+				c.t.Errorf("the concurrent command: %v", err)
+			}
+			close(applied)
+		}
+		<-applied
 	}))
 }
 
@@ -66,7 +108,7 @@ func (c *racingCluster) deployStack(expectedCode int, content string, flags ...s
 	directory := c.t.TempDir()
 	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "value"), []byte("one"), 0o600))
 	require.NoError(c.t, os.WriteFile(filepath.Join(directory, "stack.yml"), []byte(content), 0o600))
-	return runCommand(c.t, c.Cluster, expectedCode, append([]string{"stack", "deploy", "-d", "-c", filepath.Join(directory, "stack.yml"), "shop"}, flags...)...)
+	return c.runCommand(expectedCode, append([]string{"stack", "deploy", "-d", "-c", filepath.Join(directory, "stack.yml"), "shop"}, flags...)...)
 }
 
 func (c *racingCluster) sealSecret(name string, labels ...*api.Label) *api.Operation {
@@ -85,68 +127,83 @@ func newRemoval(name string) *api.Operation {
 }
 
 func TestStackCommandsSpareAServiceThatHasLeftTheStackSinceTheirRead(t *testing.T) {
-	c := startRacingCluster(t)
-	listImages := func() map[string]string {
-		images := map[string]string{}
-		for _, service := range c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES}).Services {
-			images[service.Spec.Name] = service.Spec.Task.Image
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c := startRacingCluster(t, start)
+		listImages := func() map[string]string {
+			images := map[string]string{}
+			for _, service := range c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES}).Services {
+				images[service.Spec.Name] = service.Spec.Task.Image
+			}
+			return images
 		}
-		return images
-	}
-	c.deployStack(0, "services: {a: {image: v1}, b: {image: v1}, c: {image: v1}, d: {image: v1}}")
-	c.applyAfterRead(countServices, newRemoval("shop_a"), newDeploy("shop_a", ""))
-	c.deployStack(app.ExitFailure, "services: {a: {image: v2}, c: {image: v2}}")
-	c.applyAfterRead(countServices, newRemoval("shop_b"), newDeploy("shop_b", ""), newDeploy("shop_added", "shop"))
-	c.deployStack(0, "services: {c: {image: v2}, d: {image: v2}}", "--prune")
-	require.Equal(t, map[string]string{"shop_a": "concurrent", "shop_b": "concurrent", "shop_c": "v2", "shop_d": "v2"}, listImages())
-	c.applyAfterRead(countServices, newRemoval("shop_c"), newDeploy("shop_c", ""), newDeploy("shop_added", "shop"))
-	runCommand(t, c.Cluster, 0, "stack", "rm", "-d", "shop")
-	require.Equal(t, map[string]string{"shop_a": "concurrent", "shop_b": "concurrent", "shop_c": "concurrent"}, listImages())
+		c.deployStack(0, "services: {a: {image: v1}, b: {image: v1}, c: {image: v1}, d: {image: v1}}")
+		c.applyAfterRead(countServices, newRemoval("shop_a"), newDeploy("shop_a", ""))
+		c.deployStack(app.ExitFailure, "services: {a: {image: v2}, c: {image: v2}}")
+		c.applyAfterRead(countServices, newRemoval("shop_b"), newDeploy("shop_b", ""), newDeploy("shop_added", "shop"))
+		c.deployStack(0, "services: {c: {image: v2}, d: {image: v2}}", "--prune")
+		require.Equal(t, map[string]string{"shop_a": "concurrent", "shop_b": "concurrent", "shop_c": "v2", "shop_d": "v2"}, listImages())
+		c.applyAfterRead(countServices, newRemoval("shop_c"), newDeploy("shop_c", ""), newDeploy("shop_added", "shop"))
+		c.runCommand(0, "stack", "rm", "-d", "shop")
+		require.Equal(t, map[string]string{"shop_a": "concurrent", "shop_b": "concurrent", "shop_c": "concurrent"}, listImages())
+	})
 }
 
 const stackWithSecret = "services: {db: {image: db, secrets: [password]}}\nsecrets: {password: {file: value, name: password}}"
 
 func TestStackDeployWritesASecretThatHasChangedSinceItsRead(t *testing.T) {
-	c := startRacingCluster(t)
-	c.deployStack(0, stackWithSecret)
-	c.applyAfterRead(countSecrets, c.sealSecret("password"))
-	require.Regexp(t, `update +secret password`, c.deployStack(0, stackWithSecret))
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c := startRacingCluster(t, start)
+		c.deployStack(0, stackWithSecret)
+		c.applyAfterRead(countSecrets, c.sealSecret("password"))
+		require.Regexp(t, `update +secret password`, c.deployStack(0, stackWithSecret))
+	})
 }
 
 func TestStackRemovalKeepsASecretThatHasBecomeExternal(t *testing.T) {
-	c := startRacingCluster(t)
-	c.deployStack(0, stackWithSecret)
-	c.deployStack(0, "services: {db: {image: db, secrets: [password]}}\nsecrets: {password: {external: true}}")
-	runCommand(t, c.Cluster, 0, "stack", "rm", "shop")
-	require.Equal(t, "password\n", runCommand(t, c.Cluster, 0, "secret", "ls", "-q"))
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c := startRacingCluster(t, start)
+		c.deployStack(0, stackWithSecret)
+		c.deployStack(0, "services: {db: {image: db, secrets: [password]}}\nsecrets: {password: {external: true}}")
+		c.runCommand(0, "stack", "rm", "shop")
+		require.Equal(t, "password\n", c.runCommand(0, "secret", "ls", "-q"))
+	})
 }
 
 func TestUpdatesKeepWhatHasChangedSinceTheirRead(t *testing.T) {
-	c := startRacingCluster(t)
-	_, team := addOperator(t, c.Cluster, "team", api.Role_ROLE_DEPLOYER, "team")
-	restriction := &api.UpdateOperator{Name: "team", Bounds: &api.OperatorBounds{Constraints: []string{"node.labels.team==shop"}}}
-	c.applyAfterRead(func(result *api.QueryResult) int { return len(result.Operators) },
-		&api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: restriction}})
-	runCommand(t, c.Cluster, 0, "operator", "update", "team", "--service-quota", "5")
-	cluster, err := team.GetCluster(t.Context())
-	require.NoError(t, err)
-	require.EqualValues(t, 5, cluster.Reader.Bounds.ServiceQuota)
-	require.Equal(t, restriction.Bounds.Constraints, cluster.Reader.Bounds.Constraints)
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c := startRacingCluster(t, start)
+		_, team := addOperator(t, c.Cluster, "team", api.Role_ROLE_DEPLOYER, "team")
+		restriction := &api.UpdateOperator{Name: "team", Bounds: &api.OperatorBounds{Constraints: []string{"node.labels.team==shop"}}}
+		c.applyAfterRead(func(result *api.QueryResult) int { return len(result.Operators) },
+			&api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: restriction}})
+		c.runCommand(0, "operator", "update", "team", "--service-quota", "5")
+		cluster, err := team.GetCluster(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 5, cluster.Reader.Bounds.ServiceQuota)
+		require.Equal(t, restriction.Bounds.Constraints, cluster.Reader.Bounds.Constraints)
 
-	valuePath := filepath.Join(t.TempDir(), "value")
-	require.NoError(t, os.WriteFile(valuePath, []byte("one"), 0o600))
-	c.Apply(c.sealSecret("key"))
-	c.applyAfterRead(countSecrets, c.sealSecret("key", &api.Label{Key: "a", Value: "1"}))
-	runCommand(t, c.Cluster, 0, "secret", "update", "--label", "b=2", "key", valuePath)
-	require.Len(t, c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS}).Secrets[0].Labels, 2)
+		valuePath := filepath.Join(t.TempDir(), "value")
+		require.NoError(t, os.WriteFile(valuePath, []byte("one"), 0o600))
+		c.Apply(c.sealSecret("key"))
+		c.applyAfterRead(countSecrets, c.sealSecret("key", &api.Label{Key: "a", Value: "1"}))
+		c.runCommand(0, "secret", "update", "--label", "b=2", "key", valuePath)
+		require.Len(t, c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS}).Secrets[0].Labels, 2)
+	})
 }
 
 func TestNodeFilterSparesAWorkerThatNoLongerMatches(t *testing.T) {
-	c := startRacingCluster(t)
-	c.Apply(newWorker("w", api.Runtime_RUNTIME_STAND_IN))
-	c.applyAfterRead(func(result *api.QueryResult) int { return len(result.Workers) },
-		&api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{Name: "w", RemoveLabels: []string{"rack"}}}})
-	runCommand(t, c.Cluster, app.ExitRejected, "node", "update", "--availability", "pause", "--filter", "label=rack=1")
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c := startRacingCluster(t, start)
+		c.Apply(newWorker("w", api.Runtime_RUNTIME_STAND_IN))
+		c.applyAfterRead(func(result *api.QueryResult) int { return len(result.Workers) },
+			&api.Operation{Kind: &api.Operation_UpdateWorker{UpdateWorker: &api.UpdateWorker{Name: "w", RemoveLabels: []string{"rack"}}}})
+		c.runCommand(app.ExitRejected, "node", "update", "--availability", "pause", "--filter", "label=rack=1")
+	})
 }
 
 func newWorker(name string, runtime api.Runtime) *api.Operation {
@@ -165,7 +222,7 @@ func TestRegistryCredentialsReplaceNoOtherSecret(t *testing.T) {
 	c.Apply(newWorker("w", api.Runtime_RUNTIME_CONTAINER), c.sealSecret("ci-registry-auth"))
 	flags := []string{"-d", "--no-resolve-image", "--with-registry-auth"}
 	runService := func(expectedCode int, verb string, arguments ...string) {
-		runCommand(t, c.Cluster, expectedCode, slices.Concat([]string{"service", verb}, flags, arguments)...)
+		c.runCommand(expectedCode, slices.Concat([]string{"service", verb}, flags, arguments)...)
 	}
 	runService(app.ExitRejected, "create", "--name", "ci", "localhost:1/app")
 	runService(0, "create", "--name", "own", "localhost:1/app")
@@ -173,9 +230,9 @@ func TestRegistryCredentialsReplaceNoOtherSecret(t *testing.T) {
 	countReferences := func(name string) int {
 		return len(c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name}).Services[0].Spec.Task.Secrets)
 	}
-	runCommand(t, c.Cluster, 0, "service", "update", "-d", "--no-resolve-image", "--label-add", "a=b", "own")
+	c.runCommand(0, "service", "update", "-d", "--no-resolve-image", "--label-add", "a=b", "own")
 	require.Equal(t, 1, countReferences("own"))
-	runCommand(t, c.Cluster, 0, "service", "update", "-d", "--no-resolve-image", "--secret-rm", "own-registry-auth", "own")
+	c.runCommand(0, "service", "update", "-d", "--no-resolve-image", "--secret-rm", "own-registry-auth", "own")
 	require.Zero(t, countReferences("own"))
 
 	const services = "services: {web: {image: 'localhost:1/app'}}\n"
@@ -190,13 +247,16 @@ func TestRegistryCredentialsReplaceNoOtherSecret(t *testing.T) {
 }
 
 func TestSecretUpdateWritesSeveralSecretsInOneCommand(t *testing.T) {
-	c := startRacingCluster(t)
-	valuePath := filepath.Join(t.TempDir(), "value")
-	require.NoError(t, os.WriteFile(valuePath, []byte("one"), 0o600))
-	c.Apply(c.sealSecret("a"), c.sealSecret("b"))
-	runCommand(t, c.Cluster, app.ExitRejected, "secret", "update", "a", valuePath, "absent", valuePath)
-	runCommand(t, c.Cluster, 0, "secret", "update", "a", valuePath, "b", valuePath)
-	for _, secret := range c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS}).Secrets {
-		require.EqualValues(t, 2, secret.Versions[0].Version, secret.Name)
-	}
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		c := startRacingCluster(t, start)
+		valuePath := filepath.Join(t.TempDir(), "value")
+		require.NoError(t, os.WriteFile(valuePath, []byte("one"), 0o600))
+		c.Apply(c.sealSecret("a"), c.sealSecret("b"))
+		c.runCommand(app.ExitRejected, "secret", "update", "a", valuePath, "absent", valuePath)
+		c.runCommand(0, "secret", "update", "a", valuePath, "b", valuePath)
+		for _, secret := range c.read(&api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS}).Secrets {
+			require.EqualValues(t, 2, secret.Versions[0].Version, secret.Name)
+		}
+	})
 }

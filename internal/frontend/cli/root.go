@@ -30,9 +30,12 @@ func Main() int {
 
 // Run runs one command line and returns its exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app.App{Arguments: arguments, Stdin: stdin, Stdout: stdout, Stderr: stderr, Interrupted: ctx.Done()}
+	return runApp(ctx, &app.App{Arguments: arguments, Stdin: stdin, Stdout: stdout, Stderr: stderr, Interrupted: ctx.Done()})
+}
+
+func runApp(ctx context.Context, a *app.App) int {
 	root := newRootCommand(a)
-	root.SetArgs(append([]string{}, arguments...))
+	root.SetArgs(append([]string{}, a.Arguments...))
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

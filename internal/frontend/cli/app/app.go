@@ -20,6 +20,8 @@ type App struct {
 	Stdout, Stderr io.Writer
 	// Interrupted, if set, is closed when a signal asks the process to end.
 	Interrupted <-chan struct{}
+	// ClientOptions apply to each connection. Tests on virtual time replace the network with them.
+	ClientOptions []client.Option
 
 	// started is set once the command line has been accepted. Earlier errors are usage errors.
 	started bool

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -60,7 +61,7 @@ func (a *App) Connect(ctx context.Context, config client.Config, options ...clie
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	connected, err := client.Dial(ctx, config, append(defaults, options...)...)
+	connected, err := client.Dial(ctx, config, slices.Concat(defaults, a.ClientOptions, options)...)
 	if err != nil {
 		return nil, err
 	}
