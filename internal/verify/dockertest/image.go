@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"fmt"
 	"io"
 	"io/fs"
@@ -51,7 +52,9 @@ func BuildImage(files fs.FS, config v1.Config) (v1.Image, error) {
 	if err := cmp.Or(writer.AddFS(files), writer.Close()); err != nil {
 		return nil, err
 	}
-	layer, layerErr := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(archive.Bytes())), nil })
+	// The library compresses the layer again at each read, which takes minutes for a large image under the race detector.
+	layer, layerErr := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(archive.Bytes())), nil },
+		tarball.WithCompressionLevel(gzip.NoCompression))
 	image, configErr := mutate.ConfigFile(empty.Image, &v1.ConfigFile{
 		OS: "linux", Architecture: runtime.GOARCH, Config: config, RootFS: v1.RootFS{Type: "layers"},
 	})
