@@ -27,3 +27,20 @@ timer behind an interface, so such a test runs in the first two stages. In neith
   handles no signal, and a terminal signals the whole process group.
 
 The first run under the detector found one data race, in the test of a salvaged fork, which had always skipped there.
+
+## The critical paths
+
+`.ci/run` took 1,510 s on 32 cores: 861 s for the first two stages, and 626 s for the third. The total after these changes is not measured yet, because the
+machine had a load average of 100 to 360.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The runner estimated durations from the number of tests, and started stage 2 after all jobs of stage 1. | A job of 511 s ended last, and had started after about 350 s. | Recorded durations divide and order the jobs, and both stages share one queue. |
+| One table of eight clusters ran on one thread. | That job. | Four tests with two clusters each. |
+| The harness of `internal/state` reads the clock for benchmarks, so 211 deterministic tests ran in stage 3, in sequence. | 382 s. | A directive moves them to the first two stages. |
+| Each test with PostgreSQL compressed its image with gzip, several times, under the race detector. | On the loaded machine, five such tests took 16 min for that, and 3 min for the rest. | Layers are stored without compression. |
+| Those five subtests had a sequential parent, so the package's 43 other tests waited for them. | They paused until it had ended. | Five parallel tests. |
+| A sequential test of `internal/e2e/install` compiled four releases before the others started. | 334 s on the loaded machine. | It runs in stage 1, which leaves the builds in the cache. |
+| Packages were compiled with and without `-trimpath`, and several tests compiled the static programs at once. | The flags in the code. | `.ci/run` uses one set of flags, and compiles for stage 3 beside the first two. |
+
+Running stage 3 beside the others at a higher priority was not built: its timeouts would then depend on the machine's scheduler.
