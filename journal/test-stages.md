@@ -38,7 +38,7 @@ machine had a load average of 100 to 360.
 | The runner estimated durations from the number of tests, and started stage 2 after all jobs of stage 1. | A job of 511 s ended last, and had started after about 350 s. | Recorded durations divide and order the jobs, and both stages share one queue. |
 | One table of eight clusters ran on one thread. | That job. | Four tests with two clusters each. |
 | The harness of `internal/state` reads the clock for benchmarks, so 211 deterministic tests ran in stage 3, in sequence. | 382 s. | A directive moves them to the first two stages. |
-| Each test with PostgreSQL compressed its image with gzip, several times, under the race detector. | On the loaded machine, five such tests took 16 min for that, and 3 min for the rest. | Layers are stored without compression. |
+| Each test with PostgreSQL compressed its image with gzip, several times, under the race detector. | On the loaded machine, five such tests took 16 min for that, and 3 min for the rest. | Layers are stored without compression: 7 s of CPU time for each image, instead of about 100 s or more. |
 | Those five subtests had a sequential parent, so the package's 43 other tests waited for them. | They paused until it had ended. | Five parallel tests. |
 | A sequential test of `internal/e2e/install` compiled four releases before the others started. | 334 s on the loaded machine. | It runs in stage 1, which leaves the builds in the cache. |
 | Packages were compiled with and without `-trimpath`, and several tests compiled the static programs at once. | The flags in the code. | `.ci/run` uses one set of flags, and compiles for stage 3 beside the first two. |
