@@ -591,6 +591,8 @@ type Operation struct {
 	//	*Operation_RestoreSecret
 	//	*Operation_PurgeService
 	//	*Operation_PurgeSecret
+	//	*Operation_PauseOrchestration
+	//	*Operation_ResumeOrchestration
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1047,6 +1049,24 @@ func (x *Operation) GetPurgeSecret() *PurgeSecret {
 	return nil
 }
 
+func (x *Operation) GetPauseOrchestration() *PauseOrchestration {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_PauseOrchestration); ok {
+			return x.PauseOrchestration
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetResumeOrchestration() *ResumeOrchestration {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ResumeOrchestration); ok {
+			return x.ResumeOrchestration
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -1235,6 +1255,14 @@ type Operation_PurgeSecret struct {
 	PurgeSecret *PurgeSecret `protobuf:"bytes,162,opt,name=purge_secret,json=purgeSecret,proto3,oneof"`
 }
 
+type Operation_PauseOrchestration struct {
+	PauseOrchestration *PauseOrchestration `protobuf:"bytes,480,opt,name=pause_orchestration,json=pauseOrchestration,proto3,oneof"`
+}
+
+type Operation_ResumeOrchestration struct {
+	ResumeOrchestration *ResumeOrchestration `protobuf:"bytes,481,opt,name=resume_orchestration,json=resumeOrchestration,proto3,oneof"`
+}
+
 func (*Operation_DeployService) isOperation_Kind() {}
 
 func (*Operation_ScaleService) isOperation_Kind() {}
@@ -1327,6 +1355,87 @@ func (*Operation_PurgeService) isOperation_Kind() {}
 
 func (*Operation_PurgeSecret) isOperation_Kind() {}
 
+func (*Operation_PauseOrchestration) isOperation_Kind() {}
+
+func (*Operation_ResumeOrchestration) isOperation_Kind() {}
+
+// PauseOrchestration stops all decisions about tasks and workers. Until ResumeOrchestration, blocks apply commands and
+// advance cluster time, but apply no status update or liveness claim, fire no timer, and reconcile no service. It has no
+// effect during a pause. Administrators only. From feature level 5.
+type PauseOrchestration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseOrchestration) Reset() {
+	*x = PauseOrchestration{}
+	mi := &file_api_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseOrchestration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseOrchestration) ProtoMessage() {}
+
+func (x *PauseOrchestration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseOrchestration.ProtoReflect.Descriptor instead.
+func (*PauseOrchestration) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{6}
+}
+
+// ResumeOrchestration ends the pause, if there is one, and gives the workers that are down a new grace period.
+// Administrators only. From feature level 5.
+type ResumeOrchestration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeOrchestration) Reset() {
+	*x = ResumeOrchestration{}
+	mi := &file_api_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeOrchestration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeOrchestration) ProtoMessage() {}
+
+func (x *ResumeOrchestration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeOrchestration.ProtoReflect.Descriptor instead.
+func (*ResumeOrchestration) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{7}
+}
+
 // DeployService creates a service or replaces its spec. From feature level 5, the services that one command deploys may write a
 // volume together, so the deploy of a stack must include its unchanged services that have volumes.
 type DeployService struct {
@@ -1348,7 +1457,7 @@ type DeployService struct {
 
 func (x *DeployService) Reset() {
 	*x = DeployService{}
-	mi := &file_api_command_proto_msgTypes[6]
+	mi := &file_api_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1469,7 @@ func (x *DeployService) String() string {
 func (*DeployService) ProtoMessage() {}
 
 func (x *DeployService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[6]
+	mi := &file_api_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1482,7 @@ func (x *DeployService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployService.ProtoReflect.Descriptor instead.
 func (*DeployService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{6}
+	return file_api_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeployService) GetSpec() *ServiceSpec {
@@ -1429,7 +1538,7 @@ type ScaleService struct {
 
 func (x *ScaleService) Reset() {
 	*x = ScaleService{}
-	mi := &file_api_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1550,7 @@ func (x *ScaleService) String() string {
 func (*ScaleService) ProtoMessage() {}
 
 func (x *ScaleService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[7]
+	mi := &file_api_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1563,7 @@ func (x *ScaleService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleService.ProtoReflect.Descriptor instead.
 func (*ScaleService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{7}
+	return file_api_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScaleService) GetName() string {
@@ -1481,7 +1590,7 @@ type RemoveService struct {
 
 func (x *RemoveService) Reset() {
 	*x = RemoveService{}
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1602,7 @@ func (x *RemoveService) String() string {
 func (*RemoveService) ProtoMessage() {}
 
 func (x *RemoveService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[8]
+	mi := &file_api_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1615,7 @@ func (x *RemoveService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveService.ProtoReflect.Descriptor instead.
 func (*RemoveService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{8}
+	return file_api_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveService) GetName() string {
@@ -1526,7 +1635,7 @@ type PurgeService struct {
 
 func (x *PurgeService) Reset() {
 	*x = PurgeService{}
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1647,7 @@ func (x *PurgeService) String() string {
 func (*PurgeService) ProtoMessage() {}
 
 func (x *PurgeService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[9]
+	mi := &file_api_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1660,7 @@ func (x *PurgeService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeService.ProtoReflect.Descriptor instead.
 func (*PurgeService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{9}
+	return file_api_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PurgeService) GetName() string {
@@ -1576,7 +1685,7 @@ type RollbackService struct {
 
 func (x *RollbackService) Reset() {
 	*x = RollbackService{}
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1697,7 @@ func (x *RollbackService) String() string {
 func (*RollbackService) ProtoMessage() {}
 
 func (x *RollbackService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[10]
+	mi := &file_api_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1710,7 @@ func (x *RollbackService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackService.ProtoReflect.Descriptor instead.
 func (*RollbackService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{10}
+	return file_api_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RollbackService) GetName() string {
@@ -1636,7 +1745,7 @@ type UpdateReference struct {
 
 func (x *UpdateReference) Reset() {
 	*x = UpdateReference{}
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1757,7 @@ func (x *UpdateReference) String() string {
 func (*UpdateReference) ProtoMessage() {}
 
 func (x *UpdateReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[11]
+	mi := &file_api_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1770,7 @@ func (x *UpdateReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateReference.ProtoReflect.Descriptor instead.
 func (*UpdateReference) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{11}
+	return file_api_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UpdateReference) GetServiceId() uint64 {
@@ -1690,7 +1799,7 @@ type PromoteService struct {
 
 func (x *PromoteService) Reset() {
 	*x = PromoteService{}
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1811,7 @@ func (x *PromoteService) String() string {
 func (*PromoteService) ProtoMessage() {}
 
 func (x *PromoteService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[12]
+	mi := &file_api_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1824,7 @@ func (x *PromoteService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteService.ProtoReflect.Descriptor instead.
 func (*PromoteService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{12}
+	return file_api_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PromoteService) GetName() string {
@@ -1742,7 +1851,7 @@ type PauseService struct {
 
 func (x *PauseService) Reset() {
 	*x = PauseService{}
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1863,7 @@ func (x *PauseService) String() string {
 func (*PauseService) ProtoMessage() {}
 
 func (x *PauseService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[13]
+	mi := &file_api_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1876,7 @@ func (x *PauseService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseService.ProtoReflect.Descriptor instead.
 func (*PauseService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{13}
+	return file_api_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PauseService) GetName() string {
@@ -1787,7 +1896,7 @@ type ResumeService struct {
 
 func (x *ResumeService) Reset() {
 	*x = ResumeService{}
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1908,7 @@ func (x *ResumeService) String() string {
 func (*ResumeService) ProtoMessage() {}
 
 func (x *ResumeService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[14]
+	mi := &file_api_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1921,7 @@ func (x *ResumeService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeService.ProtoReflect.Descriptor instead.
 func (*ResumeService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{14}
+	return file_api_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResumeService) GetName() string {
@@ -1832,7 +1941,7 @@ type RebalanceService struct {
 
 func (x *RebalanceService) Reset() {
 	*x = RebalanceService{}
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1953,7 @@ func (x *RebalanceService) String() string {
 func (*RebalanceService) ProtoMessage() {}
 
 func (x *RebalanceService) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[15]
+	mi := &file_api_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1966,7 @@ func (x *RebalanceService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceService.ProtoReflect.Descriptor instead.
 func (*RebalanceService) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{15}
+	return file_api_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RebalanceService) GetName() string {
@@ -1881,7 +1990,7 @@ type MoveTask struct {
 
 func (x *MoveTask) Reset() {
 	*x = MoveTask{}
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2002,7 @@ func (x *MoveTask) String() string {
 func (*MoveTask) ProtoMessage() {}
 
 func (x *MoveTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[16]
+	mi := &file_api_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2015,7 @@ func (x *MoveTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTask.ProtoReflect.Descriptor instead.
 func (*MoveTask) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{16}
+	return file_api_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveTask) GetService() string {
@@ -1940,7 +2049,7 @@ type AddWorker struct {
 
 func (x *AddWorker) Reset() {
 	*x = AddWorker{}
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2061,7 @@ func (x *AddWorker) String() string {
 func (*AddWorker) ProtoMessage() {}
 
 func (x *AddWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[17]
+	mi := &file_api_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2074,7 @@ func (x *AddWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorker.ProtoReflect.Descriptor instead.
 func (*AddWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{17}
+	return file_api_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddWorker) GetSpec() *WorkerSpec {
@@ -1987,7 +2096,7 @@ type JoinWorker struct {
 
 func (x *JoinWorker) Reset() {
 	*x = JoinWorker{}
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2108,7 @@ func (x *JoinWorker) String() string {
 func (*JoinWorker) ProtoMessage() {}
 
 func (x *JoinWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[18]
+	mi := &file_api_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2121,7 @@ func (x *JoinWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorker.ProtoReflect.Descriptor instead.
 func (*JoinWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{18}
+	return file_api_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinWorker) GetSpec() *WorkerSpec {
@@ -2044,7 +2153,7 @@ type UpdateWorker struct {
 
 func (x *UpdateWorker) Reset() {
 	*x = UpdateWorker{}
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2165,7 @@ func (x *UpdateWorker) String() string {
 func (*UpdateWorker) ProtoMessage() {}
 
 func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2178,7 @@ func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorker.ProtoReflect.Descriptor instead.
 func (*UpdateWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{19}
+	return file_api_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateWorker) GetName() string {
@@ -2119,7 +2228,7 @@ type RemoveWorker struct {
 
 func (x *RemoveWorker) Reset() {
 	*x = RemoveWorker{}
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2240,7 @@ func (x *RemoveWorker) String() string {
 func (*RemoveWorker) ProtoMessage() {}
 
 func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2253,7 @@ func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorker.ProtoReflect.Descriptor instead.
 func (*RemoveWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{20}
+	return file_api_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveWorker) GetName() string {
@@ -2171,7 +2280,7 @@ type RemoveOperator struct {
 
 func (x *RemoveOperator) Reset() {
 	*x = RemoveOperator{}
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2292,7 @@ func (x *RemoveOperator) String() string {
 func (*RemoveOperator) ProtoMessage() {}
 
 func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2305,7 @@ func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveOperator.ProtoReflect.Descriptor instead.
 func (*RemoveOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{21}
+	return file_api_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveOperator) GetName() string {
@@ -2223,7 +2332,7 @@ type UpdateOperator struct {
 
 func (x *UpdateOperator) Reset() {
 	*x = UpdateOperator{}
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2344,7 @@ func (x *UpdateOperator) String() string {
 func (*UpdateOperator) ProtoMessage() {}
 
 func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2357,7 @@ func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
 func (*UpdateOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{22}
+	return file_api_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateOperator) GetName() string {
@@ -2296,7 +2405,7 @@ type SuspendOperator struct {
 
 func (x *SuspendOperator) Reset() {
 	*x = SuspendOperator{}
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2417,7 @@ func (x *SuspendOperator) String() string {
 func (*SuspendOperator) ProtoMessage() {}
 
 func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2430,7 @@ func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
 func (*SuspendOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{23}
+	return file_api_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SuspendOperator) GetName() string {
@@ -2341,7 +2450,7 @@ type SetApprovalThreshold struct {
 
 func (x *SetApprovalThreshold) Reset() {
 	*x = SetApprovalThreshold{}
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2462,7 @@ func (x *SetApprovalThreshold) String() string {
 func (*SetApprovalThreshold) ProtoMessage() {}
 
 func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2475,7 @@ func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
 func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{24}
+	return file_api_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetApprovalThreshold) GetThreshold() uint32 {
@@ -2399,7 +2508,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2520,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2533,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{25}
+	return file_api_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AccessChange) GetKind() isAccessChange_Kind {
@@ -2598,7 +2707,7 @@ type CreateProposal struct {
 
 func (x *CreateProposal) Reset() {
 	*x = CreateProposal{}
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2719,7 @@ func (x *CreateProposal) String() string {
 func (*CreateProposal) ProtoMessage() {}
 
 func (x *CreateProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2732,7 @@ func (x *CreateProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
 func (*CreateProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{26}
+	return file_api_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateProposal) GetChanges() []*AccessChange {
@@ -2643,7 +2752,7 @@ type ApproveProposal struct {
 
 func (x *ApproveProposal) Reset() {
 	*x = ApproveProposal{}
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2764,7 @@ func (x *ApproveProposal) String() string {
 func (*ApproveProposal) ProtoMessage() {}
 
 func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2777,7 @@ func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
 func (*ApproveProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{27}
+	return file_api_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ApproveProposal) GetId() []byte {
@@ -2688,7 +2797,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2809,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2822,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{28}
+	return file_api_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WithdrawProposal) GetId() []byte {
@@ -2738,7 +2847,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2859,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2872,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{29}
+	return file_api_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Proposal) GetId() []byte {
@@ -2804,7 +2913,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2925,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2938,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{30}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -2853,7 +2962,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2974,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2987,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PutSecret) GetName() string {
@@ -2926,7 +3035,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3047,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3060,7 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveSecret) GetName() string {
@@ -2973,7 +3082,7 @@ type RestoreSecret struct {
 
 func (x *RestoreSecret) Reset() {
 	*x = RestoreSecret{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3094,7 @@ func (x *RestoreSecret) String() string {
 func (*RestoreSecret) ProtoMessage() {}
 
 func (x *RestoreSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3107,7 @@ func (x *RestoreSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSecret.ProtoReflect.Descriptor instead.
 func (*RestoreSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestoreSecret) GetName() string {
@@ -3025,7 +3134,7 @@ type PurgeSecret struct {
 
 func (x *PurgeSecret) Reset() {
 	*x = PurgeSecret{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3146,7 @@ func (x *PurgeSecret) String() string {
 func (*PurgeSecret) ProtoMessage() {}
 
 func (x *PurgeSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3159,7 @@ func (x *PurgeSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSecret.ProtoReflect.Descriptor instead.
 func (*PurgeSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PurgeSecret) GetName() string {
@@ -3070,7 +3179,7 @@ type ReleaseSecret struct {
 
 func (x *ReleaseSecret) Reset() {
 	*x = ReleaseSecret{}
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3191,7 @@ func (x *ReleaseSecret) String() string {
 func (*ReleaseSecret) ProtoMessage() {}
 
 func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3204,7 @@ func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSecret.ProtoReflect.Descriptor instead.
 func (*ReleaseSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{35}
+	return file_api_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReleaseSecret) GetName() string {
@@ -3121,7 +3230,7 @@ type ReshareSecret struct {
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3242,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3255,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{36}
+	return file_api_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -3195,7 +3304,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3316,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3329,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{37}
+	return file_api_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -3248,7 +3357,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3369,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3382,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{38}
+	return file_api_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -3293,7 +3402,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3414,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3427,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{39}
+	return file_api_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -3337,7 +3446,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3458,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3471,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{40}
+	return file_api_command_proto_rawDescGZIP(), []int{42}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -3377,7 +3486,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3498,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3511,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{41}
+	return file_api_command_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -3430,7 +3539,7 @@ type SetRoundTrips struct {
 
 func (x *SetRoundTrips) Reset() {
 	*x = SetRoundTrips{}
-	mi := &file_api_command_proto_msgTypes[42]
+	mi := &file_api_command_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3551,7 @@ func (x *SetRoundTrips) String() string {
 func (*SetRoundTrips) ProtoMessage() {}
 
 func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[42]
+	mi := &file_api_command_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3564,7 @@ func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundTrips.ProtoReflect.Descriptor instead.
 func (*SetRoundTrips) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{42}
+	return file_api_command_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetRoundTrips) GetRoundTripsUs() []uint32 {
@@ -3475,7 +3584,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_api_command_proto_msgTypes[43]
+	mi := &file_api_command_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3596,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[43]
+	mi := &file_api_command_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3609,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{43}
+	return file_api_command_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -3522,7 +3631,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_api_command_proto_msgTypes[44]
+	mi := &file_api_command_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3643,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[44]
+	mi := &file_api_command_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3656,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{44}
+	return file_api_command_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -3582,7 +3691,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_api_command_proto_msgTypes[45]
+	mi := &file_api_command_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3703,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[45]
+	mi := &file_api_command_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3716,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{45}
+	return file_api_command_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -3627,7 +3736,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_api_command_proto_msgTypes[46]
+	mi := &file_api_command_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3748,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[46]
+	mi := &file_api_command_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3761,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{46}
+	return file_api_command_proto_rawDescGZIP(), []int{48}
 }
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
@@ -3669,7 +3778,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[47]
+	mi := &file_api_command_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3790,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[47]
+	mi := &file_api_command_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3803,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{47}
+	return file_api_command_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LogGrant) GetService() string {
@@ -3756,7 +3865,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[48]
+	mi := &file_api_command_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3877,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[48]
+	mi := &file_api_command_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3890,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{48}
+	return file_api_command_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -3914,7 +4023,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xe6\x18\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x91\x1a\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -3966,8 +4075,12 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0eresume_service\x18\x8e\x01 \x01(\v2\x19.quorate.v1.ResumeServiceH\x00R\rresumeService\x12C\n" +
 	"\x0erestore_secret\x18\xa0\x01 \x01(\v2\x19.quorate.v1.RestoreSecretH\x00R\rrestoreSecret\x12@\n" +
 	"\rpurge_service\x18\xa1\x01 \x01(\v2\x18.quorate.v1.PurgeServiceH\x00R\fpurgeService\x12=\n" +
-	"\fpurge_secret\x18\xa2\x01 \x01(\v2\x17.quorate.v1.PurgeSecretH\x00R\vpurgeSecretB\x06\n" +
-	"\x04kind\"\xa8\x02\n" +
+	"\fpurge_secret\x18\xa2\x01 \x01(\v2\x17.quorate.v1.PurgeSecretH\x00R\vpurgeSecret\x12R\n" +
+	"\x13pause_orchestration\x18\xe0\x03 \x01(\v2\x1e.quorate.v1.PauseOrchestrationH\x00R\x12pauseOrchestration\x12U\n" +
+	"\x14resume_orchestration\x18\xe1\x03 \x01(\v2\x1f.quorate.v1.ResumeOrchestrationH\x00R\x13resumeOrchestrationB\x06\n" +
+	"\x04kind\"\x14\n" +
+	"\x12PauseOrchestration\"\x15\n" +
+	"\x13ResumeOrchestration\"\xa8\x02\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x15.quorate.v1.WriteModeR\x04mode\x12)\n" +
@@ -4164,7 +4277,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
@@ -4174,67 +4287,69 @@ var file_api_command_proto_goTypes = []any{
 	(*ServiceRevision)(nil),      // 5: quorate.v1.ServiceRevision
 	(*ObjectDigest)(nil),         // 6: quorate.v1.ObjectDigest
 	(*Operation)(nil),            // 7: quorate.v1.Operation
-	(*DeployService)(nil),        // 8: quorate.v1.DeployService
-	(*ScaleService)(nil),         // 9: quorate.v1.ScaleService
-	(*RemoveService)(nil),        // 10: quorate.v1.RemoveService
-	(*PurgeService)(nil),         // 11: quorate.v1.PurgeService
-	(*RollbackService)(nil),      // 12: quorate.v1.RollbackService
-	(*UpdateReference)(nil),      // 13: quorate.v1.UpdateReference
-	(*PromoteService)(nil),       // 14: quorate.v1.PromoteService
-	(*PauseService)(nil),         // 15: quorate.v1.PauseService
-	(*ResumeService)(nil),        // 16: quorate.v1.ResumeService
-	(*RebalanceService)(nil),     // 17: quorate.v1.RebalanceService
-	(*MoveTask)(nil),             // 18: quorate.v1.MoveTask
-	(*AddWorker)(nil),            // 19: quorate.v1.AddWorker
-	(*JoinWorker)(nil),           // 20: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),         // 21: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),         // 22: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),       // 23: quorate.v1.RemoveOperator
-	(*UpdateOperator)(nil),       // 24: quorate.v1.UpdateOperator
-	(*SuspendOperator)(nil),      // 25: quorate.v1.SuspendOperator
-	(*SetApprovalThreshold)(nil), // 26: quorate.v1.SetApprovalThreshold
-	(*AccessChange)(nil),         // 27: quorate.v1.AccessChange
-	(*CreateProposal)(nil),       // 28: quorate.v1.CreateProposal
-	(*ApproveProposal)(nil),      // 29: quorate.v1.ApproveProposal
-	(*WithdrawProposal)(nil),     // 30: quorate.v1.WithdrawProposal
-	(*Proposal)(nil),             // 31: quorate.v1.Proposal
-	(*RevokeJoinToken)(nil),      // 32: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),            // 33: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),         // 34: quorate.v1.RemoveSecret
-	(*RestoreSecret)(nil),        // 35: quorate.v1.RestoreSecret
-	(*PurgeSecret)(nil),          // 36: quorate.v1.PurgeSecret
-	(*ReleaseSecret)(nil),        // 37: quorate.v1.ReleaseSecret
-	(*ReshareSecret)(nil),        // 38: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),     // 39: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),      // 40: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil),  // 41: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),    // 42: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),       // 43: quorate.v1.GrantLogAccess
-	(*SetRoundTrips)(nil),        // 44: quorate.v1.SetRoundTrips
-	(*SetFeatureLevel)(nil),      // 45: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),          // 46: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),        // 47: quorate.v1.CancelCommand
-	(*DryRun)(nil),               // 48: quorate.v1.DryRun
-	(*LogGrant)(nil),             // 49: quorate.v1.LogGrant
-	(*Result)(nil),               // 50: quorate.v1.Result
-	(*Operator)(nil),             // 51: quorate.v1.Operator
-	(*JoinToken)(nil),            // 52: quorate.v1.JoinToken
-	(*GrantExecAccess)(nil),      // 53: quorate.v1.GrantExecAccess
-	(*UpdateNetwork)(nil),        // 54: quorate.v1.UpdateNetwork
-	(*SelectVolume)(nil),         // 55: quorate.v1.SelectVolume
-	(*RemoveVolume)(nil),         // 56: quorate.v1.RemoveVolume
-	(*MoveVolume)(nil),           // 57: quorate.v1.MoveVolume
-	(*FinishRestore)(nil),        // 58: quorate.v1.FinishRestore
-	(*ServiceSpec)(nil),          // 59: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 60: quorate.v1.WorkerSpec
-	(Availability)(0),            // 61: quorate.v1.Availability
-	(*Label)(nil),                // 62: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 63: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 64: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 65: quorate.v1.SecretShares
-	(*Manager)(nil),              // 66: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 67: quorate.v1.KeyOffer
-	(*ExecGrant)(nil),            // 68: quorate.v1.ExecGrant
+	(*PauseOrchestration)(nil),   // 8: quorate.v1.PauseOrchestration
+	(*ResumeOrchestration)(nil),  // 9: quorate.v1.ResumeOrchestration
+	(*DeployService)(nil),        // 10: quorate.v1.DeployService
+	(*ScaleService)(nil),         // 11: quorate.v1.ScaleService
+	(*RemoveService)(nil),        // 12: quorate.v1.RemoveService
+	(*PurgeService)(nil),         // 13: quorate.v1.PurgeService
+	(*RollbackService)(nil),      // 14: quorate.v1.RollbackService
+	(*UpdateReference)(nil),      // 15: quorate.v1.UpdateReference
+	(*PromoteService)(nil),       // 16: quorate.v1.PromoteService
+	(*PauseService)(nil),         // 17: quorate.v1.PauseService
+	(*ResumeService)(nil),        // 18: quorate.v1.ResumeService
+	(*RebalanceService)(nil),     // 19: quorate.v1.RebalanceService
+	(*MoveTask)(nil),             // 20: quorate.v1.MoveTask
+	(*AddWorker)(nil),            // 21: quorate.v1.AddWorker
+	(*JoinWorker)(nil),           // 22: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),         // 23: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),         // 24: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),       // 25: quorate.v1.RemoveOperator
+	(*UpdateOperator)(nil),       // 26: quorate.v1.UpdateOperator
+	(*SuspendOperator)(nil),      // 27: quorate.v1.SuspendOperator
+	(*SetApprovalThreshold)(nil), // 28: quorate.v1.SetApprovalThreshold
+	(*AccessChange)(nil),         // 29: quorate.v1.AccessChange
+	(*CreateProposal)(nil),       // 30: quorate.v1.CreateProposal
+	(*ApproveProposal)(nil),      // 31: quorate.v1.ApproveProposal
+	(*WithdrawProposal)(nil),     // 32: quorate.v1.WithdrawProposal
+	(*Proposal)(nil),             // 33: quorate.v1.Proposal
+	(*RevokeJoinToken)(nil),      // 34: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),            // 35: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),         // 36: quorate.v1.RemoveSecret
+	(*RestoreSecret)(nil),        // 37: quorate.v1.RestoreSecret
+	(*PurgeSecret)(nil),          // 38: quorate.v1.PurgeSecret
+	(*ReleaseSecret)(nil),        // 39: quorate.v1.ReleaseSecret
+	(*ReshareSecret)(nil),        // 40: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),     // 41: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),      // 42: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),  // 43: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),    // 44: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),       // 45: quorate.v1.GrantLogAccess
+	(*SetRoundTrips)(nil),        // 46: quorate.v1.SetRoundTrips
+	(*SetFeatureLevel)(nil),      // 47: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 48: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 49: quorate.v1.CancelCommand
+	(*DryRun)(nil),               // 50: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 51: quorate.v1.LogGrant
+	(*Result)(nil),               // 52: quorate.v1.Result
+	(*Operator)(nil),             // 53: quorate.v1.Operator
+	(*JoinToken)(nil),            // 54: quorate.v1.JoinToken
+	(*GrantExecAccess)(nil),      // 55: quorate.v1.GrantExecAccess
+	(*UpdateNetwork)(nil),        // 56: quorate.v1.UpdateNetwork
+	(*SelectVolume)(nil),         // 57: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),         // 58: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),           // 59: quorate.v1.MoveVolume
+	(*FinishRestore)(nil),        // 60: quorate.v1.FinishRestore
+	(*ServiceSpec)(nil),          // 61: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 62: quorate.v1.WorkerSpec
+	(Availability)(0),            // 63: quorate.v1.Availability
+	(*Label)(nil),                // 64: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 65: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 66: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 67: quorate.v1.SecretShares
+	(*Manager)(nil),              // 68: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 69: quorate.v1.KeyOffer
+	(*ExecGrant)(nil),            // 70: quorate.v1.ExecGrant
 }
 var file_api_command_proto_depIdxs = []int32{
 	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -4243,90 +4358,92 @@ var file_api_command_proto_depIdxs = []int32{
 	6,  // 3: quorate.v1.Preconditions.secrets:type_name -> quorate.v1.ObjectDigest
 	6,  // 4: quorate.v1.Preconditions.operators:type_name -> quorate.v1.ObjectDigest
 	6,  // 5: quorate.v1.Preconditions.workers:type_name -> quorate.v1.ObjectDigest
-	8,  // 6: quorate.v1.Operation.deploy_service:type_name -> quorate.v1.DeployService
-	9,  // 7: quorate.v1.Operation.scale_service:type_name -> quorate.v1.ScaleService
-	10, // 8: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
-	12, // 9: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
-	17, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
-	19, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
-	21, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
-	22, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
-	20, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	51, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
-	23, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	52, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
-	32, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
-	33, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
-	34, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
-	38, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
-	39, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	40, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
-	41, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
-	42, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	43, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	53, // 27: quorate.v1.Operation.grant_exec_access:type_name -> quorate.v1.GrantExecAccess
-	45, // 28: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	46, // 29: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	47, // 30: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	24, // 31: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
-	25, // 32: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	26, // 33: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	28, // 34: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
-	29, // 35: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
-	30, // 36: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
-	18, // 37: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
-	44, // 38: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
-	48, // 39: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	54, // 40: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	37, // 41: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
-	55, // 42: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
-	56, // 43: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
-	57, // 44: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
-	58, // 45: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
-	14, // 46: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
-	15, // 47: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
-	16, // 48: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
-	35, // 49: quorate.v1.Operation.restore_secret:type_name -> quorate.v1.RestoreSecret
-	11, // 50: quorate.v1.Operation.purge_service:type_name -> quorate.v1.PurgeService
-	36, // 51: quorate.v1.Operation.purge_secret:type_name -> quorate.v1.PurgeSecret
-	59, // 52: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 53: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	13, // 54: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
-	13, // 55: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
-	60, // 56: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	60, // 57: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	61, // 58: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	62, // 59: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	63, // 60: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	51, // 61: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	23, // 62: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	39, // 63: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	42, // 64: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	45, // 65: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	46, // 66: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	24, // 67: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	25, // 68: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	26, // 69: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	54, // 70: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	27, // 71: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	27, // 72: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 73: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	64, // 74: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	65, // 75: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	62, // 76: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	65, // 77: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	66, // 78: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	67, // 79: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 80: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	49, // 81: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	68, // 82: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
-	5,  // 83: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	5,  // 84: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	10, // 6: quorate.v1.Operation.deploy_service:type_name -> quorate.v1.DeployService
+	11, // 7: quorate.v1.Operation.scale_service:type_name -> quorate.v1.ScaleService
+	12, // 8: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
+	14, // 9: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
+	19, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
+	21, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
+	23, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
+	24, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
+	22, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
+	53, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	25, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
+	54, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	34, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
+	35, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
+	36, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
+	40, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
+	41, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	42, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
+	43, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
+	44, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	45, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
+	55, // 27: quorate.v1.Operation.grant_exec_access:type_name -> quorate.v1.GrantExecAccess
+	47, // 28: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	48, // 29: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	49, // 30: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	26, // 31: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	27, // 32: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	28, // 33: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	30, // 34: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	31, // 35: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	32, // 36: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	20, // 37: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
+	46, // 38: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
+	50, // 39: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	56, // 40: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	39, // 41: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
+	57, // 42: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
+	58, // 43: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
+	59, // 44: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
+	60, // 45: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
+	16, // 46: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
+	17, // 47: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
+	18, // 48: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
+	37, // 49: quorate.v1.Operation.restore_secret:type_name -> quorate.v1.RestoreSecret
+	13, // 50: quorate.v1.Operation.purge_service:type_name -> quorate.v1.PurgeService
+	38, // 51: quorate.v1.Operation.purge_secret:type_name -> quorate.v1.PurgeSecret
+	8,  // 52: quorate.v1.Operation.pause_orchestration:type_name -> quorate.v1.PauseOrchestration
+	9,  // 53: quorate.v1.Operation.resume_orchestration:type_name -> quorate.v1.ResumeOrchestration
+	61, // 54: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 55: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	15, // 56: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
+	15, // 57: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
+	62, // 58: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	62, // 59: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	63, // 60: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	64, // 61: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	65, // 62: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	53, // 63: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	25, // 64: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	41, // 65: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	44, // 66: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	47, // 67: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	48, // 68: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	26, // 69: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	27, // 70: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	28, // 71: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	56, // 72: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	29, // 73: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	29, // 74: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 75: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	66, // 76: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	67, // 77: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	64, // 78: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	67, // 79: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	68, // 80: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	69, // 81: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 82: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	51, // 83: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	70, // 84: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
+	5,  // 85: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	5,  // 86: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -4386,10 +4503,12 @@ func file_api_command_proto_init() {
 		(*Operation_RestoreSecret)(nil),
 		(*Operation_PurgeService)(nil),
 		(*Operation_PurgeSecret)(nil),
+		(*Operation_PauseOrchestration)(nil),
+		(*Operation_ResumeOrchestration)(nil),
 	}
-	file_api_command_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[25].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[27].OneofWrappers = []any{
 		(*AccessChange_AddOperator)(nil),
 		(*AccessChange_RemoveOperator)(nil),
 		(*AccessChange_BeginReplacement)(nil),
@@ -4407,7 +4526,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1064,9 +1064,11 @@ type ClusterInfo struct {
 	// From feature level 3.
 	Network *NetworkSettings `protobuf:"bytes,60,opt,name=network,proto3" json:"network,omitempty"`
 	// From feature level 5.
-	Volumes       *VolumeClusterInfo `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Volumes *VolumeClusterInfo `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	// Set between PauseOrchestration and ResumeOrchestration. From feature level 5.
+	OrchestrationPause *OrchestrationPause `protobuf:"bytes,480,opt,name=orchestration_pause,json=orchestrationPause,proto3" json:"orchestration_pause,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterInfo) Reset() {
@@ -1190,6 +1192,66 @@ func (x *ClusterInfo) GetVolumes() *VolumeClusterInfo {
 	return nil
 }
 
+func (x *ClusterInfo) GetOrchestrationPause() *OrchestrationPause {
+	if x != nil {
+		return x.OrchestrationPause
+	}
+	return nil
+}
+
+// OrchestrationPause says who has paused orchestration, and at which cluster time.
+type OrchestrationPause struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signer        string                 `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	PausedAtMs    int64                  `protobuf:"varint,2,opt,name=paused_at_ms,json=pausedAtMs,proto3" json:"paused_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrchestrationPause) Reset() {
+	*x = OrchestrationPause{}
+	mi := &file_api_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrchestrationPause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrchestrationPause) ProtoMessage() {}
+
+func (x *OrchestrationPause) ProtoReflect() protoreflect.Message {
+	mi := &file_api_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrchestrationPause.ProtoReflect.Descriptor instead.
+func (*OrchestrationPause) Descriptor() ([]byte, []int) {
+	return file_api_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OrchestrationPause) GetSigner() string {
+	if x != nil {
+		return x.Signer
+	}
+	return ""
+}
+
+func (x *OrchestrationPause) GetPausedAtMs() int64 {
+	if x != nil {
+		return x.PausedAtMs
+	}
+	return 0
+}
+
 // ReporterInfo describes a manager's newest committed report.
 type ReporterInfo struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1204,7 +1266,7 @@ type ReporterInfo struct {
 
 func (x *ReporterInfo) Reset() {
 	*x = ReporterInfo{}
-	mi := &file_api_query_proto_msgTypes[3]
+	mi := &file_api_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1278,7 @@ func (x *ReporterInfo) String() string {
 func (*ReporterInfo) ProtoMessage() {}
 
 func (x *ReporterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[3]
+	mi := &file_api_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1291,7 @@ func (x *ReporterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReporterInfo.ProtoReflect.Descriptor instead.
 func (*ReporterInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{3}
+	return file_api_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReporterInfo) GetReportedAtMs() int64 {
@@ -1295,7 +1357,7 @@ type FleetSummary struct {
 
 func (x *FleetSummary) Reset() {
 	*x = FleetSummary{}
-	mi := &file_api_query_proto_msgTypes[4]
+	mi := &file_api_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1369,7 @@ func (x *FleetSummary) String() string {
 func (*FleetSummary) ProtoMessage() {}
 
 func (x *FleetSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[4]
+	mi := &file_api_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1382,7 @@ func (x *FleetSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSummary.ProtoReflect.Descriptor instead.
 func (*FleetSummary) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{4}
+	return file_api_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FleetSummary) GetServices() uint64 {
@@ -1462,7 +1524,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_api_query_proto_msgTypes[5]
+	mi := &file_api_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1536,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[5]
+	mi := &file_api_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1549,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{5}
+	return file_api_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Replacement) GetIndex() uint32 {
@@ -1563,7 +1625,7 @@ type ServiceInfo struct {
 
 func (x *ServiceInfo) Reset() {
 	*x = ServiceInfo{}
-	mi := &file_api_query_proto_msgTypes[6]
+	mi := &file_api_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1637,7 @@ func (x *ServiceInfo) String() string {
 func (*ServiceInfo) ProtoMessage() {}
 
 func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[6]
+	mi := &file_api_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1650,7 @@ func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
 func (*ServiceInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{6}
+	return file_api_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServiceInfo) GetSpec() *ServiceSpec {
@@ -1784,7 +1846,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_query_proto_msgTypes[7]
+	mi := &file_api_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1858,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[7]
+	mi := &file_api_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1871,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{7}
+	return file_api_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revision) GetRevision() uint64 {
@@ -1869,7 +1931,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_api_query_proto_msgTypes[8]
+	mi := &file_api_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1943,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[8]
+	mi := &file_api_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1956,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{8}
+	return file_api_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cause) GetKind() CauseKind {
@@ -1956,7 +2018,7 @@ type TaskInfo struct {
 
 func (x *TaskInfo) Reset() {
 	*x = TaskInfo{}
-	mi := &file_api_query_proto_msgTypes[9]
+	mi := &file_api_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2030,7 @@ func (x *TaskInfo) String() string {
 func (*TaskInfo) ProtoMessage() {}
 
 func (x *TaskInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[9]
+	mi := &file_api_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2043,7 @@ func (x *TaskInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskInfo.ProtoReflect.Descriptor instead.
 func (*TaskInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{9}
+	return file_api_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaskInfo) GetId() uint64 {
@@ -2120,7 +2182,7 @@ type TaskEvent struct {
 
 func (x *TaskEvent) Reset() {
 	*x = TaskEvent{}
-	mi := &file_api_query_proto_msgTypes[10]
+	mi := &file_api_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2194,7 @@ func (x *TaskEvent) String() string {
 func (*TaskEvent) ProtoMessage() {}
 
 func (x *TaskEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[10]
+	mi := &file_api_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2207,7 @@ func (x *TaskEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEvent.ProtoReflect.Descriptor instead.
 func (*TaskEvent) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{10}
+	return file_api_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskEvent) GetId() uint64 {
@@ -2245,7 +2307,7 @@ type TaskHistoryPosition struct {
 
 func (x *TaskHistoryPosition) Reset() {
 	*x = TaskHistoryPosition{}
-	mi := &file_api_query_proto_msgTypes[11]
+	mi := &file_api_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2319,7 @@ func (x *TaskHistoryPosition) String() string {
 func (*TaskHistoryPosition) ProtoMessage() {}
 
 func (x *TaskHistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[11]
+	mi := &file_api_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2332,7 @@ func (x *TaskHistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryPosition.ProtoReflect.Descriptor instead.
 func (*TaskHistoryPosition) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{11}
+	return file_api_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskHistoryPosition) GetBeforeEvent() uint64 {
@@ -2309,7 +2371,7 @@ type TaskEnd struct {
 
 func (x *TaskEnd) Reset() {
 	*x = TaskEnd{}
-	mi := &file_api_query_proto_msgTypes[12]
+	mi := &file_api_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2383,7 @@ func (x *TaskEnd) String() string {
 func (*TaskEnd) ProtoMessage() {}
 
 func (x *TaskEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[12]
+	mi := &file_api_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2396,7 @@ func (x *TaskEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnd.ProtoReflect.Descriptor instead.
 func (*TaskEnd) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{12}
+	return file_api_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TaskEnd) GetReason() EndReason {
@@ -2402,7 +2464,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_api_query_proto_msgTypes[13]
+	mi := &file_api_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2476,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[13]
+	mi := &file_api_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2489,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{13}
+	return file_api_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WorkerInfo) GetSpec() *WorkerSpec {
@@ -2571,7 +2633,7 @@ type SecretInfo struct {
 
 func (x *SecretInfo) Reset() {
 	*x = SecretInfo{}
-	mi := &file_api_query_proto_msgTypes[14]
+	mi := &file_api_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2645,7 @@ func (x *SecretInfo) String() string {
 func (*SecretInfo) ProtoMessage() {}
 
 func (x *SecretInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[14]
+	mi := &file_api_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2658,7 @@ func (x *SecretInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretInfo.ProtoReflect.Descriptor instead.
 func (*SecretInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{14}
+	return file_api_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SecretInfo) GetName() string {
@@ -2652,7 +2714,7 @@ type SecretVersionInfo struct {
 
 func (x *SecretVersionInfo) Reset() {
 	*x = SecretVersionInfo{}
-	mi := &file_api_query_proto_msgTypes[15]
+	mi := &file_api_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2726,7 @@ func (x *SecretVersionInfo) String() string {
 func (*SecretVersionInfo) ProtoMessage() {}
 
 func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[15]
+	mi := &file_api_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2739,7 @@ func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersionInfo.ProtoReflect.Descriptor instead.
 func (*SecretVersionInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{15}
+	return file_api_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SecretVersionInfo) GetVersion() uint64 {
@@ -2752,7 +2814,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_api_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2826,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2839,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{16}
+	return file_api_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tombstone) GetName() string {
@@ -2872,7 +2934,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +2946,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +2959,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{17}
+	return file_api_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3010,7 +3072,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3084,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3097,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{18}
+	return file_api_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Change) GetField() string {
@@ -3073,7 +3135,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3147,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3098,7 +3160,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{19}
+	return file_api_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamPosition) GetSequence() uint64 {
@@ -3143,7 +3205,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_api_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3217,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3230,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{20}
+	return file_api_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamInfo) GetStream() EventStream {
@@ -3212,7 +3274,7 @@ type EventHistory struct {
 
 func (x *EventHistory) Reset() {
 	*x = EventHistory{}
-	mi := &file_api_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3286,7 @@ func (x *EventHistory) String() string {
 func (*EventHistory) ProtoMessage() {}
 
 func (x *EventHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3299,7 @@ func (x *EventHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
 func (*EventHistory) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{21}
+	return file_api_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EventHistory) GetStreams() []*StreamInfo {
@@ -3280,7 +3342,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_api_query_proto_msgTypes[22]
+	mi := &file_api_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3354,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[22]
+	mi := &file_api_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3367,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{22}
+	return file_api_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Endpoint) GetService() string {
@@ -3428,7 +3490,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x10volume_instances\x18e \x03(\v2\x1e.quorate.v1.VolumeInstanceInfoR\x0fvolumeInstances\x126\n" +
 	"\n" +
 	"tombstones\x18\xa0\x01 \x03(\v2\x15.quorate.v1.TombstoneR\n" +
-	"tombstones\"\xdd\x04\n" +
+	"tombstones\"\xaf\x05\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -3442,7 +3504,12 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06reader\x18) \x01(\v2\x14.quorate.v1.OperatorR\x06reader\x12$\n" +
 	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x125\n" +
 	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x127\n" +
-	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeClusterInfoR\avolumes\"\x9a\x01\n" +
+	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeClusterInfoR\avolumes\x12P\n" +
+	"\x13orchestration_pause\x18\xe0\x03 \x01(\v2\x1e.quorate.v1.OrchestrationPauseR\x12orchestrationPause\"N\n" +
+	"\x12OrchestrationPause\x12\x16\n" +
+	"\x06signer\x18\x01 \x01(\tR\x06signer\x12 \n" +
+	"\fpaused_at_ms\x18\x02 \x01(\x03R\n" +
+	"pausedAtMs\"\x9a\x01\n" +
 	"\fReporterInfo\x12$\n" +
 	"\x0ereported_at_ms\x18\x01 \x01(\x03R\freportedAtMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -3750,7 +3817,7 @@ func file_api_query_proto_rawDescGZIP() []byte {
 }
 
 var file_api_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_query_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_query_proto_goTypes = []any{
 	(QueryKind)(0),              // 0: quorate.v1.QueryKind
 	(RolloutState)(0),           // 1: quorate.v1.RolloutState
@@ -3762,115 +3829,117 @@ var file_api_query_proto_goTypes = []any{
 	(*Query)(nil),               // 7: quorate.v1.Query
 	(*QueryResult)(nil),         // 8: quorate.v1.QueryResult
 	(*ClusterInfo)(nil),         // 9: quorate.v1.ClusterInfo
-	(*ReporterInfo)(nil),        // 10: quorate.v1.ReporterInfo
-	(*FleetSummary)(nil),        // 11: quorate.v1.FleetSummary
-	(*Replacement)(nil),         // 12: quorate.v1.Replacement
-	(*ServiceInfo)(nil),         // 13: quorate.v1.ServiceInfo
-	(*Revision)(nil),            // 14: quorate.v1.Revision
-	(*Cause)(nil),               // 15: quorate.v1.Cause
-	(*TaskInfo)(nil),            // 16: quorate.v1.TaskInfo
-	(*TaskEvent)(nil),           // 17: quorate.v1.TaskEvent
-	(*TaskHistoryPosition)(nil), // 18: quorate.v1.TaskHistoryPosition
-	(*TaskEnd)(nil),             // 19: quorate.v1.TaskEnd
-	(*WorkerInfo)(nil),          // 20: quorate.v1.WorkerInfo
-	(*SecretInfo)(nil),          // 21: quorate.v1.SecretInfo
-	(*SecretVersionInfo)(nil),   // 22: quorate.v1.SecretVersionInfo
-	(*Tombstone)(nil),           // 23: quorate.v1.Tombstone
-	(*Event)(nil),               // 24: quorate.v1.Event
-	(*Change)(nil),              // 25: quorate.v1.Change
-	(*StreamPosition)(nil),      // 26: quorate.v1.StreamPosition
-	(*StreamInfo)(nil),          // 27: quorate.v1.StreamInfo
-	(*EventHistory)(nil),        // 28: quorate.v1.EventHistory
-	(*Endpoint)(nil),            // 29: quorate.v1.Endpoint
-	(ResultCode)(0),             // 30: quorate.v1.ResultCode
-	(*Operator)(nil),            // 31: quorate.v1.Operator
-	(*JoinToken)(nil),           // 32: quorate.v1.JoinToken
-	(*Result)(nil),              // 33: quorate.v1.Result
-	(*Grant)(nil),               // 34: quorate.v1.Grant
-	(*Proposal)(nil),            // 35: quorate.v1.Proposal
-	(*VolumeInfo)(nil),          // 36: quorate.v1.VolumeInfo
-	(*VolumeInstanceInfo)(nil),  // 37: quorate.v1.VolumeInstanceInfo
-	(*ManagerSet)(nil),          // 38: quorate.v1.ManagerSet
-	(*NetworkSettings)(nil),     // 39: quorate.v1.NetworkSettings
-	(*VolumeClusterInfo)(nil),   // 40: quorate.v1.VolumeClusterInfo
-	(*Manager)(nil),             // 41: quorate.v1.Manager
-	(*ServiceSpec)(nil),         // 42: quorate.v1.ServiceSpec
-	(Runtime)(0),                // 43: quorate.v1.Runtime
-	(*WorkerSpec)(nil),          // 44: quorate.v1.WorkerSpec
-	(Availability)(0),           // 45: quorate.v1.Availability
-	(*WorkerTunnel)(nil),        // 46: quorate.v1.WorkerTunnel
-	(*WorkerProblem)(nil),       // 47: quorate.v1.WorkerProblem
-	(*VolumeStoreStatus)(nil),   // 48: quorate.v1.VolumeStoreStatus
-	(*Label)(nil),               // 49: quorate.v1.Label
-	(*Port)(nil),                // 50: quorate.v1.Port
+	(*OrchestrationPause)(nil),  // 10: quorate.v1.OrchestrationPause
+	(*ReporterInfo)(nil),        // 11: quorate.v1.ReporterInfo
+	(*FleetSummary)(nil),        // 12: quorate.v1.FleetSummary
+	(*Replacement)(nil),         // 13: quorate.v1.Replacement
+	(*ServiceInfo)(nil),         // 14: quorate.v1.ServiceInfo
+	(*Revision)(nil),            // 15: quorate.v1.Revision
+	(*Cause)(nil),               // 16: quorate.v1.Cause
+	(*TaskInfo)(nil),            // 17: quorate.v1.TaskInfo
+	(*TaskEvent)(nil),           // 18: quorate.v1.TaskEvent
+	(*TaskHistoryPosition)(nil), // 19: quorate.v1.TaskHistoryPosition
+	(*TaskEnd)(nil),             // 20: quorate.v1.TaskEnd
+	(*WorkerInfo)(nil),          // 21: quorate.v1.WorkerInfo
+	(*SecretInfo)(nil),          // 22: quorate.v1.SecretInfo
+	(*SecretVersionInfo)(nil),   // 23: quorate.v1.SecretVersionInfo
+	(*Tombstone)(nil),           // 24: quorate.v1.Tombstone
+	(*Event)(nil),               // 25: quorate.v1.Event
+	(*Change)(nil),              // 26: quorate.v1.Change
+	(*StreamPosition)(nil),      // 27: quorate.v1.StreamPosition
+	(*StreamInfo)(nil),          // 28: quorate.v1.StreamInfo
+	(*EventHistory)(nil),        // 29: quorate.v1.EventHistory
+	(*Endpoint)(nil),            // 30: quorate.v1.Endpoint
+	(ResultCode)(0),             // 31: quorate.v1.ResultCode
+	(*Operator)(nil),            // 32: quorate.v1.Operator
+	(*JoinToken)(nil),           // 33: quorate.v1.JoinToken
+	(*Result)(nil),              // 34: quorate.v1.Result
+	(*Grant)(nil),               // 35: quorate.v1.Grant
+	(*Proposal)(nil),            // 36: quorate.v1.Proposal
+	(*VolumeInfo)(nil),          // 37: quorate.v1.VolumeInfo
+	(*VolumeInstanceInfo)(nil),  // 38: quorate.v1.VolumeInstanceInfo
+	(*ManagerSet)(nil),          // 39: quorate.v1.ManagerSet
+	(*NetworkSettings)(nil),     // 40: quorate.v1.NetworkSettings
+	(*VolumeClusterInfo)(nil),   // 41: quorate.v1.VolumeClusterInfo
+	(*Manager)(nil),             // 42: quorate.v1.Manager
+	(*ServiceSpec)(nil),         // 43: quorate.v1.ServiceSpec
+	(Runtime)(0),                // 44: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 45: quorate.v1.WorkerSpec
+	(Availability)(0),           // 46: quorate.v1.Availability
+	(*WorkerTunnel)(nil),        // 47: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),       // 48: quorate.v1.WorkerProblem
+	(*VolumeStoreStatus)(nil),   // 49: quorate.v1.VolumeStoreStatus
+	(*Label)(nil),               // 50: quorate.v1.Label
+	(*Port)(nil),                // 51: quorate.v1.Port
 }
 var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
 	6,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
-	30, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	31, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
 	9,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
-	13, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
-	16, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
-	20, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	31, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	32, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
-	21, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	24, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	28, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
-	33, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	29, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	34, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	35, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	36, // 16: quorate.v1.QueryResult.volumes:type_name -> quorate.v1.VolumeInfo
-	37, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
-	23, // 18: quorate.v1.QueryResult.tombstones:type_name -> quorate.v1.Tombstone
-	38, // 19: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	12, // 20: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	10, // 21: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	11, // 22: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	31, // 23: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
-	39, // 24: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
-	40, // 25: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
-	41, // 26: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	38, // 27: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	42, // 28: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 29: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	14, // 30: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	42, // 31: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 32: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 33: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 34: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	15, // 35: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	43, // 36: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	19, // 37: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 38: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	43, // 39: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 40: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	17, // 41: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 42: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	44, // 43: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	45, // 44: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	46, // 45: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
-	47, // 46: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
-	48, // 47: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	49, // 48: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	22, // 49: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	42, // 50: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
-	21, // 51: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
-	30, // 52: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 53: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	25, // 54: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	17, // 55: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 56: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	26, // 57: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	26, // 58: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	27, // 59: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	50, // 60: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	14, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
+	17, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
+	21, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
+	32, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	33, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	22, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
+	25, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	29, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
+	34, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	30, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	35, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	36, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	37, // 16: quorate.v1.QueryResult.volumes:type_name -> quorate.v1.VolumeInfo
+	38, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
+	24, // 18: quorate.v1.QueryResult.tombstones:type_name -> quorate.v1.Tombstone
+	39, // 19: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	13, // 20: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	11, // 21: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	12, // 22: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	32, // 23: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
+	40, // 24: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
+	41, // 25: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
+	10, // 26: quorate.v1.ClusterInfo.orchestration_pause:type_name -> quorate.v1.OrchestrationPause
+	42, // 27: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	39, // 28: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	43, // 29: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 30: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	15, // 31: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	43, // 32: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 33: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 34: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 35: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	16, // 36: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	44, // 37: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	20, // 38: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 39: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	44, // 40: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 41: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	18, // 42: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 43: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	45, // 44: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	46, // 45: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	47, // 46: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
+	48, // 47: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
+	49, // 48: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	50, // 49: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	23, // 50: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	43, // 51: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
+	22, // 52: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
+	31, // 53: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 54: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	26, // 55: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	18, // 56: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 57: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	27, // 58: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	27, // 59: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	28, // 60: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	51, // 61: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_api_query_proto_init() }
@@ -3883,15 +3952,15 @@ func file_api_query_proto_init() {
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
 	file_api_volume_proto_init()
-	file_api_query_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_query_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_query_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_query_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_query_proto_rawDesc), len(file_api_query_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

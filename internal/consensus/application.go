@@ -15,6 +15,10 @@ import (
 // valid. The manager stops and keeps its data.
 var ErrUnsupported = errors.New("this release cannot execute the block")
 
+// ErrPanicked is wrapped by Application.Execute if the execution has panicked. The block may be valid, and other
+// releases may execute it. The manager casts no vote for it. If it is final, the manager stops and keeps its data.
+var ErrPanicked = errors.New("the execution of the block has panicked")
+
 // ErrDiverged reports that a commit certificate contradicts this manager's execution.
 var ErrDiverged = errors.New("the state has diverged from the cluster's")
 
@@ -63,7 +67,8 @@ type Application[State, Effects any] interface {
 	IsBelowLevel4(state State) bool
 	// IsBelowLevel5 reports whether it is below 5.
 	IsBelowLevel5(state State) bool
-	// Execute applies payload to parent, deterministically. An error means that the block is invalid.
+	// Execute applies payload to parent, deterministically. An error means that the block is invalid, unless it matches
+	// ErrUnsupported or ErrPanicked.
 	Execute(parent State, managers *certificate.Managers, height uint64, payload []byte) (Execution[State, Effects], error)
 	// EnterEpoch returns the state from which the epoch of managers starts. It has the same hashes as final, which is
 	// the last state of the previous epoch.

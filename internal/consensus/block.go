@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -39,6 +40,10 @@ type block struct {
 	wasFetched bool
 	// commit is set when the block commits through a certificate of its own.
 	commit *api.CommitCertificate
+
+	// retryAt is zero unless the execution has panicked. The block then stays pending, and is not executed before that time
+	// unless it is final.
+	retryAt time.Time
 
 	status     blockStatus
 	execution  OpaqueExecution

@@ -75,3 +75,7 @@ const (
 	// maxEchoBytes is the largest payload that followers pass on to a peer that has not complained.
 	maxEchoBytes = (16 << 10) / byteLimitDivisor
 )
+
+// panicRetryDelay is the time between two executions of a block that panics and is not final. A panic may be transient, and
+// the next view may need the block.
+const panicRetryDelay = time.Second

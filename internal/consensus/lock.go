@@ -19,6 +19,8 @@ type lock struct {
 	vouchers voucherSet
 	// isInvalid means that the block or an ancestor is invalid.
 	isInvalid bool
+	// hasPanicked is set if the execution of a block of its chain has panicked. The lock may still become usable.
+	hasPanicked bool
 }
 
 // findRootLock returns the lock that the root has without any vote, or nil.

@@ -50,7 +50,7 @@ type Output struct {
 	// RejoinNonces are the nonces in the headers of Commits.
 	RejoinNonces []certificate.Hash
 	Evidence     []*api.Evidence
-	// Failure matches ErrDiverged or ErrUnsupported. The Core is then unusable.
+	// Failure matches ErrDiverged, ErrUnsupported or ErrPanicked. The Core is then unusable.
 	Failure error
 	// WakeAt is the time of the next Step unless a message or work arrives first. It is the time of this Step if
 	// there is more to do, and zero if no timer runs.

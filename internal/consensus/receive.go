@@ -155,7 +155,7 @@ func (c *Core) receiveJustification(from int, justification *peerpb.Justificatio
 	received.vouchers = selectVoucher(from)
 	// An honest peer sends only locks whose blocks are valid. A faulty one gets one chain executed in each view.
 	known := &c.addRound(lockView).receivedLocks[from]
-	if *known == nil || (!(*known).isInvalid && *known != c.plan.lock && (*known).hash != received.hash) {
+	if *known == nil || (!(*known).isInvalid && !(*known).hasPanicked && *known != c.plan.lock && (*known).hash != received.hash) {
 		*known = received
 	}
 	return received, nil

@@ -101,6 +101,7 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 	if a.getBulkBudget(parent) <= 0 {
 		a.pool.RecordFullBulkWindow(now)
 	}
+	a.screenAsFollower(parent, now)
 	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, parent.state.IsByteBudgetLow)
 	if len(commands) > 0 {
 		message := &statepb.Gossip{}

@@ -68,6 +68,18 @@ var (
 	peerCommandLimits = fairshare.RateLimits{KeyPerSecond: 6144 * float64(commandTime), KeyBurst: 6144 * float64(commandTime)}
 )
 
+// The screening of pending work.
+const (
+	// screeningDuration is for how long after a panic in an execution a manager screens.
+	screeningDuration = 10 * time.Minute
+	// A follower screens at most every minScreeningInterval, which is well below the timeout of a leader, and for at most one
+	// part in screeningTimeDivisor of its time.
+	minScreeningInterval = 10 * time.Millisecond
+	screeningTimeDivisor = 4
+	// panicLogInterval is the least time between two stacks in the log.
+	panicLogInterval = time.Minute
+)
+
 // votedBlockTimeout is how long a report of the manager's votes waits for the execution of its last voted block.
 const votedBlockTimeout = 200 * time.Millisecond
 

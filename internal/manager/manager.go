@@ -65,6 +65,8 @@ type Config struct {
 	OnCommit func(Commit)
 	// EditReport, if set, may change each report before it is signed. Only tests of a faulty manager set it.
 	EditReport func(*statepb.Report)
+	// InspectExecution, if set, is called after each execution of a block, as a part of it. Only tests that inject panics set it.
+	InspectExecution func(block state.Block, after *state.State, effects *state.Effects)
 	// InterceptStream, if set, is called for each worker's stream on a trunk. Only tests of a faulty manager set it.
 	InterceptStream func(*trunk.Stream) trunk.Interceptor
 }
@@ -99,6 +101,7 @@ type Manager struct {
 	reports              *report.Inbox
 	reportPiggyback      *report.Piggyback
 	statusUpdateDeferral report.Deferral
+	screening            screeningSchedule
 
 	// The outputs of blocks.
 	commits commitQueue
@@ -161,6 +164,7 @@ func New(config Config) (*Manager, error) {
 	if config.Now == nil {
 		m.config.Now = (&slewedClock{getWallTime: config.GetWallTime, getClusterTimeMs: m.getClusterTimeMs, logger: config.Logger}).getTime
 	}
+	m.screening.log.Interval = panicLogInterval
 	m.pool.SetClock(m.config.Now)
 	m.pool.SetForwardingBudget(m.resources.admitCopy)
 	m.metrics = newMetrics(m)

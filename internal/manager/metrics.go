@@ -18,7 +18,7 @@ type metrics struct {
 	commands *prometheus.CounterVec
 
 	commandVerifications, taskChanges, reads, overloadedScans prometheus.Counter
-	reports, reportBytes, invalidGossip                       prometheus.Counter
+	reports, reportBytes, invalidGossip, executionPanics      prometheus.Counter
 	validationSeconds, executionSeconds                       prometheus.Histogram
 
 	dispatcher dispatcher.Metrics
@@ -46,6 +46,7 @@ func newMetrics(manager *Manager) *metrics {
 	m.reports = m.addCounter("reports_total", "Reports signed.")
 	m.reportBytes = m.addCounter("report_bytes_total", "Bytes of the reports signed.")
 	m.invalidGossip = m.addCounter("invalid_gossip_total", "Malformed or forged reports and forwarded commands.")
+	m.executionPanics = m.addCounter("execution_panics_total", "Executions of proposed and of screened blocks that panicked.")
 	m.validationSeconds = m.addHistogram("block_validation_seconds", "Time to decode and verify a payload.")
 	m.executionSeconds = m.addHistogram("block_execution_seconds", "Time to execute a block.")
 
@@ -84,6 +85,12 @@ func newMetrics(manager *Manager) *metrics {
 	addFleetGauge("lost_volume_instances", "Instances of volumes that have no current copy.", (*api.FleetSummary).GetLostVolumeInstances)
 	m.addGauge("restore_unfinished", "1 if the cluster has been restored, and starts no task with volumes until `quorate restore finish`.", func() float64 {
 		if committed := manager.states.GetLatest(); committed != nil && committed.State.Fleet().DescribeVolumeCluster().GetIsRestoring() {
+			return 1
+		}
+		return 0
+	})
+	m.addGauge("orchestration_paused", "1 between `quorate orchestration pause` and `quorate orchestration resume`.", func() float64 {
+		if committed := manager.states.GetLatest(); committed != nil && committed.State.IsOrchestrationPaused() {
 			return 1
 		}
 		return 0

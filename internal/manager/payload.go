@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/witness"
@@ -17,17 +18,32 @@ import (
 
 // BuildPayload selects the reports and the pooled commands for a child of head.
 func (a application) BuildPayload(head *blockState) []byte {
-	parent := head.state
-	payload := &statepb.Payload{Reports: a.reports.SelectForBlock(parent)}
-	payload.Commands = a.pool.Select(parent, validity.MaxPayloadBytes-payload.SizeVT(), a.getBulkBudget(head))
+	payload := a.selectPayload(head)
+	if a.screening.isActive() {
+		payload = a.screenPayload(head.state, payload)
+	}
 	if len(payload.Commands) > 0 {
 		a.reportPiggyback.RecordCommandBlock()
 	}
 	return api.Encode(payload)
 }
 
+func (m *Manager) selectPayload(head *blockState) *statepb.Payload {
+	payload := &statepb.Payload{Reports: m.reports.SelectForBlock(head.state)}
+	payload.Commands = m.pool.Select(head.state, validity.MaxPayloadBytes-payload.SizeVT(), m.getBulkBudget(head))
+	return payload
+}
+
 // Execute validates payload, and runs it on the state of head. It runs before the vote, so the block may never commit.
-func (a application) Execute(head *blockState, managers *certificate.Managers, height uint64, payload []byte) (blockExecution, error) {
+func (a application) Execute(head *blockState, managers *certificate.Managers, height uint64, payload []byte) (execution blockExecution, err error) {
+	if captured := panics.Capture(func() { execution, err = a.executePayload(head, managers, height, payload) }); captured != nil {
+		a.recordPanic(captured, height)
+		return blockExecution{}, fmt.Errorf("%w at height %d: %v", consensus.ErrPanicked, height, captured.Value)
+	}
+	return execution, err
+}
+
+func (a application) executePayload(head *blockState, managers *certificate.Managers, height uint64, payload []byte) (blockExecution, error) {
 	start := time.Now()
 	parent := head.state
 	if level := parent.ActiveFeatureLevel(); level > state.FeatureLevel {
@@ -44,7 +60,7 @@ func (a application) Execute(head *blockState, managers *certificate.Managers, h
 	}
 	block.Height = height
 	validated := time.Now()
-	after, effects := parent.Execute(block)
+	after, effects := a.runBlock(parent, block)
 	a.metrics.validationSeconds.Observe(validated.Sub(start).Seconds())
 	a.metrics.executionSeconds.Observe(time.Since(validated).Seconds())
 	a.states.RecordExecution(height, after)

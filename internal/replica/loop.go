@@ -50,7 +50,7 @@ func (r *Replica) Run(ctx context.Context) error {
 // computeReopenDelay returns the pause after failure. previousDelay is 0 for the first failure of a series.
 func computeReopenDelay(previousDelay time.Duration, failure error) time.Duration {
 	limit := maxReopenDelay
-	if errors.Is(failure, consensus.ErrDiverged) || errors.Is(failure, consensus.ErrUnsupported) {
+	if errors.Is(failure, consensus.ErrDiverged) || errors.Is(failure, consensus.ErrUnsupported) || errors.Is(failure, consensus.ErrPanicked) {
 		limit = maxExecutionRetryDelay
 	}
 	return min(max(2*previousDelay, minReopenDelay), limit)

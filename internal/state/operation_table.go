@@ -17,7 +17,8 @@ var operationTable []operationDefinition[*api.Operation]
 // A variable initializer cannot build the table, because the operations on proposals refer to it.
 func init() {
 	operationTable = slices.Concat(addRestoreOperation(addRolloutOperations(defineServiceOperations())), defineWorkerOperations(), defineSecretOperations(),
-		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations(), defineTombstoneOperations())
+		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations(), defineTombstoneOperations(),
+		definePauseOperations())
 }
 
 const (

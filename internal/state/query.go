@@ -151,7 +151,7 @@ func (s *State) describeCluster() *api.ClusterInfo {
 		Fleet: s.Fleet().Summarize(), CommandCount: s.header.CommandCount, ApprovalThreshold: uint32(s.getApprovalThreshold()),
 		Network: s.Fleet().GetNetwork(), Volumes: s.Fleet().DescribeVolumeCluster(),
 	}
-	info.RoundTripsUs = s.membership.RoundTripsUs
+	info.RoundTripsUs, info.OrchestrationPause = s.membership.RoundTripsUs, s.getStore().Pause
 	for index := range uint32(certificate.ManagerCount) {
 		reporter, _ := s.witnesses.reporters.Get(index)
 		info.Reporters = append(info.Reporters, &api.ReporterInfo{

@@ -65,7 +65,6 @@ var sealBufferPool = sync.Pool{New: func() any { return new(sealBuffers) }}
 // certificate.HashState combines that with the heads of the event streams.
 func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, timeAdvanced bool, effects *Effects) {
 	hasher, buffers := sha256.New(), sealBufferPool.Get().(*sealBuffers)
-	defer sealBufferPool.Put(buffers)
 	buffered, tableWrites := &buffers.hasher, &buffers.tableWrites
 	buffered.Reset(hasher)
 	// A hash never fails to write.
@@ -73,6 +72,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, time
 
 	// The fleet adds only workload events, so the tables before theirs are finished while it reconciles.
 	var jobs parallel.Group
+	defer jobs.Cancel()
 	tables := s.listTables()
 	earlyCount := slices.Index(tables, hashedTable(&s.events[eventClassWorkload]))
 	commandCostUs := len(effects.Results) * commandSealCostUs
@@ -105,6 +105,8 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, time
 		effects.SealedSegments = s.history.EndBlock(buffered)
 	}
 	_ = buffered.Flush()
+	// This is not deferred: after a panic, tableWrites may hold bytes that would enter the hash of another block.
+	sealBufferPool.Put(buffers)
 	hasher.Sum(s.hash[:0])
 	if !s.IsLevel1() {
 		s.writesHash = s.hash

@@ -182,6 +182,23 @@ groups:
           summary: The cluster has been restored, and starts no task with volumes.
           description: Move all workers, and run `quorate restore finish`.
 
+      - alert: QuorateExecutionPanics
+        expr: count by (job) (group by (job, instance) (increase(quorate_manager_execution_panics_total{job=~"quorate-manager.*"}[10m]) > 0)) >= 2
+        labels:
+          severity: critical
+        annotations:
+          summary: The execution of blocks panics, so the managers omit commands or reports.
+          description: The managers' logs have the stack. If the panics continue without a new command, run `quorate orchestration pause`.
+
+      - alert: QuorateOrchestrationPaused
+        expr: count by (job) (group by (job, instance) (quorate_manager_orchestration_paused{job=~"quorate-manager.*"} == 1)) >= 2
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: Orchestration is paused, so no task is started or replaced.
+          description: Remove the cause of the pause, and run `quorate orchestration resume`.
+
       - alert: QuorateWorkerHasNoLease
         expr: group by (job, instance) (quorate_worker_ready{job=~"quorate-worker.*"} == 0)
         for: 5m

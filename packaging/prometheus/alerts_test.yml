@@ -96,6 +96,23 @@ tests:
           - {labels: '{alertname="QuorateVolumeLost"}', value: 1}
           - {labels: '{alertname="QuorateRestoreUnfinished"}', value: 1}
 
+  - name: panics and a pause raise alerts once two managers report them
+    interval: 1m
+    input_series:
+      - {series: 'quorate_manager_execution_panics_total{job="quorate-manager", instance="a"}', values: 0+1x40}
+      - {series: 'quorate_manager_execution_panics_total{job="quorate-manager", instance="b"}', values: 0x15 1+1x25}
+      - {series: 'quorate_manager_orchestration_paused{job="quorate-manager", instance="a"}', values: 1x40}
+      - {series: 'quorate_manager_orchestration_paused{job="quorate-manager", instance="b"}', values: 0x15 1x25}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="QuorateExecutionPanics"}', value: 1}
+          - {labels: '{alertname="QuorateOrchestrationPaused"}', value: 1}
+
   - name: scrapes every three minutes show a stall, and no other
     interval: 3m
     input_series:

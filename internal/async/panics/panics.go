@@ -1,4 +1,4 @@
-// Package panics turns a panic into an error, for code that handles the input of one stream.
+// Package panics turns a panic into an error, for code that handles the input of one stream or executes one block.
 //
 // Every manager runs the same code, so an input that crashes one process crashes all four. A panic in the handling of
 // a stream therefore ends only that stream. It is still a bug, and is logged and counted.
@@ -14,7 +14,13 @@ import (
 )
 
 // Error is a recovered panic.
-type Error struct{ Value any }
+type Error struct {
+	Value any
+	// Stack is that of the goroutine that has panicked first. Only Capture sets it.
+	Stack []byte
+
+	isCounted bool
+}
 
 // Error implements error.
 func (e *Error) Error() string { return fmt.Sprint("internal error: ", e.Value) }
@@ -36,11 +42,14 @@ func Recover(err *error) {
 	if value == nil {
 		return
 	}
-	// A panic with an *Error repeats, on another goroutine, one that has been counted.
-	recovered, isCounted := value.(*Error)
-	if !isCounted {
+	// A panic with an *Error repeats one of another goroutine.
+	recovered, isRepeated := value.(*Error)
+	if !isRepeated {
 		recovered = &Error{Value: value}
-		logPanic(value, recoveredCount.Add(1))
+	}
+	if !recovered.isCounted {
+		recovered.isCounted = true
+		logPanic(recovered, recoveredCount.Add(1))
 	}
 	if err != nil {
 		*err = recovered
@@ -48,10 +57,24 @@ func Recover(err *error) {
 }
 
 // logPanic logs only if count is a power of two, because a peer can repeat the input.
-func logPanic(value any, count uint64) {
+func logPanic(recovered *Error, count uint64) {
 	if bits.OnesCount64(count) == 1 {
-		cmp.Or(panicLogger.Load(), slog.Default()).Error("a panic has ended a stream", "panic", value, "count", count, "stack", string(debug.Stack()))
+		stack := cmp.Or(string(recovered.Stack), string(debug.Stack()))
+		cmp.Or(panicLogger.Load(), slog.Default()).Error("a panic has ended a stream", "panic", recovered.Value, "count", count, "stack", stack)
 	}
+}
+
+// Capture calls function, and returns its panic or nil. It neither logs nor counts, so the caller must report the result,
+// or panic with it.
+func Capture(function func()) (captured *Error) {
+	defer func() {
+		value := recover()
+		if captured, _ = value.(*Error); captured == nil && value != nil {
+			captured = &Error{Value: value, Stack: debug.Stack()}
+		}
+	}()
+	function()
+	return nil
 }
 
 // Call calls function, and returns its error or its panic.

@@ -27,8 +27,9 @@ var (
 	formatVerb     = regexp.MustCompile(`%[-+# 0-9.]*[a-zA-Z]`)
 	// uncheckedPackages have tests that pin what the state machine uses of them.
 	uncheckedPackages = []string{"api", "internal/wire/statepb", "internal/wire/workerpb", "certificate", "internal/secret", "internal/state/stable"}
-	// uncheckedFiles reach no hash: the first reports errors of reading a snapshot, and the state machine does not call the second.
-	uncheckedFiles = []string{"table/stream.go", "taskspec/placeholders.go"}
+	// uncheckedFiles reach no hash: the first reports errors of reading a snapshot, the state machine does not call the second,
+	// and a panic discards its block.
+	uncheckedFiles = []string{"table/stream.go", "taskspec/placeholders.go", "panics/panics.go"}
 	// unsafeFiles may use package unsafe. They convert no pointer to a number, so no address can reach a result.
 	unsafeFiles = regexp.MustCompile(`/internal/state/(prefetch/[^/]+|table/radix)\.go$`)
 )

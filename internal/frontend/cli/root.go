@@ -76,6 +76,7 @@ func newRootCommand(a *app.App) *cobra.Command {
 		cluster.NewNetworkCommand(a),
 		cluster.NewBackupCommand(a),
 		workload.NewRestoreCommand(a),
+		cluster.NewOrchestrationCommand(a),
 		cluster.NewFeatureLevelCommand(a),
 		audit.NewRoundTripsCommand(a),
 	)

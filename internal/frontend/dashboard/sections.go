@@ -45,6 +45,8 @@ type totals struct {
 	Fleet        *api.FleetSummary `json:"fleet"`
 	// IsRestoring says that no task with volumes starts until `quorate restore finish`.
 	IsRestoring bool `json:"is_restoring"`
+	// PausedBy is the administrator who has paused orchestration, or "".
+	PausedBy string `json:"paused_by"`
 	// These describe the dashboard's own operator.
 	OperatorName        string `json:"operator_name"`
 	OperatorPrefix      string `json:"operator_prefix"`
@@ -66,6 +68,7 @@ func (v *view) buildSections(current readings) map[string]any {
 		Height: current[sourceCluster].height, TimeMs: cluster.TimeMs, CommandCount: cluster.CommandCount, Fleet: cluster.Fleet,
 		LatencyMs:    float64(current[sourceCluster].duration.Microseconds()) / 1000,
 		IsRestoring:  cluster.Volumes.GetIsRestoring(),
+		PausedBy:     cluster.OrchestrationPause.GetSigner(),
 		OperatorName: cluster.Reader.GetName(), OperatorPrefix: cluster.Reader.GetServicePrefix(), OperatorExpiresAtMs: cluster.Reader.GetExpiresAtMs(),
 	}
 	services := classifyServices(current[sourceServices].result.GetServices(), cluster.TimeMs)

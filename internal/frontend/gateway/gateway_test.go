@@ -188,6 +188,7 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	callRolloutRoutes(t, cluster, c)
 	callTombstoneRoutes(t, cluster, c)
 	callVolumeRoutes(t, cluster, c)
+	callOrchestrationRoutes(t, c)
 
 	for path, operations := range c.description["paths"].(apijson.Object) {
 		for method := range operations.(apijson.Object) {

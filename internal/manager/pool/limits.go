@@ -44,6 +44,8 @@ const (
 	maxSkippedCopies = 16
 	// maxDisplacementTime is for how long the commands of other signers excuse a leader that gives a signer no turn.
 	maxDisplacementTime = time.Second
+	// quarantineDuration is the time between two executions of a command that panics.
+	quarantineDuration = time.Second
 	// gapTimeout is how long the pool keeps a session whose next command it lacks.
 	gapTimeout = time.Minute
 

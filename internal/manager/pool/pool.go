@@ -34,6 +34,8 @@ type entry struct {
 	isContested bool
 	subscribers []Subscriber
 	leaderCopy  leaderCopy
+	// quarantinedUntil is zero unless the command has panicked.
+	quarantinedUntil time.Time
 	// large is nil unless IsLarge holds for the command.
 	large *largeCommand
 }

@@ -52,7 +52,7 @@ func (p *Pool) needsUpload(command *state.Command) bool {
 // findProposableHead is findHead for a leader. A follower does not use it: the leader may not know of the rival.
 func (p *Pool) findProposableHead(parent *state.State, key state.SessionKey, pending *session) *entry {
 	nextSequence, _ := parent.GetSessionProgress(key)
-	if head := pending.entries[nextSequence]; head == nil || head.isContested && parent.Classify(head.command) == state.Executable {
+	if head := pending.entries[nextSequence]; head == nil || head.isContested && !head.isQuarantined() && parent.Classify(head.command) == state.Executable {
 		return head
 	}
 	return p.findHead(parent, key, pending)

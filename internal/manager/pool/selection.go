@@ -19,7 +19,7 @@ func (p *Pool) findHead(parent *state.State, key state.SessionKey, pending *sess
 	if head == nil {
 		return nil
 	}
-	if parent.Classify(head.command) != state.Executable || p.isOverdue(parent, head.command) {
+	if parent.Classify(head.command) != state.Executable || p.isOverdue(parent, head.command) || head.isQuarantined() {
 		head.isBlocked = true
 		return nil
 	}

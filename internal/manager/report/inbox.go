@@ -18,6 +18,8 @@ type verifiedReport struct {
 	arrival time.Time
 	// featureLevel is state.GetReportLevel of the report.
 	featureLevel uint32
+	// isQuarantined is set if the execution of this report, or of a later one of its signer, has panicked.
+	isQuarantined bool
 }
 
 // Inbox holds the newest verified reports of each manager of one epoch. A report supersedes its signer's
@@ -112,7 +114,9 @@ func (r *Inbox) Add(epoch uint64, signed *statepb.SignedReport, body *statepb.Re
 	for len(recent) > 0 && recent[len(recent)-1].body.Sequence >= body.Sequence {
 		recent = recent[:len(recent)-1]
 	}
-	r.recent[signed.Signer] = append(recent[max(0, len(recent)+1-recentReportCount):], verifiedReport{signed, body, time.Now(), featureLevel})
+	r.recent[signed.Signer] = append(recent[max(0, len(recent)+1-recentReportCount):], verifiedReport{
+		signed: signed, body: body, arrival: time.Now(), featureLevel: featureLevel,
+	})
 }
 
 // RecordProposal notes the reports of a valid block of epoch, and reports whether this manager's is among them.
@@ -148,7 +152,7 @@ func (r *Inbox) listPending(parent *state.State, keepsOversized func(arrival tim
 			continue
 		}
 		newest := recent[len(recent)-1]
-		if newest.featureLevel > parent.ActiveFeatureLevel() {
+		if newest.isQuarantined || newest.featureLevel > parent.ActiveFeatureLevel() {
 			continue
 		}
 		if newest.body.Sequence > parent.GetReportSequence(signer) && (keepsOversized(newest.arrival) || !r.isOversized(parent, newest.signed)) {
@@ -194,7 +198,7 @@ func (r *Inbox) GetOwnArrival(parent *state.State) (time.Time, bool) {
 		own := r.recent[r.ownIndex]
 		isSmall := len(own[len(own)-1].signed.Report) <= witness.GetSmallReportBytes(parent.Fleet().CountWorkers())
 		for _, report := range own {
-			if report.body.Sequence > parent.GetReportSequence(r.ownIndex) && isSmall {
+			if report.body.Sequence > parent.GetReportSequence(r.ownIndex) && isSmall && !report.isQuarantined {
 				return report.arrival, true
 			}
 		}

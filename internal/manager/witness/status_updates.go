@@ -74,6 +74,10 @@ func (w *Witness) CollectStatusUpdates(draft Draft) []*statepb.TaskStatusUpdate 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.settleReports(draft)
+	if draft.Committed.IsOrchestrationPaused() {
+		// A worker sends each status update once, so the queue keeps them until blocks apply them again.
+		return nil
+	}
 	collector := statusUpdateCollector{Draft: draft, remainingBytes: maxReportStatusUpdateBytes}
 	if draft.IsSmall {
 		collector.remainingBytes = smallReportStatusUpdateBytes - draft.VolumeUpdateBytes

@@ -107,7 +107,8 @@ func (w *Witness) CollectVolumeUpdates(draft Draft, now time.Time) (result Volum
 	for remaining, isFull := len(w.volumeQueue), false; remaining > 0 && !isFull; remaining-- {
 		observed := w.volumeQueue[0]
 		w.volumeQueue, observed.isVolumeQueued = w.volumeQueue[1:], false
-		if draft.Committed.IsBelowLevel5() || now.Sub(observed.lastSeenAt) > recentHeartbeatAge || !observed.findIndex(draft.Committed) {
+		if draft.Committed.IsBelowLevel5() || draft.Committed.IsOrchestrationPaused() ||
+			now.Sub(observed.lastSeenAt) > recentHeartbeatAge || !observed.findIndex(draft.Committed) {
 			// ScanWorkers queues the worker again.
 			continue
 		}

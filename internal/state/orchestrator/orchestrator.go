@@ -90,7 +90,9 @@ func (o *Orchestrator) connectControllers() {
 func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 	o.store.Block.Height, o.work.initialQueueSequence = height, o.store.Queues.Sequence
 	o.work.previousClockMs, o.work.previousEvictionCredit = o.store.ClockMs, o.store.EvictionCredit
-	if clusterTimeMs > o.store.TimeMs {
+	if o.IsPaused() {
+		o.store.TimeMs = max(o.store.TimeMs, clusterTimeMs)
+	} else if clusterTimeMs > o.store.TimeMs {
 		stepMs := min(clusterTimeMs-o.store.TimeMs, maxClockStepMs)
 		hasManagerOutageEnded := clusterTimeMs-o.store.TimeMs >= MinManagerOutageMs
 		o.store.TimeMs, o.store.ClockMs = clusterTimeMs, o.store.ClockMs+stepMs
@@ -109,6 +111,21 @@ func (o *Orchestrator) EndBlock(jobs *parallel.Group, hasher io.Writer) Effects 
 
 func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, available *budget) Effects {
 	o.work.budget = available
+	if o.IsPaused() {
+		o.postponeReconciliation()
+	} else {
+		o.reconcileFleet()
+	}
+
+	effects := Effects{ChangedWorkers: o.store.SealBlock(jobs, hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
+	o.scheduler.ReleaseMemory()
+	o.signer = ""
+	o.effects, o.work = effectRecorder{store: o.store}, workQueue{store: o.store}
+	return effects
+}
+
+// reconcileFleet runs the steps at the end of a block that a pause suspends.
+func (o *Orchestrator) reconcileFleet() {
 	o.advanceClaims()
 	o.workers.advancePeerScan(nil)
 	o.workers.reconcileChangedWorkers()
@@ -119,16 +136,13 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 	o.fireTimers()
 	o.reconcileServices()
 	o.advanceSweep()
-
-	effects := Effects{ChangedWorkers: o.store.SealBlock(jobs, hasher), TaskChanges: o.effects.takeTaskChanges(), Events: o.effects.events}
-	o.scheduler.ReleaseMemory()
-	o.signer = ""
-	o.effects, o.work = effectRecorder{store: o.store}, workQueue{store: o.store}
-	return effects
 }
 
 // HasWork reports whether an empty block at the same cluster time would make progress.
 func (o *Orchestrator) HasWork() bool {
+	if o.IsPaused() {
+		return false
+	}
 	_, timerDue := o.store.Queues.FindDueTimer(o.store.ClockMs)
 	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.workers.findEvictableWorker() != nil || timerDue ||
 		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim()

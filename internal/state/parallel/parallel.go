@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/quorate/quorate/internal/async/panics"
 )
 
 const (
@@ -33,6 +35,10 @@ type Group struct {
 
 	unfinishedCount atomic.Int32
 	unfinished      sync.WaitGroup
+
+	// firstPanic is the first panic of a job. After it, or after Cancel, no further job begins.
+	firstPanic atomic.Pointer[panics.Error]
+	isCanceled atomic.Bool
 }
 
 // Add queues run, which is estimated to take costUs microseconds.
@@ -72,14 +78,34 @@ func (g *Group) takeJob(isHelper bool) func() {
 
 func (g *Group) runJobs(isHelper bool) {
 	for run := g.takeJob(isHelper); run != nil; run = g.takeJob(isHelper) {
-		run()
+		if !g.isCanceled.Load() {
+			if captured := panics.Capture(run); captured != nil {
+				g.firstPanic.CompareAndSwap(nil, captured)
+				g.isCanceled.Store(true)
+			}
+		}
 		g.unfinishedCount.Add(-1)
 		g.unfinished.Done()
 	}
 }
 
-// Wait returns once all jobs have run.
+// Wait returns once all jobs have run. If one has panicked, on any goroutine, Wait panics with its *panics.Error once no
+// job is running.
 func (g *Group) Wait() {
+	g.drainJobs()
+	if captured := g.firstPanic.Load(); captured != nil {
+		panic(captured)
+	}
+}
+
+// Cancel discards the jobs that have not begun, and waits for the others. A caller that can panic between Add and Wait
+// defers it, so that no job outlives the panic. After Wait, it has no effect on any job.
+func (g *Group) Cancel() {
+	g.isCanceled.Store(true)
+	g.drainJobs()
+}
+
+func (g *Group) drainJobs() {
 	g.runJobs(false)
 	// A goroutine that sleeps wakes late, and on a processor whose caches lack the state.
 	for range spinCount {

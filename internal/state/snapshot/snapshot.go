@@ -95,6 +95,7 @@ func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
 	var record statepb.FleetRecord
 	reader.ReadMessage(&record)
 	l.store.LoadFleetRecord(&record)
+	reader.Fail(l.store.CheckPause())
 	loadSection(reader, 2, 1<<store.SlotNumberBits, decodeService, l.loadService)
 	loadSection(reader, 1, store.MaxWorkerTasks, l.decoder.decodeWorker, l.loadWorker)
 	l.store.Trees.Removals.ReadSnapshot(reader)

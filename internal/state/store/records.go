@@ -20,7 +20,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
-		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record,
+		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record, Pause: st.Pause,
 	}
 }
 
@@ -30,7 +30,7 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.TaskSequence, st.ServiceSequence, st.Queues.Sequence = record.GetTaskSequence(), record.GetServiceSequence(), record.GetQueueSequence()
 	st.Level1BusyBlocks, st.BusyUntilClockMs, st.RemovedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
 	st.Trees.Removals.count, st.subnetOffset = record.GetRemovalCount(), record.GetSubnetOffset()
-	st.PeerScan = record.GetPeerScan()
+	st.PeerScan, st.Pause = record.GetPeerScan(), record.GetPause()
 	st.Trees.isWide = record.GetHasWideIndexes()
 	st.Priorities.Record = record.GetPreemption()
 	st.Network = cmp.Or(record.GetNetwork(), st.Network)

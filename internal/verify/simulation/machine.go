@@ -106,6 +106,9 @@ func (m *machine) handleFailure(err error) {
 		sim.countEvent("divergence detected", m)
 		m.isDegraded = true
 		m.startProcess(sim.drawChance(0.5))
+	case errors.Is(err, consensus.ErrPanicked):
+		sim.countEvent("stop at a final block that panics", m)
+		m.scheduleRestart(panicRestartDelay)
 	default:
 		sim.reportViolation("%s stopped: %v", m, err)
 	}

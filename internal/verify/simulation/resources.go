@@ -72,6 +72,9 @@ func (p *process) Execute(parent consensus.OpaqueState, managers *certificate.Ma
 	if sim.transfers != nil && p.machine.isHonest() {
 		sim.transfers.recordExecution(height, payload)
 	}
+	if sim.panics != nil && sim.panics.mustPanic(p.machine, height, payload) {
+		return consensus.OpaqueExecution{}, consensus.ErrPanicked
+	}
 	return p.Application.Execute(parent, managers, height, payload)
 }
 

@@ -105,7 +105,7 @@ func (sim *simulator) startAllProcesses() {
 
 func (sim *simulator) healFaults() {
 	sim.printTrace("all faults heal")
-	sim.network.stallRate, sim.network.lossRate, sim.network.filter = 0, 0, nil
+	sim.network.stallRate, sim.network.lossRate, sim.network.filter, sim.panics = 0, 0, nil, nil
 	sim.visitLinks(func(_, _ int, direction *link) { direction.isPartitioned, direction.heldUntil = false, 0 })
 	for _, m := range sim.machines {
 		if !m.disk.hasFailed() {

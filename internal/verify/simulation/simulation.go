@@ -41,6 +41,8 @@ type Options struct {
 	MeasuresWork bool
 	// IsForked selects the schedule in which the faulty leader runs several valid forks, whatever the seed.
 	IsForked bool
+	// injectsPanics adds panics of executions to the random schedules.
+	injectsPanics bool
 	// Branches is optional. Search draws them.
 	Branches []Branch
 	// recordsStates fills Report.states.
@@ -82,6 +84,9 @@ func Run(seed uint64, options Options) (report Report, err error) {
 	}()
 	sim := newSimulator(seed, options)
 	sim.checksResources = true
+	if options.injectsPanics {
+		sim.drawPanics()
+	}
 	switch {
 	case options.IsComposed:
 		sim.runComposedSchedule(options.isPaced)

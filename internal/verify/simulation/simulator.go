@@ -47,6 +47,8 @@ type simulator struct {
 	archive   archive
 	// transfers is nil unless the faulty manager is the only fault.
 	transfers *transferChecker
+	// panics is nil unless executions may panic now.
+	panics *panicInjector
 	// work is nil unless Options.MeasuresWork is set.
 	work *workChecker
 

@@ -64,7 +64,9 @@ type FleetRecord struct {
 	// From feature level 5.
 	Volumes *VolumeFleetRecord `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
 	// Absent until a replica may preempt a task. From feature level 5.
-	Preemption    *PreemptionRecord `protobuf:"bytes,140,opt,name=preemption,proto3" json:"preemption,omitempty"`
+	Preemption *PreemptionRecord `protobuf:"bytes,140,opt,name=preemption,proto3" json:"preemption,omitempty"`
+	// Set while orchestration is paused. From feature level 5.
+	Pause         *api.OrchestrationPause `protobuf:"bytes,480,opt,name=pause,proto3" json:"pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *FleetRecord) GetVolumes() *VolumeFleetRecord {
 func (x *FleetRecord) GetPreemption() *PreemptionRecord {
 	if x != nil {
 		return x.Preemption
+	}
+	return nil
+}
+
+func (x *FleetRecord) GetPause() *api.OrchestrationPause {
+	if x != nil {
+		return x.Pause
 	}
 	return nil
 }
@@ -2701,7 +2710,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xa5\b\n" +
+	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xdc\b\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2728,7 +2737,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\avolumes\x18d \x01(\v2\x1d.quorate.v1.VolumeFleetRecordR\avolumes\x12=\n" +
 	"\n" +
 	"preemption\x18\x8c\x01 \x01(\v2\x1c.quorate.v1.PreemptionRecordR\n" +
-	"preemption\"\xe6\x01\n" +
+	"preemption\x125\n" +
+	"\x05pause\x18\xe0\x03 \x01(\v2\x1e.quorate.v1.OrchestrationPauseR\x05pause\"\xe6\x01\n" +
 	"\x10PreemptionRecord\x12%\n" +
 	"\x0eservice_cursor\x18\x01 \x01(\x04R\rserviceCursor\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
@@ -2995,87 +3005,89 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
-	(*FleetRecord)(nil),           // 0: quorate.v1.FleetRecord
-	(*PreemptionRecord)(nil),      // 1: quorate.v1.PreemptionRecord
-	(*PreemptionClaim)(nil),       // 2: quorate.v1.PreemptionClaim
-	(*ResourceAmount)(nil),        // 3: quorate.v1.ResourceAmount
-	(*PeerScanRecord)(nil),        // 4: quorate.v1.PeerScanRecord
-	(*WorkerRecord)(nil),          // 5: quorate.v1.WorkerRecord
-	(*ExclusionList)(nil),         // 6: quorate.v1.ExclusionList
-	(*Exclusion)(nil),             // 7: quorate.v1.Exclusion
-	(*TemplateRecord)(nil),        // 8: quorate.v1.TemplateRecord
-	(*TaskRecord)(nil),            // 9: quorate.v1.TaskRecord
-	(*SlotRecord)(nil),            // 10: quorate.v1.SlotRecord
-	(*ReservationRecord)(nil),     // 11: quorate.v1.ReservationRecord
-	(*VolumeClaimRecord)(nil),     // 12: quorate.v1.VolumeClaimRecord
-	(*VolumeLocationRecord)(nil),  // 13: quorate.v1.VolumeLocationRecord
-	(*RestartRecord)(nil),         // 14: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),         // 15: quorate.v1.ServiceRecord
-	(*CountChangeRecord)(nil),     // 16: quorate.v1.CountChangeRecord
-	(*RegionLossList)(nil),        // 17: quorate.v1.RegionLossList
-	(*RegionLoss)(nil),            // 18: quorate.v1.RegionLoss
-	(*ResizeRecord)(nil),          // 19: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),         // 20: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),            // 21: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),  // 22: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),   // 23: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),     // 24: quorate.v1.VolumeFleetRecord
-	(*api.WorkerSpec)(nil),        // 25: quorate.v1.WorkerSpec
-	(api.Availability)(0),         // 26: quorate.v1.Availability
-	(*api.Cause)(nil),             // 27: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),      // 28: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),     // 29: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil), // 30: quorate.v1.VolumeStoreStatus
-	(*api.RestartPolicy)(nil),     // 31: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),       // 32: quorate.v1.TaskMountRecord
-	(api.RolloutState)(0),         // 33: quorate.v1.RolloutState
-	(*api.Revision)(nil),          // 34: quorate.v1.Revision
-	(*api.TaskInfo)(nil),          // 35: quorate.v1.TaskInfo
+	(*FleetRecord)(nil),            // 0: quorate.v1.FleetRecord
+	(*PreemptionRecord)(nil),       // 1: quorate.v1.PreemptionRecord
+	(*PreemptionClaim)(nil),        // 2: quorate.v1.PreemptionClaim
+	(*ResourceAmount)(nil),         // 3: quorate.v1.ResourceAmount
+	(*PeerScanRecord)(nil),         // 4: quorate.v1.PeerScanRecord
+	(*WorkerRecord)(nil),           // 5: quorate.v1.WorkerRecord
+	(*ExclusionList)(nil),          // 6: quorate.v1.ExclusionList
+	(*Exclusion)(nil),              // 7: quorate.v1.Exclusion
+	(*TemplateRecord)(nil),         // 8: quorate.v1.TemplateRecord
+	(*TaskRecord)(nil),             // 9: quorate.v1.TaskRecord
+	(*SlotRecord)(nil),             // 10: quorate.v1.SlotRecord
+	(*ReservationRecord)(nil),      // 11: quorate.v1.ReservationRecord
+	(*VolumeClaimRecord)(nil),      // 12: quorate.v1.VolumeClaimRecord
+	(*VolumeLocationRecord)(nil),   // 13: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),          // 14: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),          // 15: quorate.v1.ServiceRecord
+	(*CountChangeRecord)(nil),      // 16: quorate.v1.CountChangeRecord
+	(*RegionLossList)(nil),         // 17: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),             // 18: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),           // 19: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),          // 20: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),             // 21: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),   // 22: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),    // 23: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),      // 24: quorate.v1.VolumeFleetRecord
+	(*api.OrchestrationPause)(nil), // 25: quorate.v1.OrchestrationPause
+	(*api.WorkerSpec)(nil),         // 26: quorate.v1.WorkerSpec
+	(api.Availability)(0),          // 27: quorate.v1.Availability
+	(*api.Cause)(nil),              // 28: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),       // 29: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),      // 30: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil),  // 31: quorate.v1.VolumeStoreStatus
+	(*api.RestartPolicy)(nil),      // 32: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),        // 33: quorate.v1.TaskMountRecord
+	(api.RolloutState)(0),          // 34: quorate.v1.RolloutState
+	(*api.Revision)(nil),           // 35: quorate.v1.Revision
+	(*api.TaskInfo)(nil),           // 36: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
 	23, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
 	24, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
 	1,  // 3: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
-	2,  // 4: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
-	3,  // 5: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
-	3,  // 6: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
-	25, // 7: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	26, // 8: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	27, // 9: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	27, // 10: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	28, // 11: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	29, // 12: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
-	6,  // 13: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	30, // 14: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	7,  // 15: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	27, // 16: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
-	8,  // 17: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	27, // 18: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	31, // 19: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	32, // 20: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	27, // 21: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	14, // 22: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	11, // 23: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	19, // 24: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	20, // 25: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	21, // 26: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	17, // 27: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	16, // 28: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	18, // 29: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	27, // 30: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	33, // 31: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	27, // 32: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	27, // 33: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	34, // 34: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	34, // 35: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	35, // 36: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	34, // 37: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
+	2,  // 5: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
+	3,  // 6: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
+	3,  // 7: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
+	26, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	27, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	28, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	28, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	29, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	30, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	6,  // 14: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
+	31, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	7,  // 16: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	28, // 17: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	8,  // 18: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	28, // 19: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	32, // 20: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	33, // 21: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	28, // 22: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	14, // 23: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	11, // 24: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	19, // 25: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	20, // 26: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	21, // 27: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	17, // 28: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	16, // 29: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	18, // 30: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	28, // 31: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	34, // 32: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	28, // 33: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	28, // 34: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	35, // 35: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	35, // 36: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	36, // 37: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	35, // 38: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }

@@ -49,6 +49,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.IsWaiterScanRequested = m.IsWaiterScanRequested
 	r.Volumes = m.Volumes.CloneVT()
 	r.Preemption = m.Preemption.CloneVT()
+	r.Pause = m.Pause.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -787,6 +788,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if !this.PeerScan.EqualVT(that.PeerScan) {
+		return false
+	}
+	if !this.Pause.EqualVT(that.Pause) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1895,6 +1899,18 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pause != nil {
+		size, err := m.Pause.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.PeerScan != nil {
 		size, err := m.PeerScan.MarshalToSizedBufferVT(dAtA[:i])
@@ -4401,6 +4417,10 @@ func (m *FleetRecord) SizeVT() (n int) {
 		l = m.PeerScan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Pause != nil {
+		l = m.Pause.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5816,6 +5836,42 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				m.PeerScan = &PeerScanRecord{}
 			}
 			if err := m.PeerScan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Pause == nil {
+				m.Pause = &api.OrchestrationPause{}
+			}
+			if err := m.Pause.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

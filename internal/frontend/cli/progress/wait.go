@@ -119,6 +119,8 @@ func WaitForGoals(ctx context.Context, conn *app.Connection, options *Options, o
 	if options.quiet || conn.UseJSON {
 		display = newProgressDisplay(io.Discard)
 	}
+	observers, stopExplaining := explainPause(ctx, conn, observers)
+	defer stopExplaining()
 	err := followGoals(ctx, observers, display, options.ProgressTimeout)
 	for _, warning := range display.warnings {
 		output.PrintLine(conn.Stderr, "Warning: %s", warning)

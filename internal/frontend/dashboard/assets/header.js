@@ -49,6 +49,10 @@ function listProblems({ managers: status, totals, warnings = [], proposals = [] 
     const text = `${formatNumber(lostCount)} volume ${lostCount === 1 ? "instance" : "instances"} lost`;
     problems.push({ key: "volumes", tone: "bad", count: lostCount, text, address: formatAddress({ view: "volumes", search: "lost" }) });
   }
+  if (totals?.paused_by) {
+    const text = `orchestration paused by ${totals.paused_by}: no task starts or stops until quorate orchestration resume`;
+    problems.push({ key: "pause", tone: "bad", count: 1, text, address: "#" });
+  }
   if (totals?.is_restoring) {
     const text = "restored: no task with volumes starts until quorate restore finish";
     problems.push({ key: "restore", tone: "bad", count: 1, text, address: formatAddress({ view: "volumes" }) });

@@ -12,7 +12,7 @@
  *   stopping_tasks?: number, pending_tasks?: number, desired_tasks?: number, restarting_tasks?: number,
  *   failed_tasks?: number, lost_volume_instances?: number}} FleetSummary A count of 0 is absent.
  * @typedef {{height: number, time_ms: number, command_count: number, latency_ms: number, fleet: FleetSummary, is_restoring: boolean,
- *   operator_name: string, operator_prefix: string, operator_expires_at_ms: number}} Totals
+ *   paused_by: string, operator_name: string, operator_prefix: string, operator_expires_at_ms: number}} Totals
  * @typedef {{kind: "service" | "worker", state: State, count: number, names: string[]}} Warning
  * @typedef {{index: number, turnaround_us: number}} PeerClaims
  * @typedef {{phase: string, height: number, view: number, version: string, connected_workers: number, error: string,

@@ -168,6 +168,9 @@ func (c *ClusterStatus) printText(a *app.App, readErr error) error {
 		summary.AddRow("Quorum:", "yes")
 		summary.AddRow("Time:", output.FormatTime(c.cluster.TimeMs))
 		summary.AddRow("Feature level:", describeFeatureLevel(c.cluster.FeatureLevel))
+		if pause := c.cluster.OrchestrationPause; pause != nil {
+			summary.AddRow("Orchestration:", output.DescribePause(pause))
+		}
 		addFleetRows(summary, c.cluster.GetFleet())
 		addVolumeRows(summary, c.cluster)
 		if replacement := c.cluster.Replacement; replacement != nil {
