@@ -577,6 +577,10 @@ type Operation struct {
 	//	*Operation_ApproveProposal
 	//	*Operation_WithdrawProposal
 	//	*Operation_MoveTask
+	//	*Operation_RunJob
+	//	*Operation_SuspendJob
+	//	*Operation_ResumeJob
+	//	*Operation_RestartTask
 	//	*Operation_SetRoundTrips
 	//	*Operation_DryRun
 	//	*Operation_UpdateNetwork
@@ -923,6 +927,42 @@ func (x *Operation) GetMoveTask() *MoveTask {
 	return nil
 }
 
+func (x *Operation) GetRunJob() *RunJob {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RunJob); ok {
+			return x.RunJob
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSuspendJob() *SuspendJob {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SuspendJob); ok {
+			return x.SuspendJob
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetResumeJob() *ResumeJob {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ResumeJob); ok {
+			return x.ResumeJob
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetRestartTask() *RestartTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RestartTask); ok {
+			return x.RestartTask
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetRoundTrips() *SetRoundTrips {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetRoundTrips); ok {
@@ -1199,6 +1239,22 @@ type Operation_MoveTask struct {
 	MoveTask *MoveTask `protobuf:"bytes,50,opt,name=move_task,json=moveTask,proto3,oneof"`
 }
 
+type Operation_RunJob struct {
+	RunJob *RunJob `protobuf:"bytes,210,opt,name=run_job,json=runJob,proto3,oneof"`
+}
+
+type Operation_SuspendJob struct {
+	SuspendJob *SuspendJob `protobuf:"bytes,211,opt,name=suspend_job,json=suspendJob,proto3,oneof"`
+}
+
+type Operation_ResumeJob struct {
+	ResumeJob *ResumeJob `protobuf:"bytes,212,opt,name=resume_job,json=resumeJob,proto3,oneof"`
+}
+
+type Operation_RestartTask struct {
+	RestartTask *RestartTask `protobuf:"bytes,213,opt,name=restart_task,json=restartTask,proto3,oneof"`
+}
+
 type Operation_SetRoundTrips struct {
 	SetRoundTrips *SetRoundTrips `protobuf:"bytes,90,opt,name=set_round_trips,json=setRoundTrips,proto3,oneof"`
 }
@@ -1326,6 +1382,14 @@ func (*Operation_ApproveProposal) isOperation_Kind() {}
 func (*Operation_WithdrawProposal) isOperation_Kind() {}
 
 func (*Operation_MoveTask) isOperation_Kind() {}
+
+func (*Operation_RunJob) isOperation_Kind() {}
+
+func (*Operation_SuspendJob) isOperation_Kind() {}
+
+func (*Operation_ResumeJob) isOperation_Kind() {}
+
+func (*Operation_RestartTask) isOperation_Kind() {}
 
 func (*Operation_SetRoundTrips) isOperation_Kind() {}
 
@@ -2039,6 +2103,59 @@ func (x *MoveTask) GetWorker() string {
 	return ""
 }
 
+// RestartTask replaces one task by another of the same revision, in the order of a drain. From feature level 5.
+type RestartTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	TaskId        uint64                 `protobuf:"varint,2,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartTask) Reset() {
+	*x = RestartTask{}
+	mi := &file_api_command_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartTask) ProtoMessage() {}
+
+func (x *RestartTask) ProtoReflect() protoreflect.Message {
+	mi := &file_api_command_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartTask.ProtoReflect.Descriptor instead.
+func (*RestartTask) Descriptor() ([]byte, []int) {
+	return file_api_command_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RestartTask) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *RestartTask) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
+}
+
 // AddWorker enrols a worker whose key an administrator already has.
 type AddWorker struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2049,7 +2166,7 @@ type AddWorker struct {
 
 func (x *AddWorker) Reset() {
 	*x = AddWorker{}
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2178,7 @@ func (x *AddWorker) String() string {
 func (*AddWorker) ProtoMessage() {}
 
 func (x *AddWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[19]
+	mi := &file_api_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2191,7 @@ func (x *AddWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorker.ProtoReflect.Descriptor instead.
 func (*AddWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{19}
+	return file_api_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddWorker) GetSpec() *WorkerSpec {
@@ -2096,7 +2213,7 @@ type JoinWorker struct {
 
 func (x *JoinWorker) Reset() {
 	*x = JoinWorker{}
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2225,7 @@ func (x *JoinWorker) String() string {
 func (*JoinWorker) ProtoMessage() {}
 
 func (x *JoinWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[20]
+	mi := &file_api_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2238,7 @@ func (x *JoinWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorker.ProtoReflect.Descriptor instead.
 func (*JoinWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{20}
+	return file_api_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinWorker) GetSpec() *WorkerSpec {
@@ -2153,7 +2270,7 @@ type UpdateWorker struct {
 
 func (x *UpdateWorker) Reset() {
 	*x = UpdateWorker{}
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2282,7 @@ func (x *UpdateWorker) String() string {
 func (*UpdateWorker) ProtoMessage() {}
 
 func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[21]
+	mi := &file_api_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2295,7 @@ func (x *UpdateWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateWorker.ProtoReflect.Descriptor instead.
 func (*UpdateWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{21}
+	return file_api_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateWorker) GetName() string {
@@ -2228,7 +2345,7 @@ type RemoveWorker struct {
 
 func (x *RemoveWorker) Reset() {
 	*x = RemoveWorker{}
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2357,7 @@ func (x *RemoveWorker) String() string {
 func (*RemoveWorker) ProtoMessage() {}
 
 func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[22]
+	mi := &file_api_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2370,7 @@ func (x *RemoveWorker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveWorker.ProtoReflect.Descriptor instead.
 func (*RemoveWorker) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{22}
+	return file_api_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveWorker) GetName() string {
@@ -2280,7 +2397,7 @@ type RemoveOperator struct {
 
 func (x *RemoveOperator) Reset() {
 	*x = RemoveOperator{}
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2409,7 @@ func (x *RemoveOperator) String() string {
 func (*RemoveOperator) ProtoMessage() {}
 
 func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[23]
+	mi := &file_api_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2422,7 @@ func (x *RemoveOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveOperator.ProtoReflect.Descriptor instead.
 func (*RemoveOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{23}
+	return file_api_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveOperator) GetName() string {
@@ -2332,7 +2449,7 @@ type UpdateOperator struct {
 
 func (x *UpdateOperator) Reset() {
 	*x = UpdateOperator{}
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2461,7 @@ func (x *UpdateOperator) String() string {
 func (*UpdateOperator) ProtoMessage() {}
 
 func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[24]
+	mi := &file_api_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2474,7 @@ func (x *UpdateOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOperator.ProtoReflect.Descriptor instead.
 func (*UpdateOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{24}
+	return file_api_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateOperator) GetName() string {
@@ -2405,7 +2522,7 @@ type SuspendOperator struct {
 
 func (x *SuspendOperator) Reset() {
 	*x = SuspendOperator{}
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2534,7 @@ func (x *SuspendOperator) String() string {
 func (*SuspendOperator) ProtoMessage() {}
 
 func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[25]
+	mi := &file_api_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2547,7 @@ func (x *SuspendOperator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendOperator.ProtoReflect.Descriptor instead.
 func (*SuspendOperator) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{25}
+	return file_api_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SuspendOperator) GetName() string {
@@ -2450,7 +2567,7 @@ type SetApprovalThreshold struct {
 
 func (x *SetApprovalThreshold) Reset() {
 	*x = SetApprovalThreshold{}
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2579,7 @@ func (x *SetApprovalThreshold) String() string {
 func (*SetApprovalThreshold) ProtoMessage() {}
 
 func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[26]
+	mi := &file_api_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2592,7 @@ func (x *SetApprovalThreshold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetApprovalThreshold.ProtoReflect.Descriptor instead.
 func (*SetApprovalThreshold) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{26}
+	return file_api_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetApprovalThreshold) GetThreshold() uint32 {
@@ -2508,7 +2625,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2637,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[27]
+	mi := &file_api_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2650,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{27}
+	return file_api_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccessChange) GetKind() isAccessChange_Kind {
@@ -2707,7 +2824,7 @@ type CreateProposal struct {
 
 func (x *CreateProposal) Reset() {
 	*x = CreateProposal{}
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2836,7 @@ func (x *CreateProposal) String() string {
 func (*CreateProposal) ProtoMessage() {}
 
 func (x *CreateProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[28]
+	mi := &file_api_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2849,7 @@ func (x *CreateProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateProposal.ProtoReflect.Descriptor instead.
 func (*CreateProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{28}
+	return file_api_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateProposal) GetChanges() []*AccessChange {
@@ -2752,7 +2869,7 @@ type ApproveProposal struct {
 
 func (x *ApproveProposal) Reset() {
 	*x = ApproveProposal{}
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2881,7 @@ func (x *ApproveProposal) String() string {
 func (*ApproveProposal) ProtoMessage() {}
 
 func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[29]
+	mi := &file_api_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2894,7 @@ func (x *ApproveProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveProposal.ProtoReflect.Descriptor instead.
 func (*ApproveProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{29}
+	return file_api_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ApproveProposal) GetId() []byte {
@@ -2797,7 +2914,7 @@ type WithdrawProposal struct {
 
 func (x *WithdrawProposal) Reset() {
 	*x = WithdrawProposal{}
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2926,7 @@ func (x *WithdrawProposal) String() string {
 func (*WithdrawProposal) ProtoMessage() {}
 
 func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[30]
+	mi := &file_api_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2939,7 @@ func (x *WithdrawProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawProposal.ProtoReflect.Descriptor instead.
 func (*WithdrawProposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{30}
+	return file_api_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WithdrawProposal) GetId() []byte {
@@ -2847,7 +2964,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2976,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[31]
+	mi := &file_api_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2989,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{31}
+	return file_api_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Proposal) GetId() []byte {
@@ -2913,7 +3030,7 @@ type RevokeJoinToken struct {
 
 func (x *RevokeJoinToken) Reset() {
 	*x = RevokeJoinToken{}
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3042,7 @@ func (x *RevokeJoinToken) String() string {
 func (*RevokeJoinToken) ProtoMessage() {}
 
 func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[32]
+	mi := &file_api_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3055,7 @@ func (x *RevokeJoinToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeJoinToken.ProtoReflect.Descriptor instead.
 func (*RevokeJoinToken) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{32}
+	return file_api_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeJoinToken) GetName() string {
@@ -2962,7 +3079,7 @@ type PutSecret struct {
 
 func (x *PutSecret) Reset() {
 	*x = PutSecret{}
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3091,7 @@ func (x *PutSecret) String() string {
 func (*PutSecret) ProtoMessage() {}
 
 func (x *PutSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[33]
+	mi := &file_api_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3104,7 @@ func (x *PutSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSecret.ProtoReflect.Descriptor instead.
 func (*PutSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{33}
+	return file_api_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PutSecret) GetName() string {
@@ -3035,7 +3152,7 @@ type RemoveSecret struct {
 
 func (x *RemoveSecret) Reset() {
 	*x = RemoveSecret{}
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3164,7 @@ func (x *RemoveSecret) String() string {
 func (*RemoveSecret) ProtoMessage() {}
 
 func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[34]
+	mi := &file_api_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3177,7 @@ func (x *RemoveSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveSecret.ProtoReflect.Descriptor instead.
 func (*RemoveSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{34}
+	return file_api_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveSecret) GetName() string {
@@ -3082,7 +3199,7 @@ type RestoreSecret struct {
 
 func (x *RestoreSecret) Reset() {
 	*x = RestoreSecret{}
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3211,7 @@ func (x *RestoreSecret) String() string {
 func (*RestoreSecret) ProtoMessage() {}
 
 func (x *RestoreSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[35]
+	mi := &file_api_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3224,7 @@ func (x *RestoreSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreSecret.ProtoReflect.Descriptor instead.
 func (*RestoreSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{35}
+	return file_api_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RestoreSecret) GetName() string {
@@ -3134,7 +3251,7 @@ type PurgeSecret struct {
 
 func (x *PurgeSecret) Reset() {
 	*x = PurgeSecret{}
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3263,7 @@ func (x *PurgeSecret) String() string {
 func (*PurgeSecret) ProtoMessage() {}
 
 func (x *PurgeSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[36]
+	mi := &file_api_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3276,7 @@ func (x *PurgeSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSecret.ProtoReflect.Descriptor instead.
 func (*PurgeSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{36}
+	return file_api_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PurgeSecret) GetName() string {
@@ -3179,7 +3296,7 @@ type ReleaseSecret struct {
 
 func (x *ReleaseSecret) Reset() {
 	*x = ReleaseSecret{}
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3308,7 @@ func (x *ReleaseSecret) String() string {
 func (*ReleaseSecret) ProtoMessage() {}
 
 func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[37]
+	mi := &file_api_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3321,7 @@ func (x *ReleaseSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseSecret.ProtoReflect.Descriptor instead.
 func (*ReleaseSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{37}
+	return file_api_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReleaseSecret) GetName() string {
@@ -3230,7 +3347,7 @@ type ReshareSecret struct {
 
 func (x *ReshareSecret) Reset() {
 	*x = ReshareSecret{}
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3359,7 @@ func (x *ReshareSecret) String() string {
 func (*ReshareSecret) ProtoMessage() {}
 
 func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[38]
+	mi := &file_api_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3372,7 @@ func (x *ReshareSecret) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReshareSecret.ProtoReflect.Descriptor instead.
 func (*ReshareSecret) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{38}
+	return file_api_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReshareSecret) GetName() string {
@@ -3304,7 +3421,7 @@ type BeginReplacement struct {
 
 func (x *BeginReplacement) Reset() {
 	*x = BeginReplacement{}
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3433,7 @@ func (x *BeginReplacement) String() string {
 func (*BeginReplacement) ProtoMessage() {}
 
 func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[39]
+	mi := &file_api_command_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3446,7 @@ func (x *BeginReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginReplacement.ProtoReflect.Descriptor instead.
 func (*BeginReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{39}
+	return file_api_command_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BeginReplacement) GetIndex() uint32 {
@@ -3357,7 +3474,7 @@ type StageManagerSet struct {
 
 func (x *StageManagerSet) Reset() {
 	*x = StageManagerSet{}
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3486,7 @@ func (x *StageManagerSet) String() string {
 func (*StageManagerSet) ProtoMessage() {}
 
 func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[40]
+	mi := &file_api_command_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3499,7 @@ func (x *StageManagerSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageManagerSet.ProtoReflect.Descriptor instead.
 func (*StageManagerSet) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{40}
+	return file_api_command_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StageManagerSet) GetOffers() []*KeyOffer {
@@ -3402,7 +3519,7 @@ type CompleteReplacement struct {
 
 func (x *CompleteReplacement) Reset() {
 	*x = CompleteReplacement{}
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3531,7 @@ func (x *CompleteReplacement) String() string {
 func (*CompleteReplacement) ProtoMessage() {}
 
 func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[41]
+	mi := &file_api_command_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3544,7 @@ func (x *CompleteReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteReplacement.ProtoReflect.Descriptor instead.
 func (*CompleteReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{41}
+	return file_api_command_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CompleteReplacement) GetManagerSetHash() []byte {
@@ -3446,7 +3563,7 @@ type CancelReplacement struct {
 
 func (x *CancelReplacement) Reset() {
 	*x = CancelReplacement{}
-	mi := &file_api_command_proto_msgTypes[42]
+	mi := &file_api_command_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3575,7 @@ func (x *CancelReplacement) String() string {
 func (*CancelReplacement) ProtoMessage() {}
 
 func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[42]
+	mi := &file_api_command_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3588,7 @@ func (x *CancelReplacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelReplacement.ProtoReflect.Descriptor instead.
 func (*CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{42}
+	return file_api_command_proto_rawDescGZIP(), []int{43}
 }
 
 // GrantLogAccess returns a LogGrant in the receipt.
@@ -3486,7 +3603,7 @@ type GrantLogAccess struct {
 
 func (x *GrantLogAccess) Reset() {
 	*x = GrantLogAccess{}
-	mi := &file_api_command_proto_msgTypes[43]
+	mi := &file_api_command_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3615,7 @@ func (x *GrantLogAccess) String() string {
 func (*GrantLogAccess) ProtoMessage() {}
 
 func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[43]
+	mi := &file_api_command_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3628,7 @@ func (x *GrantLogAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLogAccess.ProtoReflect.Descriptor instead.
 func (*GrantLogAccess) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{43}
+	return file_api_command_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GrantLogAccess) GetService() string {
@@ -3539,7 +3656,7 @@ type SetRoundTrips struct {
 
 func (x *SetRoundTrips) Reset() {
 	*x = SetRoundTrips{}
-	mi := &file_api_command_proto_msgTypes[44]
+	mi := &file_api_command_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3668,7 @@ func (x *SetRoundTrips) String() string {
 func (*SetRoundTrips) ProtoMessage() {}
 
 func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[44]
+	mi := &file_api_command_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3681,7 @@ func (x *SetRoundTrips) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoundTrips.ProtoReflect.Descriptor instead.
 func (*SetRoundTrips) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{44}
+	return file_api_command_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetRoundTrips) GetRoundTripsUs() []uint32 {
@@ -3584,7 +3701,7 @@ type SetFeatureLevel struct {
 
 func (x *SetFeatureLevel) Reset() {
 	*x = SetFeatureLevel{}
-	mi := &file_api_command_proto_msgTypes[45]
+	mi := &file_api_command_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3713,7 @@ func (x *SetFeatureLevel) String() string {
 func (*SetFeatureLevel) ProtoMessage() {}
 
 func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[45]
+	mi := &file_api_command_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3726,7 @@ func (x *SetFeatureLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFeatureLevel.ProtoReflect.Descriptor instead.
 func (*SetFeatureLevel) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{45}
+	return file_api_command_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetFeatureLevel) GetLevel() uint32 {
@@ -3631,7 +3748,7 @@ type UpdateGrant struct {
 
 func (x *UpdateGrant) Reset() {
 	*x = UpdateGrant{}
-	mi := &file_api_command_proto_msgTypes[46]
+	mi := &file_api_command_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3760,7 @@ func (x *UpdateGrant) String() string {
 func (*UpdateGrant) ProtoMessage() {}
 
 func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[46]
+	mi := &file_api_command_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3773,7 @@ func (x *UpdateGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateGrant.ProtoReflect.Descriptor instead.
 func (*UpdateGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{46}
+	return file_api_command_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UpdateGrant) GetService() string {
@@ -3691,7 +3808,7 @@ type CancelCommand struct {
 
 func (x *CancelCommand) Reset() {
 	*x = CancelCommand{}
-	mi := &file_api_command_proto_msgTypes[47]
+	mi := &file_api_command_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3820,7 @@ func (x *CancelCommand) String() string {
 func (*CancelCommand) ProtoMessage() {}
 
 func (x *CancelCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[47]
+	mi := &file_api_command_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3833,7 @@ func (x *CancelCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelCommand.ProtoReflect.Descriptor instead.
 func (*CancelCommand) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{47}
+	return file_api_command_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CancelCommand) GetCommandId() []byte {
@@ -3736,7 +3853,7 @@ type DryRun struct {
 
 func (x *DryRun) Reset() {
 	*x = DryRun{}
-	mi := &file_api_command_proto_msgTypes[48]
+	mi := &file_api_command_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3865,7 @@ func (x *DryRun) String() string {
 func (*DryRun) ProtoMessage() {}
 
 func (x *DryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[48]
+	mi := &file_api_command_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3878,7 @@ func (x *DryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRun.ProtoReflect.Descriptor instead.
 func (*DryRun) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{48}
+	return file_api_command_proto_rawDescGZIP(), []int{49}
 }
 
 // LogGrant authorizes workers to send a service's logs to reader_key.
@@ -3778,7 +3895,7 @@ type LogGrant struct {
 
 func (x *LogGrant) Reset() {
 	*x = LogGrant{}
-	mi := &file_api_command_proto_msgTypes[49]
+	mi := &file_api_command_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3790,7 +3907,7 @@ func (x *LogGrant) String() string {
 func (*LogGrant) ProtoMessage() {}
 
 func (x *LogGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[49]
+	mi := &file_api_command_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3803,7 +3920,7 @@ func (x *LogGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogGrant.ProtoReflect.Descriptor instead.
 func (*LogGrant) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{49}
+	return file_api_command_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LogGrant) GetService() string {
@@ -3865,7 +3982,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_api_command_proto_msgTypes[50]
+	mi := &file_api_command_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3877,7 +3994,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_api_command_proto_msgTypes[50]
+	mi := &file_api_command_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3890,7 +4007,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_api_command_proto_rawDescGZIP(), []int{50}
+	return file_api_command_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Result) GetCommandId() []byte {
@@ -3989,7 +4106,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0eapi/exec.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"G\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0eapi/exec.proto\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"G\n" +
 	"\rSignedCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x03\n" +
@@ -4023,7 +4140,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x91\x1a\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xf5\x1b\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -4060,7 +4177,13 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0fcreate_proposal\x18+ \x01(\v2\x1a.quorate.v1.CreateProposalH\x00R\x0ecreateProposal\x12H\n" +
 	"\x10approve_proposal\x18, \x01(\v2\x1b.quorate.v1.ApproveProposalH\x00R\x0fapproveProposal\x12K\n" +
 	"\x11withdraw_proposal\x18- \x01(\v2\x1c.quorate.v1.WithdrawProposalH\x00R\x10withdrawProposal\x123\n" +
-	"\tmove_task\x182 \x01(\v2\x14.quorate.v1.MoveTaskH\x00R\bmoveTask\x12C\n" +
+	"\tmove_task\x182 \x01(\v2\x14.quorate.v1.MoveTaskH\x00R\bmoveTask\x12.\n" +
+	"\arun_job\x18\xd2\x01 \x01(\v2\x12.quorate.v1.RunJobH\x00R\x06runJob\x12:\n" +
+	"\vsuspend_job\x18\xd3\x01 \x01(\v2\x16.quorate.v1.SuspendJobH\x00R\n" +
+	"suspendJob\x127\n" +
+	"\n" +
+	"resume_job\x18\xd4\x01 \x01(\v2\x15.quorate.v1.ResumeJobH\x00R\tresumeJob\x12=\n" +
+	"\frestart_task\x18\xd5\x01 \x01(\v2\x17.quorate.v1.RestartTaskH\x00R\vrestartTask\x12C\n" +
 	"\x0fset_round_trips\x18Z \x01(\v2\x19.quorate.v1.SetRoundTripsH\x00R\rsetRoundTrips\x12-\n" +
 	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRun\x12B\n" +
 	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetwork\x12B\n" +
@@ -4115,7 +4238,10 @@ const file_api_command_proto_rawDesc = "" +
 	"\bMoveTask\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\tR\x06worker\"7\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\"@\n" +
+	"\vRestartTask\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x17\n" +
+	"\atask_id\x18\x02 \x01(\x04R\x06taskId\"7\n" +
 	"\tAddWorker\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\"c\n" +
 	"\n" +
@@ -4277,7 +4403,7 @@ func file_api_command_proto_rawDescGZIP() []byte {
 }
 
 var file_api_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_api_command_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_api_command_proto_goTypes = []any{
 	(WriteMode)(0),               // 0: quorate.v1.WriteMode
 	(ResultCode)(0),              // 1: quorate.v1.ResultCode
@@ -4300,56 +4426,60 @@ var file_api_command_proto_goTypes = []any{
 	(*ResumeService)(nil),        // 18: quorate.v1.ResumeService
 	(*RebalanceService)(nil),     // 19: quorate.v1.RebalanceService
 	(*MoveTask)(nil),             // 20: quorate.v1.MoveTask
-	(*AddWorker)(nil),            // 21: quorate.v1.AddWorker
-	(*JoinWorker)(nil),           // 22: quorate.v1.JoinWorker
-	(*UpdateWorker)(nil),         // 23: quorate.v1.UpdateWorker
-	(*RemoveWorker)(nil),         // 24: quorate.v1.RemoveWorker
-	(*RemoveOperator)(nil),       // 25: quorate.v1.RemoveOperator
-	(*UpdateOperator)(nil),       // 26: quorate.v1.UpdateOperator
-	(*SuspendOperator)(nil),      // 27: quorate.v1.SuspendOperator
-	(*SetApprovalThreshold)(nil), // 28: quorate.v1.SetApprovalThreshold
-	(*AccessChange)(nil),         // 29: quorate.v1.AccessChange
-	(*CreateProposal)(nil),       // 30: quorate.v1.CreateProposal
-	(*ApproveProposal)(nil),      // 31: quorate.v1.ApproveProposal
-	(*WithdrawProposal)(nil),     // 32: quorate.v1.WithdrawProposal
-	(*Proposal)(nil),             // 33: quorate.v1.Proposal
-	(*RevokeJoinToken)(nil),      // 34: quorate.v1.RevokeJoinToken
-	(*PutSecret)(nil),            // 35: quorate.v1.PutSecret
-	(*RemoveSecret)(nil),         // 36: quorate.v1.RemoveSecret
-	(*RestoreSecret)(nil),        // 37: quorate.v1.RestoreSecret
-	(*PurgeSecret)(nil),          // 38: quorate.v1.PurgeSecret
-	(*ReleaseSecret)(nil),        // 39: quorate.v1.ReleaseSecret
-	(*ReshareSecret)(nil),        // 40: quorate.v1.ReshareSecret
-	(*BeginReplacement)(nil),     // 41: quorate.v1.BeginReplacement
-	(*StageManagerSet)(nil),      // 42: quorate.v1.StageManagerSet
-	(*CompleteReplacement)(nil),  // 43: quorate.v1.CompleteReplacement
-	(*CancelReplacement)(nil),    // 44: quorate.v1.CancelReplacement
-	(*GrantLogAccess)(nil),       // 45: quorate.v1.GrantLogAccess
-	(*SetRoundTrips)(nil),        // 46: quorate.v1.SetRoundTrips
-	(*SetFeatureLevel)(nil),      // 47: quorate.v1.SetFeatureLevel
-	(*UpdateGrant)(nil),          // 48: quorate.v1.UpdateGrant
-	(*CancelCommand)(nil),        // 49: quorate.v1.CancelCommand
-	(*DryRun)(nil),               // 50: quorate.v1.DryRun
-	(*LogGrant)(nil),             // 51: quorate.v1.LogGrant
-	(*Result)(nil),               // 52: quorate.v1.Result
-	(*Operator)(nil),             // 53: quorate.v1.Operator
-	(*JoinToken)(nil),            // 54: quorate.v1.JoinToken
-	(*GrantExecAccess)(nil),      // 55: quorate.v1.GrantExecAccess
-	(*UpdateNetwork)(nil),        // 56: quorate.v1.UpdateNetwork
-	(*SelectVolume)(nil),         // 57: quorate.v1.SelectVolume
-	(*RemoveVolume)(nil),         // 58: quorate.v1.RemoveVolume
-	(*MoveVolume)(nil),           // 59: quorate.v1.MoveVolume
-	(*FinishRestore)(nil),        // 60: quorate.v1.FinishRestore
-	(*ServiceSpec)(nil),          // 61: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 62: quorate.v1.WorkerSpec
-	(Availability)(0),            // 63: quorate.v1.Availability
-	(*Label)(nil),                // 64: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 65: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 66: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 67: quorate.v1.SecretShares
-	(*Manager)(nil),              // 68: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 69: quorate.v1.KeyOffer
-	(*ExecGrant)(nil),            // 70: quorate.v1.ExecGrant
+	(*RestartTask)(nil),          // 21: quorate.v1.RestartTask
+	(*AddWorker)(nil),            // 22: quorate.v1.AddWorker
+	(*JoinWorker)(nil),           // 23: quorate.v1.JoinWorker
+	(*UpdateWorker)(nil),         // 24: quorate.v1.UpdateWorker
+	(*RemoveWorker)(nil),         // 25: quorate.v1.RemoveWorker
+	(*RemoveOperator)(nil),       // 26: quorate.v1.RemoveOperator
+	(*UpdateOperator)(nil),       // 27: quorate.v1.UpdateOperator
+	(*SuspendOperator)(nil),      // 28: quorate.v1.SuspendOperator
+	(*SetApprovalThreshold)(nil), // 29: quorate.v1.SetApprovalThreshold
+	(*AccessChange)(nil),         // 30: quorate.v1.AccessChange
+	(*CreateProposal)(nil),       // 31: quorate.v1.CreateProposal
+	(*ApproveProposal)(nil),      // 32: quorate.v1.ApproveProposal
+	(*WithdrawProposal)(nil),     // 33: quorate.v1.WithdrawProposal
+	(*Proposal)(nil),             // 34: quorate.v1.Proposal
+	(*RevokeJoinToken)(nil),      // 35: quorate.v1.RevokeJoinToken
+	(*PutSecret)(nil),            // 36: quorate.v1.PutSecret
+	(*RemoveSecret)(nil),         // 37: quorate.v1.RemoveSecret
+	(*RestoreSecret)(nil),        // 38: quorate.v1.RestoreSecret
+	(*PurgeSecret)(nil),          // 39: quorate.v1.PurgeSecret
+	(*ReleaseSecret)(nil),        // 40: quorate.v1.ReleaseSecret
+	(*ReshareSecret)(nil),        // 41: quorate.v1.ReshareSecret
+	(*BeginReplacement)(nil),     // 42: quorate.v1.BeginReplacement
+	(*StageManagerSet)(nil),      // 43: quorate.v1.StageManagerSet
+	(*CompleteReplacement)(nil),  // 44: quorate.v1.CompleteReplacement
+	(*CancelReplacement)(nil),    // 45: quorate.v1.CancelReplacement
+	(*GrantLogAccess)(nil),       // 46: quorate.v1.GrantLogAccess
+	(*SetRoundTrips)(nil),        // 47: quorate.v1.SetRoundTrips
+	(*SetFeatureLevel)(nil),      // 48: quorate.v1.SetFeatureLevel
+	(*UpdateGrant)(nil),          // 49: quorate.v1.UpdateGrant
+	(*CancelCommand)(nil),        // 50: quorate.v1.CancelCommand
+	(*DryRun)(nil),               // 51: quorate.v1.DryRun
+	(*LogGrant)(nil),             // 52: quorate.v1.LogGrant
+	(*Result)(nil),               // 53: quorate.v1.Result
+	(*Operator)(nil),             // 54: quorate.v1.Operator
+	(*JoinToken)(nil),            // 55: quorate.v1.JoinToken
+	(*GrantExecAccess)(nil),      // 56: quorate.v1.GrantExecAccess
+	(*RunJob)(nil),               // 57: quorate.v1.RunJob
+	(*SuspendJob)(nil),           // 58: quorate.v1.SuspendJob
+	(*ResumeJob)(nil),            // 59: quorate.v1.ResumeJob
+	(*UpdateNetwork)(nil),        // 60: quorate.v1.UpdateNetwork
+	(*SelectVolume)(nil),         // 61: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),         // 62: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),           // 63: quorate.v1.MoveVolume
+	(*FinishRestore)(nil),        // 64: quorate.v1.FinishRestore
+	(*ServiceSpec)(nil),          // 65: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 66: quorate.v1.WorkerSpec
+	(Availability)(0),            // 67: quorate.v1.Availability
+	(*Label)(nil),                // 68: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 69: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 70: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 71: quorate.v1.SecretShares
+	(*Manager)(nil),              // 72: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 73: quorate.v1.KeyOffer
+	(*ExecGrant)(nil),            // 74: quorate.v1.ExecGrant
 }
 var file_api_command_proto_depIdxs = []int32{
 	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -4363,87 +4493,91 @@ var file_api_command_proto_depIdxs = []int32{
 	12, // 8: quorate.v1.Operation.remove_service:type_name -> quorate.v1.RemoveService
 	14, // 9: quorate.v1.Operation.rollback_service:type_name -> quorate.v1.RollbackService
 	19, // 10: quorate.v1.Operation.rebalance_service:type_name -> quorate.v1.RebalanceService
-	21, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
-	23, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
-	24, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
-	22, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
-	53, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
-	25, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
-	54, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
-	34, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
-	35, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
-	36, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
-	40, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
-	41, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	42, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
-	43, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
-	44, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	45, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
-	55, // 27: quorate.v1.Operation.grant_exec_access:type_name -> quorate.v1.GrantExecAccess
-	47, // 28: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	48, // 29: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
-	49, // 30: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
-	26, // 31: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
-	27, // 32: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	28, // 33: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	30, // 34: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
-	31, // 35: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
-	32, // 36: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
+	22, // 11: quorate.v1.Operation.add_worker:type_name -> quorate.v1.AddWorker
+	24, // 12: quorate.v1.Operation.update_worker:type_name -> quorate.v1.UpdateWorker
+	25, // 13: quorate.v1.Operation.remove_worker:type_name -> quorate.v1.RemoveWorker
+	23, // 14: quorate.v1.Operation.join_worker:type_name -> quorate.v1.JoinWorker
+	54, // 15: quorate.v1.Operation.add_operator:type_name -> quorate.v1.Operator
+	26, // 16: quorate.v1.Operation.remove_operator:type_name -> quorate.v1.RemoveOperator
+	55, // 17: quorate.v1.Operation.create_join_token:type_name -> quorate.v1.JoinToken
+	35, // 18: quorate.v1.Operation.revoke_join_token:type_name -> quorate.v1.RevokeJoinToken
+	36, // 19: quorate.v1.Operation.put_secret:type_name -> quorate.v1.PutSecret
+	37, // 20: quorate.v1.Operation.remove_secret:type_name -> quorate.v1.RemoveSecret
+	41, // 21: quorate.v1.Operation.reshare_secret:type_name -> quorate.v1.ReshareSecret
+	42, // 22: quorate.v1.Operation.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	43, // 23: quorate.v1.Operation.stage_manager_set:type_name -> quorate.v1.StageManagerSet
+	44, // 24: quorate.v1.Operation.complete_replacement:type_name -> quorate.v1.CompleteReplacement
+	45, // 25: quorate.v1.Operation.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	46, // 26: quorate.v1.Operation.grant_log_access:type_name -> quorate.v1.GrantLogAccess
+	56, // 27: quorate.v1.Operation.grant_exec_access:type_name -> quorate.v1.GrantExecAccess
+	48, // 28: quorate.v1.Operation.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	49, // 29: quorate.v1.Operation.update_grant:type_name -> quorate.v1.UpdateGrant
+	50, // 30: quorate.v1.Operation.cancel_command:type_name -> quorate.v1.CancelCommand
+	27, // 31: quorate.v1.Operation.update_operator:type_name -> quorate.v1.UpdateOperator
+	28, // 32: quorate.v1.Operation.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	29, // 33: quorate.v1.Operation.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	31, // 34: quorate.v1.Operation.create_proposal:type_name -> quorate.v1.CreateProposal
+	32, // 35: quorate.v1.Operation.approve_proposal:type_name -> quorate.v1.ApproveProposal
+	33, // 36: quorate.v1.Operation.withdraw_proposal:type_name -> quorate.v1.WithdrawProposal
 	20, // 37: quorate.v1.Operation.move_task:type_name -> quorate.v1.MoveTask
-	46, // 38: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
-	50, // 39: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
-	56, // 40: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	39, // 41: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
-	57, // 42: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
-	58, // 43: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
-	59, // 44: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
-	60, // 45: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
-	16, // 46: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
-	17, // 47: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
-	18, // 48: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
-	37, // 49: quorate.v1.Operation.restore_secret:type_name -> quorate.v1.RestoreSecret
-	13, // 50: quorate.v1.Operation.purge_service:type_name -> quorate.v1.PurgeService
-	38, // 51: quorate.v1.Operation.purge_secret:type_name -> quorate.v1.PurgeSecret
-	8,  // 52: quorate.v1.Operation.pause_orchestration:type_name -> quorate.v1.PauseOrchestration
-	9,  // 53: quorate.v1.Operation.resume_orchestration:type_name -> quorate.v1.ResumeOrchestration
-	61, // 54: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 55: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	15, // 56: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
-	15, // 57: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
-	62, // 58: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	62, // 59: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	63, // 60: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	64, // 61: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	65, // 62: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	53, // 63: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	25, // 64: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	41, // 65: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	44, // 66: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	47, // 67: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	48, // 68: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	26, // 69: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	27, // 70: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	28, // 71: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	56, // 72: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	29, // 73: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	29, // 74: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 75: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	66, // 76: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	67, // 77: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	64, // 78: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	67, // 79: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	68, // 80: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	69, // 81: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 82: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	51, // 83: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	70, // 84: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
-	5,  // 85: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	5,  // 86: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	57, // 38: quorate.v1.Operation.run_job:type_name -> quorate.v1.RunJob
+	58, // 39: quorate.v1.Operation.suspend_job:type_name -> quorate.v1.SuspendJob
+	59, // 40: quorate.v1.Operation.resume_job:type_name -> quorate.v1.ResumeJob
+	21, // 41: quorate.v1.Operation.restart_task:type_name -> quorate.v1.RestartTask
+	47, // 42: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
+	51, // 43: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
+	60, // 44: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
+	40, // 45: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
+	61, // 46: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
+	62, // 47: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
+	63, // 48: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
+	64, // 49: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
+	16, // 50: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
+	17, // 51: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
+	18, // 52: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
+	38, // 53: quorate.v1.Operation.restore_secret:type_name -> quorate.v1.RestoreSecret
+	13, // 54: quorate.v1.Operation.purge_service:type_name -> quorate.v1.PurgeService
+	39, // 55: quorate.v1.Operation.purge_secret:type_name -> quorate.v1.PurgeSecret
+	8,  // 56: quorate.v1.Operation.pause_orchestration:type_name -> quorate.v1.PauseOrchestration
+	9,  // 57: quorate.v1.Operation.resume_orchestration:type_name -> quorate.v1.ResumeOrchestration
+	65, // 58: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 59: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	15, // 60: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
+	15, // 61: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
+	66, // 62: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	66, // 63: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	67, // 64: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	68, // 65: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	69, // 66: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	54, // 67: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	26, // 68: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	42, // 69: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	45, // 70: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	48, // 71: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	49, // 72: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	27, // 73: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	28, // 74: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	29, // 75: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	60, // 76: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	30, // 77: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	30, // 78: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 79: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	70, // 80: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	71, // 81: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	68, // 82: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	71, // 83: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	72, // 84: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	73, // 85: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 86: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	52, // 87: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	74, // 88: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
+	5,  // 89: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	5,  // 90: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -4453,6 +4587,7 @@ func file_api_command_proto_init() {
 	}
 	file_api_certificate_proto_init()
 	file_api_exec_proto_init()
+	file_api_job_proto_init()
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
 	file_api_volume_proto_init()
@@ -4489,6 +4624,10 @@ func file_api_command_proto_init() {
 		(*Operation_ApproveProposal)(nil),
 		(*Operation_WithdrawProposal)(nil),
 		(*Operation_MoveTask)(nil),
+		(*Operation_RunJob)(nil),
+		(*Operation_SuspendJob)(nil),
+		(*Operation_ResumeJob)(nil),
+		(*Operation_RestartTask)(nil),
 		(*Operation_SetRoundTrips)(nil),
 		(*Operation_DryRun)(nil),
 		(*Operation_UpdateNetwork)(nil),
@@ -4506,9 +4645,9 @@ func file_api_command_proto_init() {
 		(*Operation_PauseOrchestration)(nil),
 		(*Operation_ResumeOrchestration)(nil),
 	}
-	file_api_command_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[24].OneofWrappers = []any{}
-	file_api_command_proto_msgTypes[27].OneofWrappers = []any{
+	file_api_command_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_command_proto_msgTypes[28].OneofWrappers = []any{
 		(*AccessChange_AddOperator)(nil),
 		(*AccessChange_RemoveOperator)(nil),
 		(*AccessChange_BeginReplacement)(nil),
@@ -4526,7 +4665,7 @@ func file_api_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_command_proto_rawDesc), len(file_api_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

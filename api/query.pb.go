@@ -354,20 +354,26 @@ const (
 	CauseKind_CAUSE_KIND_REGION_RETURN CauseKind = 20
 	// A pending replica of a higher priority. From feature level 5.
 	CauseKind_CAUSE_KIND_PREEMPTION CauseKind = 40
+	// An instant of a job's schedule, or the timeout of a run. From feature level 5.
+	CauseKind_CAUSE_KIND_SCHEDULE CauseKind = 210
+	// A RestartTask command. From feature level 5.
+	CauseKind_CAUSE_KIND_RESTART CauseKind = 211
 )
 
 // Enum value maps for CauseKind.
 var (
 	CauseKind_name = map[int32]string{
-		0:  "CAUSE_KIND_UNSPECIFIED",
-		1:  "CAUSE_KIND_COMMAND",
-		2:  "CAUSE_KIND_CONTINUATION",
-		3:  "CAUSE_KIND_TASK_EXIT",
-		4:  "CAUSE_KIND_WORKER_DOWN",
-		5:  "CAUSE_KIND_WORKER_UP",
-		6:  "CAUSE_KIND_TIMEOUT",
-		20: "CAUSE_KIND_REGION_RETURN",
-		40: "CAUSE_KIND_PREEMPTION",
+		0:   "CAUSE_KIND_UNSPECIFIED",
+		1:   "CAUSE_KIND_COMMAND",
+		2:   "CAUSE_KIND_CONTINUATION",
+		3:   "CAUSE_KIND_TASK_EXIT",
+		4:   "CAUSE_KIND_WORKER_DOWN",
+		5:   "CAUSE_KIND_WORKER_UP",
+		6:   "CAUSE_KIND_TIMEOUT",
+		20:  "CAUSE_KIND_REGION_RETURN",
+		40:  "CAUSE_KIND_PREEMPTION",
+		210: "CAUSE_KIND_SCHEDULE",
+		211: "CAUSE_KIND_RESTART",
 	}
 	CauseKind_value = map[string]int32{
 		"CAUSE_KIND_UNSPECIFIED":   0,
@@ -379,6 +385,8 @@ var (
 		"CAUSE_KIND_TIMEOUT":       6,
 		"CAUSE_KIND_REGION_RETURN": 20,
 		"CAUSE_KIND_PREEMPTION":    40,
+		"CAUSE_KIND_SCHEDULE":      210,
+		"CAUSE_KIND_RESTART":       211,
 	}
 )
 
@@ -434,24 +442,30 @@ const (
 	EndReason_END_REASON_CANCELED EndReason = 11
 	// A replica of a higher priority needed the task's resources. From feature level 5.
 	EndReason_END_REASON_PREEMPTED EndReason = 20
+	// The task's run of a job timed out, was replaced, or ended without it. From feature level 5.
+	EndReason_END_REASON_RUN_ENDED EndReason = 210
+	// An operator restarted the task. From feature level 5.
+	EndReason_END_REASON_RESTARTED EndReason = 211
 )
 
 // Enum value maps for EndReason.
 var (
 	EndReason_name = map[int32]string{
-		0:  "END_REASON_UNSPECIFIED",
-		1:  "END_REASON_EXITED",
-		2:  "END_REASON_SCALED_DOWN",
-		3:  "END_REASON_SERVICE_REMOVED",
-		4:  "END_REASON_UPDATED",
-		5:  "END_REASON_DRAINED",
-		6:  "END_REASON_EVICTED",
-		7:  "END_REASON_WORKER_REMOVED",
-		8:  "END_REASON_CONSTRAINT_VIOLATED",
-		9:  "END_REASON_WORKER_UNAVAILABLE",
-		10: "END_REASON_MOVED",
-		11: "END_REASON_CANCELED",
-		20: "END_REASON_PREEMPTED",
+		0:   "END_REASON_UNSPECIFIED",
+		1:   "END_REASON_EXITED",
+		2:   "END_REASON_SCALED_DOWN",
+		3:   "END_REASON_SERVICE_REMOVED",
+		4:   "END_REASON_UPDATED",
+		5:   "END_REASON_DRAINED",
+		6:   "END_REASON_EVICTED",
+		7:   "END_REASON_WORKER_REMOVED",
+		8:   "END_REASON_CONSTRAINT_VIOLATED",
+		9:   "END_REASON_WORKER_UNAVAILABLE",
+		10:  "END_REASON_MOVED",
+		11:  "END_REASON_CANCELED",
+		20:  "END_REASON_PREEMPTED",
+		210: "END_REASON_RUN_ENDED",
+		211: "END_REASON_RESTARTED",
 	}
 	EndReason_value = map[string]int32{
 		"END_REASON_UNSPECIFIED":         0,
@@ -467,6 +481,8 @@ var (
 		"END_REASON_MOVED":               10,
 		"END_REASON_CANCELED":            11,
 		"END_REASON_PREEMPTED":           20,
+		"END_REASON_RUN_ENDED":           210,
+		"END_REASON_RESTARTED":           211,
 	}
 )
 
@@ -1619,8 +1635,10 @@ type ServiceInfo struct {
 	AwaitsStoppingTasks bool `protobuf:"varint,80,opt,name=awaits_stopping_tasks,json=awaitsStoppingTasks,proto3" json:"awaits_stopping_tasks,omitempty"`
 	// A pending replica may still preempt tasks of a lower priority, or waits for their exits. From feature level 5.
 	AwaitsPreemption bool `protobuf:"varint,140,opt,name=awaits_preemption,json=awaitsPreemption,proto3" json:"awaits_preemption,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set for a job that has a schedule, or has been the target of RunJob. From feature level 5.
+	JobStatus     *JobStatus `protobuf:"bytes,210,opt,name=job_status,json=jobStatus,proto3" json:"job_status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceInfo) Reset() {
@@ -1826,6 +1844,13 @@ func (x *ServiceInfo) GetAwaitsPreemption() bool {
 		return x.AwaitsPreemption
 	}
 	return false
+}
+
+func (x *ServiceInfo) GetJobStatus() *JobStatus {
+	if x != nil {
+		return x.JobStatus
+	}
+	return nil
 }
 
 // Revision is an earlier spec of a service.
@@ -3431,7 +3456,7 @@ var File_api_query_proto protoreflect.FileDescriptor
 const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/query.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"\xfb\x06\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"\xfb\x06\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -3539,7 +3564,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xfb\a\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xb2\b\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3567,7 +3592,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x02id\x18< \x01(\x04R\x02id\x126\n" +
 	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01\x122\n" +
 	"\x15awaits_stopping_tasks\x18P \x01(\bR\x13awaitsStoppingTasks\x12,\n" +
-	"\x11awaits_preemption\x18\x8c\x01 \x01(\bR\x10awaitsPreemptionB\x17\n" +
+	"\x11awaits_preemption\x18\x8c\x01 \x01(\bR\x10awaitsPreemption\x125\n" +
+	"\n" +
+	"job_status\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobStatusR\tjobStatusB\x17\n" +
 	"\x15_interrupted_replicas\"\xfc\x01\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
@@ -3766,7 +3793,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x13TASK_STATE_COMPLETE\x10\x06\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\a\x12\x17\n" +
 	"\x13TASK_STATE_SHUTDOWN\x10\b\x12\x13\n" +
-	"\x0fTASK_STATE_LOST\x10\t*\xfd\x01\n" +
+	"\x0fTASK_STATE_LOST\x10\t*\xb0\x02\n" +
 	"\tCauseKind\x12\x1a\n" +
 	"\x16CAUSE_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CAUSE_KIND_COMMAND\x10\x01\x12\x1b\n" +
@@ -3776,7 +3803,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x14CAUSE_KIND_WORKER_UP\x10\x05\x12\x16\n" +
 	"\x12CAUSE_KIND_TIMEOUT\x10\x06\x12\x1c\n" +
 	"\x18CAUSE_KIND_REGION_RETURN\x10\x14\x12\x19\n" +
-	"\x15CAUSE_KIND_PREEMPTION\x10(*\xf1\x02\n" +
+	"\x15CAUSE_KIND_PREEMPTION\x10(\x12\x18\n" +
+	"\x13CAUSE_KIND_SCHEDULE\x10\xd2\x01\x12\x17\n" +
+	"\x12CAUSE_KIND_RESTART\x10\xd3\x01*\xa7\x03\n" +
 	"\tEndReason\x12\x1a\n" +
 	"\x16END_REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11END_REASON_EXITED\x10\x01\x12\x1a\n" +
@@ -3791,7 +3820,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x10END_REASON_MOVED\x10\n" +
 	"\x12\x17\n" +
 	"\x13END_REASON_CANCELED\x10\v\x12\x18\n" +
-	"\x14END_REASON_PREEMPTED\x10\x14*\xb7\x02\n" +
+	"\x14END_REASON_PREEMPTED\x10\x14\x12\x19\n" +
+	"\x14END_REASON_RUN_ENDED\x10\xd2\x01\x12\x19\n" +
+	"\x14END_REASON_RESTARTED\x10\xd3\x01*\xb7\x02\n" +
 	"\vEventStream\x12\x1c\n" +
 	"\x18EVENT_STREAM_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EVENT_STREAM_ACCESS\x10\x01\x12\x19\n" +
@@ -3863,14 +3894,15 @@ var file_api_query_proto_goTypes = []any{
 	(*VolumeClusterInfo)(nil),   // 41: quorate.v1.VolumeClusterInfo
 	(*Manager)(nil),             // 42: quorate.v1.Manager
 	(*ServiceSpec)(nil),         // 43: quorate.v1.ServiceSpec
-	(Runtime)(0),                // 44: quorate.v1.Runtime
-	(*WorkerSpec)(nil),          // 45: quorate.v1.WorkerSpec
-	(Availability)(0),           // 46: quorate.v1.Availability
-	(*WorkerTunnel)(nil),        // 47: quorate.v1.WorkerTunnel
-	(*WorkerProblem)(nil),       // 48: quorate.v1.WorkerProblem
-	(*VolumeStoreStatus)(nil),   // 49: quorate.v1.VolumeStoreStatus
-	(*Label)(nil),               // 50: quorate.v1.Label
-	(*Port)(nil),                // 51: quorate.v1.Port
+	(*JobStatus)(nil),           // 44: quorate.v1.JobStatus
+	(Runtime)(0),                // 45: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 46: quorate.v1.WorkerSpec
+	(Availability)(0),           // 47: quorate.v1.Availability
+	(*WorkerTunnel)(nil),        // 48: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),       // 49: quorate.v1.WorkerProblem
+	(*VolumeStoreStatus)(nil),   // 50: quorate.v1.VolumeStoreStatus
+	(*Label)(nil),               // 51: quorate.v1.Label
+	(*Port)(nil),                // 52: quorate.v1.Port
 }
 var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
@@ -3905,41 +3937,42 @@ var file_api_query_proto_depIdxs = []int32{
 	43, // 29: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
 	1,  // 30: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
 	15, // 31: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	43, // 32: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 33: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 34: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 35: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	16, // 36: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	44, // 37: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	20, // 38: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 39: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	44, // 40: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 41: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	18, // 42: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 43: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	45, // 44: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	46, // 45: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	47, // 46: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
-	48, // 47: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
-	49, // 48: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	50, // 49: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	23, // 50: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	43, // 51: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
-	22, // 52: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
-	31, // 53: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 54: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	26, // 55: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	18, // 56: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 57: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	27, // 58: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	27, // 59: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	28, // 60: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	51, // 61: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	44, // 32: quorate.v1.ServiceInfo.job_status:type_name -> quorate.v1.JobStatus
+	43, // 33: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 34: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 35: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 36: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	16, // 37: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	45, // 38: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	20, // 39: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 40: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	45, // 41: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 42: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	18, // 43: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 44: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	46, // 45: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	47, // 46: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	48, // 47: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
+	49, // 48: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
+	50, // 49: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	51, // 50: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	23, // 51: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	43, // 52: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
+	22, // 53: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
+	31, // 54: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 55: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	26, // 56: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	18, // 57: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 58: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	27, // 59: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	27, // 60: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	28, // 61: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	52, // 62: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_api_query_proto_init() }
@@ -3949,6 +3982,7 @@ func file_api_query_proto_init() {
 	}
 	file_api_certificate_proto_init()
 	file_api_command_proto_init()
+	file_api_job_proto_init()
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
 	file_api_volume_proto_init()

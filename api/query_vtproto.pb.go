@@ -359,6 +359,7 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 	r.Id = m.Id
 	r.AwaitsStoppingTasks = m.AwaitsStoppingTasks
 	r.AwaitsPreemption = m.AwaitsPreemption
+	r.JobStatus = m.JobStatus.CloneVT()
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
 		for k, v := range rhs {
@@ -1527,6 +1528,9 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 		return false
 	}
 	if this.AwaitsPreemption != that.AwaitsPreemption {
+		return false
+	}
+	if !this.JobStatus.EqualVT(that.JobStatus) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3279,6 +3283,18 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JobStatus != nil {
+		size, err := m.JobStatus.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.AwaitsPreemption {
 		i--
@@ -5368,6 +5384,10 @@ func (m *ServiceInfo) SizeVT() (n int) {
 	}
 	if m.AwaitsPreemption {
 		n += 3
+	}
+	if m.JobStatus != nil {
+		l = m.JobStatus.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9329,6 +9349,42 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsPreemption = bool(v != 0)
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobStatus", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.JobStatus == nil {
+				m.JobStatus = &JobStatus{}
+			}
+			if err := m.JobStatus.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -616,7 +616,9 @@ type ServiceSpec struct {
 	// How long a running task of a job may finish once it has to leave its worker. 0 selects one hour. From feature level 5.
 	JobDrainTimeoutMs uint32 `protobuf:"varint,41,opt,name=job_drain_timeout_ms,json=jobDrainTimeoutMs,proto3" json:"job_drain_timeout_ms,omitempty"`
 	// A change of the priority replaces no task. From feature level 5.
-	Priority      Priority `protobuf:"varint,140,opt,name=priority,proto3,enum=quorate.v1.Priority" json:"priority,omitempty"`
+	Priority Priority `protobuf:"varint,140,opt,name=priority,proto3,enum=quorate.v1.Priority" json:"priority,omitempty"`
+	// Only for a job. It then runs at the instants of the schedule, and a deploy starts no task. From feature level 5.
+	Schedule      *JobSchedule `protobuf:"bytes,210,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +763,13 @@ func (x *ServiceSpec) GetPriority() Priority {
 		return x.Priority
 	}
 	return Priority_PRIORITY_NORMAL
+}
+
+func (x *ServiceSpec) GetSchedule() *JobSchedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
 }
 
 // TaskSpec is all that a worker needs to run a task. A change to it replaces the service's tasks.
@@ -3056,10 +3065,10 @@ var File_api_spec_proto protoreflect.FileDescriptor
 const file_api_spec_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/spec.proto\x12\n" +
-	"quorate.v1\"/\n" +
+	"quorate.v1\x1a\rapi/job.proto\"/\n" +
 	"\x05Label\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xc7\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xfd\x05\n" +
 	"\vServiceSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stack\x18\x02 \x01(\tR\x05stack\x12)\n" +
@@ -3077,7 +3086,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\x0eauto_rebalance\x18G \x01(\bH\x01R\rautoRebalance\x88\x01\x01\x12\x10\n" +
 	"\x03job\x18( \x01(\bR\x03job\x12/\n" +
 	"\x14job_drain_timeout_ms\x18) \x01(\rR\x11jobDrainTimeoutMs\x121\n" +
-	"\bpriority\x18\x8c\x01 \x01(\x0e2\x14.quorate.v1.PriorityR\bpriorityB\v\n" +
+	"\bpriority\x18\x8c\x01 \x01(\x0e2\x14.quorate.v1.PriorityR\bpriority\x124\n" +
+	"\bschedule\x18\xd2\x01 \x01(\v2\x17.quorate.v1.JobScheduleR\bscheduleB\v\n" +
 	"\t_replicasB\x11\n" +
 	"\x0f_auto_rebalance\"\xdc\x06\n" +
 	"\bTaskSpec\x12\x14\n" +
@@ -3404,6 +3414,7 @@ var file_api_spec_proto_goTypes = []any{
 	(*JoinToken)(nil),         // 31: quorate.v1.JoinToken
 	(*SecretPayload)(nil),     // 32: quorate.v1.SecretPayload
 	(*SecretShares)(nil),      // 33: quorate.v1.SecretShares
+	(*JobSchedule)(nil),       // 34: quorate.v1.JobSchedule
 }
 var file_api_spec_proto_depIdxs = []int32{
 	10, // 0: quorate.v1.ServiceSpec.labels:type_name -> quorate.v1.Label
@@ -3414,37 +3425,38 @@ var file_api_spec_proto_depIdxs = []int32{
 	27, // 5: quorate.v1.ServiceSpec.restart:type_name -> quorate.v1.RestartPolicy
 	7,  // 6: quorate.v1.ServiceSpec.offline_restart:type_name -> quorate.v1.OfflineRestart
 	0,  // 7: quorate.v1.ServiceSpec.priority:type_name -> quorate.v1.Priority
-	21, // 8: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
-	23, // 9: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
-	22, // 10: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
-	1,  // 11: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
-	13, // 12: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
-	19, // 13: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
-	10, // 14: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
-	16, // 15: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
-	17, // 16: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
-	18, // 17: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
-	10, // 18: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
-	15, // 19: quorate.v1.ContainerSpec.devices:type_name -> quorate.v1.Device
-	14, // 20: quorate.v1.ContainerSpec.logging:type_name -> quorate.v1.Logging
-	10, // 21: quorate.v1.Logging.options:type_name -> quorate.v1.Label
-	2,  // 22: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
-	10, // 23: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
-	4,  // 24: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
-	3,  // 25: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
-	25, // 26: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
-	5,  // 27: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
-	6,  // 28: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
-	10, // 29: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
-	1,  // 30: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
-	9,  // 31: quorate.v1.Operator.role:type_name -> quorate.v1.Role
-	30, // 32: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
-	10, // 33: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	34, // 8: quorate.v1.ServiceSpec.schedule:type_name -> quorate.v1.JobSchedule
+	21, // 9: quorate.v1.TaskSpec.secrets:type_name -> quorate.v1.SecretReference
+	23, // 10: quorate.v1.TaskSpec.health_check:type_name -> quorate.v1.HealthCheck
+	22, // 11: quorate.v1.TaskSpec.ports:type_name -> quorate.v1.Port
+	1,  // 12: quorate.v1.TaskSpec.runtime:type_name -> quorate.v1.Runtime
+	13, // 13: quorate.v1.TaskSpec.container:type_name -> quorate.v1.ContainerSpec
+	19, // 14: quorate.v1.TaskSpec.networks:type_name -> quorate.v1.NetworkAttachment
+	10, // 15: quorate.v1.ContainerSpec.labels:type_name -> quorate.v1.Label
+	16, // 16: quorate.v1.ContainerSpec.ulimits:type_name -> quorate.v1.Ulimit
+	17, // 17: quorate.v1.ContainerSpec.mounts:type_name -> quorate.v1.Mount
+	18, // 18: quorate.v1.ContainerSpec.configs:type_name -> quorate.v1.ConfigFile
+	10, // 19: quorate.v1.ContainerSpec.sysctls:type_name -> quorate.v1.Label
+	15, // 20: quorate.v1.ContainerSpec.devices:type_name -> quorate.v1.Device
+	14, // 21: quorate.v1.ContainerSpec.logging:type_name -> quorate.v1.Logging
+	10, // 22: quorate.v1.Logging.options:type_name -> quorate.v1.Label
+	2,  // 23: quorate.v1.Mount.type:type_name -> quorate.v1.MountType
+	10, // 24: quorate.v1.Mount.volume_options:type_name -> quorate.v1.Label
+	4,  // 25: quorate.v1.Mount.scope:type_name -> quorate.v1.MountScope
+	3,  // 26: quorate.v1.Mount.instance_mode:type_name -> quorate.v1.InstanceMode
+	25, // 27: quorate.v1.Placement.image_platforms:type_name -> quorate.v1.ImagePlatforms
+	5,  // 28: quorate.v1.UpdatePolicy.failure_action:type_name -> quorate.v1.FailureAction
+	6,  // 29: quorate.v1.RestartPolicy.condition:type_name -> quorate.v1.RestartCondition
+	10, // 30: quorate.v1.WorkerSpec.labels:type_name -> quorate.v1.Label
+	1,  // 31: quorate.v1.WorkerSpec.runtime:type_name -> quorate.v1.Runtime
+	9,  // 32: quorate.v1.Operator.role:type_name -> quorate.v1.Role
+	30, // 33: quorate.v1.Operator.bounds:type_name -> quorate.v1.OperatorBounds
+	10, // 34: quorate.v1.JoinToken.labels:type_name -> quorate.v1.Label
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_spec_proto_init() }
@@ -3452,6 +3464,7 @@ func file_api_spec_proto_init() {
 	if File_api_spec_proto != nil {
 		return
 	}
+	file_api_job_proto_init()
 	file_api_spec_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_spec_proto_msgTypes[16].OneofWrappers = []any{}

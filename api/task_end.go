@@ -14,6 +14,8 @@ var endReasonTexts = map[EndReason]string{
 	EndReason_END_REASON_WORKER_REMOVED:      "its worker was removed",
 	EndReason_END_REASON_CONSTRAINT_VIOLATED: "its worker no longer satisfied the constraints",
 	EndReason_END_REASON_WORKER_UNAVAILABLE:  "its worker could not start it",
+	EndReason_END_REASON_RUN_ENDED:           "its run ended",
+	EndReason_END_REASON_RESTARTED:           "restarted",
 	EndReason_END_REASON_PREEMPTED:           "a replica of a higher priority preempted it",
 	EndReason_END_REASON_MOVED:               "it was moved",
 	EndReason_END_REASON_CANCELED:            "its start as a replacement was canceled",

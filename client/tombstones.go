@@ -152,11 +152,14 @@ func (c *Client) PlanStackRestore(ctx context.Context, options RestoreOptions, n
 // buildRestorePlan restores services, and those of secrets that isSelected accepts or that a restored service lacks.
 func buildRestorePlan(options RestoreOptions, services, secrets []*api.Tombstone, isSelected func(*api.Tombstone) bool) (*RestorePlan, error) {
 	plan, isUsed := &RestorePlan{}, map[string]bool{}
-	var deploys []*api.Operation
+	var deploys, suspensions []*api.Operation
 	for _, service := range services {
 		restore := service.MakeRestore()
 		switch spec := restore.GetDeployService().Spec; {
 		case !spec.Job || options.RunsJobs:
+		case spec.Schedule != nil:
+			plan.Notices = append(plan.Notices, fmt.Sprintf("the schedule of job %s is suspended: `quorate job resume %[1]s` continues it", service.Name))
+			suspensions = append(suspensions, &api.Operation{Kind: &api.Operation_SuspendJob{SuspendJob: &api.SuspendJob{Name: service.Name}}})
 		case spec.Global:
 			plan.Notices = append(plan.Notices, fmt.Sprintf(
 				"the global job %s stays removed, because it would run at once: `quorate service restore --run-jobs %[1]s` runs it", service.Name))
@@ -176,7 +179,7 @@ func buildRestorePlan(options RestoreOptions, services, secrets []*api.Tombstone
 			plan.Operations, plan.Secrets = append(plan.Operations, secret.MakeRestore()), append(plan.Secrets, secret.Name)
 		}
 	}
-	if plan.Operations = append(plan.Operations, deploys...); len(plan.Operations) == 0 && len(plan.Notices) > 0 {
+	if plan.Operations = slices.Concat(plan.Operations, deploys, suspensions); len(plan.Operations) == 0 && len(plan.Notices) > 0 {
 		return nil, &RejectedError{Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: plan.Notices[0]}
 	}
 	return plan, nil

@@ -23,6 +23,7 @@ func TestEveryOperationNeedsItsRole(t *testing.T) {
 
 		"restore_secret": api.Role_ROLE_DEPLOYER, "purge_service": api.Role_ROLE_DEPLOYER, "purge_secret": api.Role_ROLE_DEPLOYER,
 		"remove_volume": api.Role_ROLE_DEPLOYER, "move_volume": api.Role_ROLE_DEPLOYER,
+		"run_job": api.Role_ROLE_DEPLOYER, "suspend_job": api.Role_ROLE_DEPLOYER, "resume_job": api.Role_ROLE_DEPLOYER, "restart_task": api.Role_ROLE_DEPLOYER,
 		"promote_service": api.Role_ROLE_DEPLOYER, "pause_service": api.Role_ROLE_DEPLOYER, "resume_service": api.Role_ROLE_DEPLOYER,
 	}
 	c := newCluster(t)

@@ -104,7 +104,7 @@ func (s *State) applyBoundedOperation(request *request, operation *api.Operation
 		services = []string{target}
 	}
 	// A move or a rebalance keeps the spec of each slot, which may be an earlier one too.
-	movesTasks := (operation.GetMoveTask() != nil || operation.GetRebalanceService() != nil) && !s.IsBelowLevel4()
+	movesTasks := (operation.GetMoveTask() != nil || operation.GetRebalanceService() != nil || operation.GetRestartTask() != nil) && !s.IsBelowLevel4()
 	for _, name := range services {
 		if expression, found := s.Fleet().FindMissingConstraint(name, placement.Constraints, addsReplicas || movesTasks); found {
 			return rejection.New(denied, "operator %q may start tasks only where %q holds, and service %q would run a spec without that constraint: "+

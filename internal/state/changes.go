@@ -81,6 +81,7 @@ func listServiceFields(spec *api.ServiceSpec, revision uint64, replicas uint32) 
 	if spec.Priority != api.Priority_PRIORITY_NORMAL {
 		fields = append(fields, field{"priority", stable.ToLower(strings.TrimPrefix(spec.Priority.String(), "PRIORITY_"))})
 	}
+	fields = appendScheduleFields(fields, spec.Schedule)
 	if task.GetGpus() > 0 {
 		fields = append(fields, field{"gpus", formatNumber(task.GetGpus())})
 	}

@@ -157,5 +157,5 @@ func isEventVisible(event *api.Event, reader authority) bool {
 
 func isServiceEvent(event *api.Event) bool {
 	subject, _, _ := strings.Cut(event.Action, ".")
-	return subject == "service" || subject == "rollout" || subject == "task"
+	return subject == "service" || subject == "rollout" || subject == "task" || subject == "job"
 }

@@ -105,6 +105,9 @@ func (g *historyGenerator) addWorkloadControls(spec *api.ServiceSpec) {
 func (g *historyGenerator) drawWorkloadControl(service, worker string) *api.Operation {
 	current := g.state.getServiceRevision(service)
 	update := &api.ServiceInfo{Spec: &api.ServiceSpec{Name: service}, Id: current.Id, Revision: current.Revision}
+	if g.drawOneIn(2) {
+		return g.drawJobOperation(service)
+	}
 	return drawElement(g.random, update.MakePromotion(), update.MakeAbort(),
 		&api.Operation{Kind: &api.Operation_PauseService{PauseService: &api.PauseService{Name: service}}},
 		&api.Operation{Kind: &api.Operation_ResumeService{ResumeService: &api.ResumeService{Name: service}}},

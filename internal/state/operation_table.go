@@ -18,7 +18,7 @@ var operationTable []operationDefinition[*api.Operation]
 func init() {
 	operationTable = slices.Concat(addRestoreOperation(addRolloutOperations(defineServiceOperations())), defineWorkerOperations(), defineSecretOperations(),
 		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations(), defineTombstoneOperations(),
-		definePauseOperations())
+		definePauseOperations(), defineJobOperations())
 }
 
 const (
@@ -97,6 +97,16 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 				return s.chargeScanCost(r, s.orchestrator.MoveTaskAs(r.command.ID, move, s.getMoveAuthority(r)))
 			},
 			summarize: func(move *api.MoveTask) string { return "slot " + formatNumber(move.Slot) + ", without its data" },
+		}),
+		defineOperation((*api.Operation).GetRestartTask, operationDefinition[*api.RestartTask]{
+			action: "task.restart", featureLevel: 5, role: roleDeployer, class: eventClassWorkload, flags: flagStartsTasks | flagScansState,
+			getTarget: (*api.RestartTask).GetService,
+			apply: func(s *State, r *request, restart *api.RestartTask) error {
+				err := s.orchestrator.RestartTask(r.command.ID, restart)
+				r.scanCost += s.orchestrator.TakeScanCost()
+				return err
+			},
+			summarize: func(restart *api.RestartTask) string { return "task " + formatNumber(restart.TaskId) },
 		}),
 		defineOperation((*api.Operation).GetGrantLogAccess, operationDefinition[*api.GrantLogAccess]{
 			action: "service.logs", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,

@@ -80,7 +80,8 @@ func TestEveryOperationHasAnApprovalRule(t *testing.T) {
 	}
 	require.Equal(t, "[deploy_service scale_service remove_service rollback_service rebalance_service "+
 		"add_worker update_worker remove_worker join_worker create_join_token revoke_join_token put_secret remove_secret reshare_secret "+
-		"stage_manager_set complete_replacement grant_log_access grant_exec_access cancel_command create_proposal approve_proposal withdraw_proposal move_task set_round_trips dry_run release_secret "+
+		"stage_manager_set complete_replacement grant_log_access grant_exec_access cancel_command create_proposal approve_proposal withdraw_proposal move_task "+
+		"run_job suspend_job resume_job restart_task set_round_trips dry_run release_secret "+
 		"select_volume remove_volume move_volume finish_restore promote_service pause_service resume_service restore_secret purge_service purge_secret "+
 		"pause_orchestration resume_orchestration]", fmt.Sprint(immediate), "operations without approval")
 }

@@ -40,13 +40,14 @@ func findPostgres(t testing.TB) string {
 }
 
 // buildPostgresImage copies the server in binaryDirectory, with its libraries and data files, from this machine.
-func buildPostgresImage(binaryDirectory string) (v1.Image, error) {
+// The programs at toolPaths are added to that directory.
+func buildPostgresImage(binaryDirectory string, toolPaths ...string) (v1.Image, error) {
 	versionDirectory := filepath.Dir(binaryDirectory)
 	paths := []string{"/bin/sh", versionDirectory + "/lib/plpgsql.so", versionDirectory + "/lib/dict_snowball.so"}
 	for _, program := range []string{"postgres", "initdb", "pg_isready"} {
 		paths = append(paths, filepath.Join(binaryDirectory, program))
 	}
-	libraries := lo.Must(exec.Command("ldd", paths...).Output())
+	libraries := lo.Must(exec.Command("ldd", append(paths, toolPaths...)...).Output())
 	for _, match := range regexp.MustCompile(`(/\S+) \(0x`).FindAllSubmatch(libraries, -1) {
 		paths = append(paths, string(match[1]))
 	}
@@ -54,12 +55,15 @@ func buildPostgresImage(binaryDirectory string) (v1.Image, error) {
 	for _, pattern := range []string{"*.*", "timezonesets/*", "tsearch_data/*.stop", "extension/plpgsql*"} {
 		paths = append(paths, lo.Must(filepath.Glob(filepath.Join(dataDirectory, pattern)))...)
 	}
-	files := fstest.MapFS{"data": {Mode: fs.ModeDir | 0o777},
+	files := fstest.MapFS{"data": {Mode: fs.ModeDir | 0o777}, "backups": {Mode: fs.ModeDir | 0o777},
 		"etc/passwd": {Data: []byte("postgres:x:70:70::/:/bin/sh\n"), Mode: 0o644}}
 	files["usr/share/zoneinfo/UTC"] = &fstest.MapFile{Data: lo.Must(os.ReadFile("/usr/share/zoneinfo/UTC")),
 		Mode: 0o644}
 	for _, path := range lo.Uniq(paths) {
 		files[path[1:]] = &fstest.MapFile{Data: lo.Must(os.ReadFile(path)), Mode: 0o755}
+	}
+	for _, path := range toolPaths {
+		files[filepath.Join(binaryDirectory[1:], filepath.Base(path))] = &fstest.MapFile{Data: lo.Must(os.ReadFile(path)), Mode: 0o755}
 	}
 	const script = `[ -f $PGDATA/PG_VERSION ] ||
 		{ initdb --no-sync --no-locale && echo 'host all all all trust' >$PGDATA/pg_hba.conf; } &&

@@ -51,6 +51,7 @@ func newRootCommand(a *app.App) *cobra.Command {
 	addSection(root, "Run workloads:",
 		workload.NewServiceCommand(a),
 		workload.NewStackCommand(a),
+		workload.NewJobCommand(a),
 		workload.NewSecretCommand(a),
 		workload.NewVolumeCommand(a),
 		serve.NewGatewayCommand(a),

@@ -76,5 +76,8 @@ func CheckFeatureLevel(service *api.ServiceSpec, cluster *api.ClusterInfo) error
 	if hasControls && cluster.GetFeatureLevel() < api.WorkloadControlsFeatureLevel {
 		err = fmt.Errorf("service %q: canaries, priorities, devices and GPUs need `quorate feature-level %d`", service.Name, api.WorkloadControlsFeatureLevel)
 	}
+	if service.GetSchedule() != nil && cluster.GetFeatureLevel() < api.JobsFeatureLevel {
+		err = fmt.Errorf("service %q: a schedule needs `quorate feature-level %d`", service.Name, api.JobsFeatureLevel)
+	}
 	return cmp.Or(CheckMountKeys(service, cluster), err)
 }

@@ -46,13 +46,16 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 		case "progress_deadline":
 			service.Update = cmp.Or(service.Update, &api.UpdatePolicy{})
 			service.Update.ProgressDeadlineMs = c.parseDuration(key, text)
+		case "schedule", "time_zone", "overlap", "start_deadline", "job_timeout":
+			c.applyScheduleSetting(service, name, text)
 		case "stop_delay":
 			service.Task.StopDelayMs = new(c.parseDuration(key, text))
 		default:
-			c.failKey(key, "unknown key, expected auto_rebalance, canaries, health_http_port, health_http_path, health_tcp_port, job_drain_timeout, max_disruptions, "+
-				"offline_restart, priority, progress_deadline or stop_delay")
+			c.failKey(key, "unknown key, expected auto_rebalance, canaries, health_http_port, health_http_path, health_tcp_port, job_drain_timeout, job_timeout, "+
+				"max_disruptions, offline_restart, overlap, priority, progress_deadline, schedule, start_deadline, stop_delay or time_zone")
 		}
 	}
+	c.checkError(extensionKey+".schedule", CompileSchedule(service))
 	if probe.SizeVT() > 0 && isHealthCheckDisabled(config.HealthCheck) {
 		c.notices.add("the health check is disabled, so the probe in "+extensionKey+" does not run", c.name)
 	} else if probe.SizeVT() > 0 {

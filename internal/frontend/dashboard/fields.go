@@ -31,6 +31,8 @@ func appendFields(fields []field, prefix string, message protoreflect.Message) [
 		descriptor := descriptors.Get(index)
 		switch path, value := prefix+string(descriptor.Name()), message.Get(descriptor); {
 		case !message.Has(descriptor):
+		case descriptor.Name() == "calendar":
+			// The expression and the time zone of a schedule say the same in a readable form.
 		case descriptor.IsList():
 			fields = appendList(fields, path, descriptor, value.List())
 		case descriptor.Message() != nil && descriptor.ContainingOneof() != nil && proto.Size(value.Message().Interface()) == 0:

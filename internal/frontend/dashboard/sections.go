@@ -84,6 +84,7 @@ func (v *view) buildSections(current readings) map[string]any {
 	}
 	v.addVolumeSections(sections, current)
 	v.addLiveSections(sections, &current)
+	v.addJobSections(sections, current, services)
 	pageSize := listPageSize
 	if v.kind == "overview" {
 		pageSize = panelPageSize

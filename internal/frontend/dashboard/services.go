@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/frontend/jobs"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
@@ -50,6 +51,9 @@ func lacksReplicas(service *api.ServiceInfo) bool {
 func classifyService(service *api.ServiceInfo, nowMs int64) state {
 	rollout := service.RolloutState
 	hasFault := service.PendingTasks+service.RestartingTasks+service.FailedTasks+service.LostTasks > 0
+	if current, found := classifySchedule(service, hasFault); found {
+		return current
+	}
 	isOverdue := nowMs-service.UpdatedAtMs > convergenceGraceMs
 	isRolling := rollout == api.RolloutState_ROLLOUT_STATE_UPDATING || rollout == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
 	switch isShort := lacksReplicas(service); {
@@ -103,10 +107,13 @@ func explainService(service *api.ServiceInfo, current state) string {
 			parts = append(parts, service.RolloutMessage)
 		}
 	}
-	if current.isProblem() && !strings.Contains(service.RolloutMessage, service.LastFailure) {
+	if failure := jobs.DescribeLastFailure(service); failure != "" {
+		parts = append(parts, failure)
+	}
+	if current.isProblem() && !jobs.IsIdle(service) && !strings.Contains(service.RolloutMessage, service.LastFailure) {
 		parts = append(parts, "last failure: "+service.LastFailure)
 	}
-	if service.GetSpec().GetGlobal() && service.DesiredTasks == 0 {
+	if service.GetSpec().GetGlobal() && service.DesiredTasks == 0 && !jobs.IsIdle(service) {
 		parts = append(parts, "no worker is eligible")
 	}
 	return strings.Join(parts, "; ")

@@ -40,7 +40,9 @@ type view struct {
 	taskID uint64
 	// page selects the rows of the view's main table, pastPage those of its past tasks, and volumePage those of its volumes.
 	page, pastPage, volumePage int
-	queries                    map[source]*api.Query
+	// schedulePage selects the rows of the overview's schedules.
+	schedulePage int
+	queries      map[source]*api.Query
 }
 
 // parseView reads the parameters that docs/internals/dashboard.md lists.
@@ -68,6 +70,7 @@ func parseView(queryString string) (view, error) {
 	v := view{
 		kind: parameters.Get("view"), name: parameters.Get("name"), search: parameters.Get("search"), taskID: parseNumber("task", 64),
 		page: int(parseNumber("page", 31)), pastPage: int(parseNumber("past_page", 31)), volumePage: int(parseNumber("volume_page", 31)),
+		schedulePage: int(parseNumber("schedule_page", 31)),
 		// Every view shows the warnings.
 		queries: map[source]*api.Query{
 			sourceCluster:   {Kind: api.QueryKind_QUERY_KIND_CLUSTER},

@@ -15,7 +15,7 @@ import (
 // detachParameter concerns the gateway alone, so it is no field of the operation.
 const detachParameter = "detach"
 
-// deployService applies a spec and, if it is a job, waits for its end.
+// deployService applies a spec and, if it is a job without a schedule, waits for its end.
 func (g *gateway) deployService(ctx context.Context, request *http.Request) (any, error) {
 	isDetached, err := parseSwitch(request, detachParameter)
 	if err != nil {
@@ -26,6 +26,9 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 		return nil, err
 	}
 	service := operation.GetDeployService().Spec
+	if err := compose.CompileSchedule(service); err != nil {
+		return nil, newBadRequest("%w", err)
+	}
 	cluster, err := g.Client.GetCluster(ctx)
 	if err != nil {
 		return nil, &commandError{client.Outcome{Status: client.StatusRefused, Err: err}}
@@ -54,10 +57,10 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	if len(notices) > 0 {
 		document["warning"] = strings.Join(notices, "\n")
 	}
-	if !isJob || isDetached || (!runsContainers && !service.Task.RunsCode()) {
+	if !isJob || isDetached || service.Schedule != nil || (!runsContainers && !service.Task.RunsCode()) {
 		return document, nil
 	}
-	return g.waitForJob(request, service.Name, outcome, document)
+	return g.waitForJob(request, jobWait{name: service.Name, result: outcome.Result}, document)
 }
 
 // resolveImage gives a container's image its digest, and protects its volumes, before the gateway signs the command.

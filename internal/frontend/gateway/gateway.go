@@ -58,7 +58,8 @@ func New(config Config) http.Handler {
 	g := &gateway{Config: config, readSlots: make(chan struct{}, maxConcurrentReads), watchSlots: make(chan struct{}, maxConcurrentWatches)}
 	routes := append(g.listReadRoutes(), g.listTombstoneReadRoutes()...)
 	if !config.ReadOnly {
-		routes = slices.Concat(routes, g.listCommandRoutes(), g.listRolloutRoutes(), g.listVolumeCommandRoutes(), g.listRestoreRoutes(), g.listOrchestrationRoutes())
+		routes = slices.Concat(routes, g.listCommandRoutes(), g.listRolloutRoutes(), g.listVolumeCommandRoutes(), g.listRestoreRoutes(), g.listOrchestrationRoutes(),
+			g.listJobRoutes())
 	}
 	routes = appendDescriptionRoute(routes, config.Version)
 

@@ -187,6 +187,7 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 
 	callRolloutRoutes(t, cluster, c)
 	callTombstoneRoutes(t, cluster, c)
+	callJobRoutes(t, cluster, c)
 	callVolumeRoutes(t, cluster, c)
 	callOrchestrationRoutes(t, c)
 

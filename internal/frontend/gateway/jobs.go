@@ -14,7 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
-// jobError says that a deploy has applied, and that its job has not completed.
+// jobError says that a command has applied, and that its job has not completed.
 type jobError struct {
 	// document is the body of the response.
 	document apijson.Object
@@ -23,16 +23,25 @@ type jobError struct {
 
 func (e *jobError) Error() string { return e.cause.Error() }
 
-// waitForJob adds the member job to the document of an applied deploy. Only the caller bounds the run time of a job.
-func (g *gateway) waitForJob(request *http.Request, name string, outcome client.Outcome, document apijson.Object) (any, error) {
-	state, err := g.followJob(request.Context(), name, outcome.Result)
+// jobWait is the applied command that has started the job name: a deploy or, with isRun, an api.RunJob.
+type jobWait struct {
+	name   string
+	result *api.Result
+	isRun  bool
+	// startedAtMs is the start of the run, once followJob has read it. The job still lists the exits of earlier runs.
+	startedAtMs int64
+}
+
+// waitForJob adds the member job to the document of an applied command. Only the caller bounds the run time of a job.
+func (g *gateway) waitForJob(request *http.Request, wait jobWait, document apijson.Object) (any, error) {
+	state, err := g.followJob(request.Context(), &wait)
 	job := apijson.Object{"state": state}
 	document["job"] = job
 	if err == nil {
 		return document, nil
 	}
 	if state == jobs.StateFailed {
-		if task := g.findFailedTask(request.Context(), name); task != nil {
+		if task := g.findFailedTask(request.Context(), wait.name); task != nil && task.UpdatedAtMs >= wait.startedAtMs {
 			job["task_id"], job["exit_code"], job["cause"] = apijson.TaskID(task.Id), task.ExitCode, task.Message
 		}
 	}
@@ -41,11 +50,15 @@ func (g *gateway) waitForJob(request *http.Request, name string, outcome client.
 }
 
 // followJob returns the job's last known state, and an error unless that is jobs.StateComplete.
-func (g *gateway) followJob(ctx context.Context, name string, result *api.Result) (jobs.State, error) {
+func (g *gateway) followJob(ctx context.Context, wait *jobWait) (jobs.State, error) {
+	name, result := wait.name, wait.result
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	updates := g.Client.Watch(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: name, OmitTasks: true}, result.GetHeight())
 	var tracker jobs.Tracker
+	if wait.isRun {
+		tracker.FollowRun(result)
+	}
 	var first *api.ServiceInfo
 	var latest client.Update
 	state, activeAt := jobs.StatePending, time.Now()
@@ -66,6 +79,7 @@ func (g *gateway) followJob(ctx context.Context, name string, result *api.Result
 			continue
 		}
 		job := latest.Result.Services[0]
+		wait.startedAtMs = client.FindRun(job, result).GetStartedAtMs()
 		if first == nil {
 			first, _ = jobs.FindAppliedRevision(result, job)
 			tracker.SetAppliedRevision(first)
@@ -77,7 +91,7 @@ func (g *gateway) followJob(ctx context.Context, name string, result *api.Result
 		case api.RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR:
 			return state, fmt.Errorf("an operator has paused the rollout of job %s: %s", name, job.RolloutMessage)
 		}
-		if !jobs.HasSameTasks(job, first) {
+		if !wait.isRun && !jobs.HasSameTasks(job, first) {
 			return state, fmt.Errorf("another command has replaced revision %d of job %s", first.Revision, name)
 		}
 		var err error

@@ -27,6 +27,9 @@ func TestDeployOfAJobRespondsWithItsOutcome(t *testing.T) {
 		expectMember(t, "exited with code 7", failed, "job", "cause")
 	}
 
+	expectMember(t, "complete", c.send("POST", "/v1/jobs/good/run", "", 200), "job", "state")
+	expectMember(t, "7", c.send("POST", "/v1/jobs/bad/run", "", 424), "job", "exit_code")
+
 	detached := c.send("PUT", "/v1/services/endless?detach=true", formatJob("exec sleep 3600"), 200)
 	expectMember(t, "<nil>", detached, "job")
 	expectMember(t, "no worker runs containers, so the tasks are stand-ins, which pull and run no image", detached, "warning")

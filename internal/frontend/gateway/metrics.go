@@ -51,12 +51,14 @@ func (g *gateway) newMetricsRoute(parameters ...parameter) route {
 type serviceCollector []*api.ServiceInfo
 
 func (serviceCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- lastSuccessDescription
 	for _, metric := range serviceMetrics {
 		descriptions <- metric.description
 	}
 }
 
 func (services serviceCollector) Collect(samples chan<- prometheus.Metric) {
+	collectLastSuccesses(services, samples)
 	for _, metric := range serviceMetrics {
 		for _, service := range services {
 			// The labels are valid UTF-8, because the cluster accepts only ASCII names.

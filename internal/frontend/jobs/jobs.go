@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 )
 
 // retryPeriod is how long a job without a limit on its attempts may keep failing before it counts as failed. With the
@@ -41,6 +42,8 @@ type Tracker struct {
 	previous *api.ServiceInfo
 	// initialInterruptions is the InterruptedReplicas of the command, or else of the first status that has them.
 	initialInterruptions *uint32
+	// runCommand is the argument of FollowRun, or nil.
+	runCommand *api.Result
 }
 
 // SetRequestedCount records the replica count that the command has left, which may have changed before the first status.
@@ -60,21 +63,21 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 	if job.CompletedTasks != t.completedCount {
 		t.completedCount, t.failingSince = job.CompletedTasks, time.Time{}
 	}
-	isRetrying := job.RestartingTasks > 0 && job.LastFailure != ""
-	if isRetrying && t.failingSince.IsZero() {
+	if isRetrying(job) && t.failingSince.IsZero() {
 		t.failingSince = now
 	}
-	restart, name := job.Spec.GetRestart(), job.Spec.GetName()
-	// A window resets the count of attempts.
-	retriesForever := restart.GetMaxAttempts() == 0 || restart.GetWindowMs() != 0
+	if t.runCommand != nil {
+		return t.getRunState(now, job)
+	}
+	name := job.Spec.GetName()
 	// During a rollout, the counts include the outcomes of the previous revision.
 	isRolling := hasActiveRollout(job)
 	lacksWorker := job.Spec.GetGlobal() && job.DesiredTasks == 0
 	switch {
 	case !isRolling && job.FailedTasks > 0:
 		return StateFailed, fmt.Errorf("job %s failed: %s", name, job.LastFailure)
-	case !isRolling && isRetrying && retriesForever && now.Sub(t.failingSince) >= retryPeriod:
-		return StateFailed, fmt.Errorf("job %s keeps failing, and the cluster keeps restarting it: %s", name, job.LastFailure)
+	case !isRolling && t.keepsFailing(now, job):
+		return StateFailed, newRetryError(job)
 	case !job.Spec.GetGlobal() && job.DesiredTasks < t.requestedCount:
 		return StateFailed, fmt.Errorf("another command has scaled job %s from %d to %d replicas before it completed",
 			name, t.requestedCount, job.DesiredTasks)
@@ -82,12 +85,32 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 		return StateFailed, fmt.Errorf("a worker of job %s was drained, evicted, removed or excluded before its task completed", name)
 	case !isRolling && !lacksWorker && job.CompletedTasks >= job.DesiredTasks:
 		return StateComplete, nil
-	case job.RunningTasks > 0 || job.RestartingTasks > 0:
-		return StateRunning, nil
-	case job.StartingTasks > 0 || job.StoppingTasks > 0 || (isRolling && job.PendingTasks == 0):
-		return StateStarting, nil
 	}
-	return StatePending, nil
+	return getActiveState(job), nil
+}
+
+// getActiveState returns the state of a job that has no outcome yet.
+func getActiveState(job *api.ServiceInfo) State {
+	switch {
+	case job.RunningTasks > 0 || job.RestartingTasks > 0:
+		return StateRunning
+	case job.StartingTasks > 0 || job.StoppingTasks > 0 || (hasActiveRollout(job) && job.PendingTasks == 0):
+		return StateStarting
+	}
+	return StatePending
+}
+
+func isRetrying(job *api.ServiceInfo) bool { return job.RestartingTasks > 0 && job.LastFailure != "" }
+
+// keepsFailing reports whether job has failed for retryPeriod, and its restart policy never gives up.
+func (t *Tracker) keepsFailing(now time.Time, job *api.ServiceInfo) bool {
+	// A window resets the count of attempts.
+	retriesForever := spec.GetMaxAttempts(job.Spec) == 0 || job.Spec.GetRestart().GetWindowMs() != 0
+	return isRetrying(job) && retriesForever && now.Sub(t.failingSince) >= retryPeriod
+}
+
+func newRetryError(job *api.ServiceInfo) error {
+	return fmt.Errorf("job %s keeps failing, and the cluster keeps restarting it: %s", job.Spec.GetName(), job.LastFailure)
 }
 
 func hasActiveRollout(job *api.ServiceInfo) bool {

@@ -18,7 +18,7 @@ type Key struct {
 // NewKey returns a key of a kind that appendKeys produces, and whose value need not occur in the encoded event.
 func NewKey(kind byte, value string) Key { return Key{kind: kind, value: value} }
 
-// ServiceKey selects the events of a service, its rollouts, its tasks and its grant.
+// ServiceKey selects the events of a service, its rollouts, its runs, its tasks and its grant.
 func ServiceKey(name string) Key { return Key{'s', name, name} }
 
 // WorkerKey selects the events that concern a worker.
@@ -63,7 +63,7 @@ func ValueKey(field, newValue string) Key {
 func appendKeys(keys []Key, event *api.Event) []Key {
 	keys = append(keys, ActionKey(event.Action))
 	switch subject, _, _ := strings.Cut(event.Action, "."); subject {
-	case "service", "rollout", "task", "grant":
+	case "service", "rollout", "task", "job", "grant":
 		keys = append(keys, ServiceKey(event.Target))
 	case "worker":
 		keys = append(keys, WorkerKey(event.Target))

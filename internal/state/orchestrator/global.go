@@ -35,7 +35,7 @@ func (c *replicaController) scanWorkers(s *store.Service) {
 func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) bool {
 	admitted, sl := s.Config.Placement.Admits(w.Terms), s.GetSlot(w.Index+1)
 	if sl == nil {
-		return admitted && w.IsSchedulable()
+		return admitted && w.IsSchedulable() && !s.IsBetweenRuns()
 	}
 	isFinished := sl.Phase == store.PhaseFinished && sl.PredecessorID == 0 && !c.store.IsLevel1()
 	switch {

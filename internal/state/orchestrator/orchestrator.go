@@ -12,7 +12,7 @@
 //	taskController      the start and the stop of one task (task.go)
 //	revisionController  the desired spec and replica count (revision.go, resize.go)
 //
-// preemption.go stops tasks for replicas of a higher priority.
+// preemption.go stops tasks for replicas of a higher priority. job_runs.go starts and ends the runs of jobs.
 // volume_rules.go has the interface to the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
 // branches on Store.IsLevel1, Store.IsBelowLevel3 and Store.IsBelowLevel4.
 package orchestrator
@@ -90,6 +90,7 @@ func (o *Orchestrator) connectControllers() {
 func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 	o.store.Block.Height, o.work.initialQueueSequence = height, o.store.Queues.Sequence
 	o.work.previousClockMs, o.work.previousEvictionCredit = o.store.ClockMs, o.store.EvictionCredit
+	o.store.RecordTimeAfterRestore(clusterTimeMs)
 	if o.IsPaused() {
 		o.store.TimeMs = max(o.store.TimeMs, clusterTimeMs)
 	} else if clusterTimeMs > o.store.TimeMs {
@@ -134,6 +135,7 @@ func (o *Orchestrator) reconcileFleet() {
 	o.volumes.advance()
 	o.rollouts.endHolds()
 	o.fireTimers()
+	o.queueDueJobs()
 	o.reconcileServices()
 	o.advanceSweep()
 }
@@ -145,7 +147,7 @@ func (o *Orchestrator) HasWork() bool {
 	}
 	_, timerDue := o.store.Queues.FindDueTimer(o.store.ClockMs)
 	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.workers.findEvictableWorker() != nil || timerDue ||
-		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim()
+		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim() || o.store.HasDueJob()
 }
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have
@@ -154,6 +156,7 @@ func (o *Orchestrator) PrepareRestore() {
 	o.store.TaskSequence += restoreSequenceStep
 	o.workers.beginRestoreRecovery()
 	o.volumes.beginRestore()
+	o.store.RecordRestore()
 }
 
 // BeginCommand names the signer of the operations that follow, for the causes of their task changes.

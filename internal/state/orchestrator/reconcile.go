@@ -96,6 +96,9 @@ func (o *Orchestrator) reconcileQueuedService(index uint32) {
 func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished bool) {
 	o.store.Queues.Dequeue(s)
 	o.work.limit, o.store.Block.VolumeReadCost = limit, o.store.Block.Cost
+	if s.Job != nil {
+		o.advanceJob(s)
+	}
 	switch {
 	case s.Removed:
 		o.replicas.removeExcessSlots(s)
@@ -151,7 +154,7 @@ func (o *Orchestrator) hasCommandBehindBatch(s *store.Service) bool {
 
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.
 func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
-	dueTimes := [5]int64{o.rollouts.getRolloutWakeTime(s), 4: getReturnWakeTime(s)}
+	dueTimes := [6]int64{o.rollouts.getRolloutWakeTime(s), 4: getReturnWakeTime(s), 5: s.Job.GetDeadlineClockMs()}
 	if s.Scan.Cause != nil {
 		dueTimes[1] = s.Scan.ResumeClockMs
 	}

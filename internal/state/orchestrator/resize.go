@@ -21,6 +21,9 @@ func (c *revisionController) setReplicas(s *store.Service, replicas uint32, caus
 	c.store.MarkVolumeUseChanged(s)
 	c.store.Totals.Replicas += int(replicas) - int(s.Replicas)
 	s.Replicas, s.Rollout.Replicas = replicas, min(s.Rollout.Replicas, replicas)
+	if s.HasFixedSlotTarget() {
+		return true
+	}
 	reached := uint32(s.Slots.Len())
 	direction := cmp.Compare(replicas, reached)
 	path := make([]store.Resize, 0, len(s.Resizes)+1)
@@ -53,6 +56,6 @@ func finishResizeStep(s *store.Service) {
 // deferResizes records that the rest of the resize has to wait, and so is no direct effect of a command.
 func deferResizes(s *store.Service) {
 	if slices.ContainsFunc(s.Resizes, func(step store.Resize) bool { return store.IsDirect(step.Cause) }) {
-		s.Resizes = []store.Resize{{Cause: store.DeferCause(s.Resizes[len(s.Resizes)-1].Cause), Target: s.Replicas}}
+		s.Resizes = []store.Resize{{Cause: store.DeferCause(s.Resizes[len(s.Resizes)-1].Cause), Target: s.GetSlotTarget()}}
 	}
 }

@@ -27,9 +27,10 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 	if !o.store.IsLevel1() {
 		recordOutcome(&next, store.GetWorkerIndex(t.ID), exitCode)
 	}
+	maxAttempts := spec.GetMaxAttempts(s.Config.Spec)
 	if condition := policy.GetCondition(); condition == api.RestartCondition_RESTART_CONDITION_NONE ||
 		condition == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && exitCode == 0 ||
-		policy.GetMaxAttempts() != 0 && next.WindowAttempts >= policy.GetMaxAttempts() {
+		maxAttempts != 0 && next.WindowAttempts >= maxAttempts {
 		return &next, store.PhaseFinished
 	}
 	next.DueClockMs = o.store.ClockMs + taskspec.ComputeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)

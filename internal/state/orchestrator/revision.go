@@ -71,6 +71,11 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 		}
 		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(c.store, s), false, "", store.FailureEvent{}
 	}
+	if nextSpec.GetSchedule() != nil {
+		c.applySchedule(s, &next, cause)
+	} else if !nextSpec.GetJob() {
+		s.Job = nil
+	}
 	c.store.SetConfig(s, &next)
 	retryUnplacedSlots(c.store, s)
 }
@@ -163,6 +168,10 @@ func (c *revisionController) incrementVersion(s *store.Service) {
 
 // startRollout supersedes any unfinished rollout by one from previous to the current spec.
 func (c *revisionController) startRollout(s *store.Service, previous *api.ServiceSpec, state api.RolloutState, cause *api.Cause) {
+	if s.IsScheduled() {
+		// The next run has the current spec.
+		return
+	}
 	c.store.MarkPolicyChanged(s)
 	r, followsFailure := &s.Rollout, s.Rollout.IsPaused()
 	*r = store.Rollout{
@@ -198,7 +207,7 @@ func (c *revisionController) resumeRollout(s *store.Service, cause *api.Cause) {
 
 // revisitSlot has a rollout visit a slot that has just got a task of an earlier revision.
 func (c *revisionController) revisitSlot(s *store.Service, number uint32, cause *api.Cause) {
-	if s.Removed && !c.store.IsBelowLevel3() {
+	if s.Removed && !c.store.IsBelowLevel3() || s.IsScheduled() {
 		// The failure of a rollout would restore FallbackReplicas, and the remaining tasks would never stop.
 		return
 	}

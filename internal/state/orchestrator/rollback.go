@@ -39,6 +39,9 @@ func (o *Orchestrator) RollbackService(
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
 	}
+	if err := checkJobChange(s, next); err != nil {
+		return 0, err
+	}
 	o.offerRollbackCredentials(s, next, storedCredentials, preferred, s.Config.Spec)
 	if err := o.volumes.checkRollback(s, next, false); err != nil {
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
@@ -58,7 +61,7 @@ func (o *Orchestrator) RestoreFallback(
 	previous *api.ServiceSpec, secrets SecretResolver, storedCredentials []*statepb.SecretVersion, isAllowed func(target *api.ServiceSpec) bool,
 ) {
 	s := o.store.LookUpService(previous.GetName())
-	if s == nil || s.Config.Fallback != nil || o.store.IsBelowLevel4() || s.Replicas == 0 && !s.IsGlobal() {
+	if s == nil || s.Config.Fallback != nil || s.IsScheduled() || o.store.IsBelowLevel4() || s.Replicas == 0 && !s.IsGlobal() {
 		return
 	}
 	current := s.Config.Spec

@@ -11,7 +11,7 @@ import (
 // a service with local volumes are not interchangeable, so it loses its newest.
 func (c *replicaController) removeExcessSlots(s *store.Service) {
 	var crowded *scheduler.Selector
-	for s.Slots.Len() > int(s.Replicas) && c.work.hasBudget() {
+	for s.Slots.Len() > int(s.GetSlotTarget()) && c.work.hasBudget() {
 		if c.volumes.hasNumberedSlots(s) {
 			c.tasks.removeSlot(s, findHighestSlot(s), s.Resizes[0].Cause, getScaleDownReason(s))
 			finishResizeStep(s)

@@ -38,7 +38,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
-	if err := checkCanaryUpdate(existing, next); err != nil {
+	if err := cmp.Or(checkCanaryUpdate(existing, next), checkJobChange(existing, next)); err != nil {
 		return 0, err
 	}
 	if existing != nil {
@@ -56,7 +56,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		return created.Version, nil
 	}
 	s := o.store.EditService(existing.GetIndex())
-	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1()
+	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1() && next.GetSchedule() == nil
 	previousRollout, previousSpec := s.Rollout.Number, s.Config.Spec
 	revised, resized := o.updateSpec(s, next, cause), o.revisions.setReplicas(s, replicas, cause)
 	applyCanaryPolicy(s, previousSpec)
@@ -138,9 +138,12 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 	first.Deployer = selectDeployer(o.store, nil, cause)
 	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
 	o.store.IndexName(s, true)
+	if next.GetSchedule() != nil {
+		o.revisions.beginSchedule(s, next.GetSchedule(), cause)
+	}
 	o.volumes.recordCreation(s, cause)
 	o.revisions.setReplicas(s, replicas, cause)
-	if s.IsGlobal() {
+	if s.IsGlobal() && !s.IsScheduled() {
 		s.Scan = store.Scan{Cause: cause}
 	}
 	o.revisions.incrementVersion(s)
@@ -214,8 +217,8 @@ func (o *Orchestrator) RemoveService(commandID certificate.Hash, operation *api.
 	o.store.IndexName(s, false)
 	o.store.SetBlocked(s, false)
 	o.revisions.setReplicas(s, 0, cause)
-	if s.IsGlobal() {
-		s.Resizes = []store.Resize{{Cause: cause}}
+	if s.IsGlobal() || s.Job != nil {
+		s.Resizes, s.Job = []store.Resize{{Cause: cause}}, nil
 	}
 	s.Removed, s.Rollout, s.Scan = true, store.Rollout{Number: s.Rollout.Number + 1}, store.Scan{}
 	if !o.store.IsLevel1() {

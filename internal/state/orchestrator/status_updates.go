@@ -136,10 +136,7 @@ func (c *taskController) recordExit(s *store.Service, t *store.Task, statusUpdat
 	message := statusUpdate.GetMessage()
 	info.Message = strings.ToValidUTF8(message[:min(len(message), statepb.MaxStatusUpdateMessageBytes)], "?")
 	info.State, info.Assigned, info.ExitCode, info.UpdatedAtMs = api.TaskState_TASK_STATE_COMPLETE, false, statusUpdate.GetExitCode(), c.store.TimeMs
-	description := fmt.Sprintf("task %d on worker %s exited with code %d", t.ID, info.GetWorker(), info.GetExitCode())
-	if !strings.HasSuffix(description, info.GetMessage()) {
-		description += ": " + info.GetMessage()
-	}
+	description := describeExit(info)
 	if info.GetExitCode() != 0 {
 		info.State = api.TaskState_TASK_STATE_FAILED
 		if t.Template.RunsLike(s.Config.Template) {
@@ -148,6 +145,14 @@ func (c *taskController) recordExit(s *store.Service, t *store.Task, statusUpdat
 	}
 	s.Exits = append(slices.Clip(s.Exits[max(0, len(s.Exits)+1-maxExits):]), info)
 	c.store.Log.LogExit(info)
+	return description
+}
+
+func describeExit(exit *api.TaskInfo) string {
+	description := fmt.Sprintf("task %d on worker %s exited with code %d", exit.GetId(), exit.GetWorker(), exit.GetExitCode())
+	if !strings.HasSuffix(description, exit.GetMessage()) {
+		description += ": " + exit.GetMessage()
+	}
 	return description
 }
 

@@ -53,6 +53,8 @@ func getReplacementReason(successor *store.Task) api.EndReason {
 // inferEndReason returns why t cannot stay on its worker w.
 func (e *effectRecorder) inferEndReason(s *store.Service, t *store.Task, w *store.Worker, cause *api.Cause) api.EndReason {
 	switch {
+	case cause.GetKind() == api.CauseKind_CAUSE_KIND_RESTART:
+		return api.EndReason_END_REASON_RESTARTED
 	// The worker may have returned since the move began. The drain of a down worker also sets evicted.
 	case cause.GetKind() == api.CauseKind_CAUSE_KIND_WORKER_DOWN && cause.GetWorker() == w.Spec.GetName(), w.Evicted && !w.IsDraining():
 		return api.EndReason_END_REASON_EVICTED

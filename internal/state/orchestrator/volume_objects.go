@@ -167,18 +167,18 @@ func (o objectRules) placeGroup(g *store.VolumeGroup, w *store.Worker, cause *ap
 
 // finishTurn replaces the slots above the replica count that an update has given their first volume by the missing lower ones.
 func (o objectRules) finishTurn(s *store.Service) {
-	for s.PhaseCounts[store.PhaseUnplaced] > 0 && !s.IsGlobal() && s.Slots.Len() <= int(s.Replicas) {
+	for s.PhaseCounts[store.PhaseUnplaced] > 0 && !s.IsGlobal() && s.Slots.Len() <= int(s.GetSlotTarget()) {
 		key, _ := s.UnsteadySlots.SeekLast(store.MakePhaseKey(store.PhaseUnplaced+1) - 1)
 		number := store.GetSlotNumber(key)
 		sl := s.GetSlot(number)
-		if number <= s.Replicas || o.store.Catalog.IsMigrating {
+		if number <= s.GetSlotTarget() || o.store.Catalog.IsMigrating {
 			return
 		}
 		if o.store.Queues.Enqueue(s); !o.work.hasBudget() {
 			return
 		}
 		o.tasks.removeSlot(s, number, sl.Cause, reasonUpdated)
-		s.Resizes = []store.Resize{{Cause: sl.Cause, Target: s.Replicas}}
+		s.Resizes = []store.Resize{{Cause: sl.Cause, Target: s.GetSlotTarget()}}
 	}
 }
 

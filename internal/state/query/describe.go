@@ -21,6 +21,7 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 		CompletedTasks: s.GetCompletedCount(), FailedTasks: s.FailedCount, LastFailure: q.getUnresolvedFailure(s),
 		Rebalancing: !s.IsGlobal() && s.Scan.Cause != nil, AwaitsStoppingTasks: q.scheduler.AwaitsStoppingTasks(s),
 	}
+	info.JobStatus = s.Job.GetStatus()
 	info.RolloutState, info.RolloutMessage = s.DescribeRollout()
 	if !s.IsGlobal() {
 		info.Spec.Replicas = new(s.Replicas)

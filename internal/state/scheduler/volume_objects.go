@@ -63,7 +63,7 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 	if reason := sc.store.Catalog.ExplainFreeze(); reason != "" {
 		return Affinity{IsRestricted: true, delayReason: reason}
 	}
-	if number > s.Replicas && r.HasNumberedSlots() {
+	if number > max(s.Replicas, s.GetSlotTarget()) && r.HasNumberedSlots() {
 		return delayAffinity("a service with volumes has the slots 1 to %d, so a lower slot replaces this one", s.Replicas)
 	}
 	for index, mount := range mounts {

@@ -135,11 +135,11 @@ func (l *loader) loadService(service *decodedService) error {
 		}
 		l.store.WriteSlot(s, number, sl)
 	}
-	if count := len(s.Resizes); (s.Removed || !s.IsGlobal()) && s.Slots.Len() != int(s.Replicas) &&
-		(count == 0 || s.Resizes[count-1].Target != s.Replicas) {
-		return stable.Errorf("service %q has %d slots and no resize to its %d replicas", s.GetName(), s.Slots.Len(), s.Replicas)
+	if count, target := len(s.Resizes), s.GetSlotTarget(); (s.Removed || !s.IsGlobal()) && s.Slots.Len() != int(target) &&
+		(count == 0 || s.Resizes[count-1].Target != target) {
+		return stable.Errorf("service %q has %d slots and no resize to its %d replicas", s.GetName(), s.Slots.Len(), target)
 	}
-	return nil
+	return s.CheckJob()
 }
 
 func (l *loader) loadWorker(worker *decodedWorker) error {

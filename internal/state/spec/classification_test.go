@@ -16,7 +16,7 @@ import (
 // safeFields lists, by message, the fields of which no value lets a task affect its host or another tenant, beyond the
 // resources that quotas count. A field of a message type stands only for itself: its own fields are listed too.
 var safeFields = map[string]string{
-	"ServiceSpec": "offline_restart auto_rebalance labels global replicas task placement update rollback restart max_disruptions job job_drain_timeout_ms",
+	"ServiceSpec": "offline_restart auto_rebalance labels global replicas task placement update rollback restart max_disruptions job job_drain_timeout_ms schedule",
 	"TaskSpec": `image command env working_directory secrets health_check stop_signal cpu_millis memory_mib ports
 		force_update runtime unresolved_image entrypoint_length container networks gpus`,
 	"ContainerSpec": `user groups hostname labels cpu_limit_millis memory_limit_bytes pids_limit ulimits cap_drop read_only
@@ -35,6 +35,8 @@ var safeFields = map[string]string{
 	"ImagePlatforms": "digest architectures",
 	"UpdatePolicy":   "parallelism delay_ms start_first stop_first monitor_ms max_failure_ppm failure_action progress_deadline_ms canaries",
 	"RestartPolicy":  "condition delay_ms max_attempts window_ms",
+	"JobSchedule":    "expression time_zone overlap start_deadline_ms timeout_ms calendar",
+	"Calendar":       "interval_ms minute_mask hour_mask day_mask weekday_mask month_mask utc_offsets_s transition_times_s",
 	"Label":          "key value",
 }
 

@@ -42,6 +42,7 @@ func normalizeService(service *api.ServiceSpec, stopSignalErr error, parseAttrib
 		placementErr, checkUpdatePolicy("update", service.GetUpdate()), checkUpdatePolicy("rollback", service.GetRollback()),
 		checkEnum("offline restart", service.GetOfflineRestart(), api.OfflineRestart_name),
 		checkEnum("restart condition", service.GetRestart().GetCondition(), api.RestartCondition_name), checkWorkloadControls(service),
+		CheckSchedule(service),
 	); err != nil {
 		return nil, stable.Errorf("service %q: %w", service.GetName(), err)
 	}

@@ -74,7 +74,7 @@ func (s *Service) GetDesiredCount() uint32 {
 	if s.IsGlobal() {
 		return uint32(s.Slots.Len()) - s.EvictedSlotCount
 	}
-	return s.Replicas
+	return s.GetSlotTarget()
 }
 
 // IsEvicted reports whether sl, of a global service, keeps its task on an evicted worker in order to learn whether it has
@@ -83,7 +83,8 @@ func (sl *Slot) IsEvicted() bool { return sl.Exempt && sl.TaskID != 0 }
 
 // GetMissingCount returns the number of replicas that have no slot yet.
 func (s *Service) GetMissingCount() uint32 {
-	return s.Replicas - min(s.Replicas, uint32(s.Slots.Len()))
+	target := s.GetSlotTarget()
+	return target - min(target, uint32(s.Slots.Len()))
 }
 
 // GetPendingCount returns the number of tasks that fit on no worker.

@@ -20,7 +20,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
-		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record, Pause: st.Pause,
+		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record, Pause: st.Pause, RestoredAtMs: st.Jobs.RestoredAtMs,
 	}
 }
 
@@ -31,6 +31,7 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.Level1BusyBlocks, st.BusyUntilClockMs, st.RemovedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
 	st.Trees.Removals.count, st.subnetOffset = record.GetRemovalCount(), record.GetSubnetOffset()
 	st.PeerScan, st.Pause = record.GetPeerScan(), record.GetPause()
+	st.Jobs.RestoredAtMs = record.GetRestoredAtMs()
 	st.Trees.isWide = record.GetHasWideIndexes()
 	st.Priorities.Record = record.GetPreemption()
 	st.Network = cmp.Or(record.GetNetwork(), st.Network)
@@ -175,7 +176,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		Id: s.ID, Version: s.Version, Replicas: s.Replicas, Removed: s.Removed, Blocked: s.Blocked,
 		QueuePosition: s.QueuePosition, WakeClockMs: s.wakeClockMs, CreatedAtMs: s.CreatedAtMs, UpdatedAtMs: s.UpdatedAtMs,
 		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.LastFailure, Proven: s.Proven, FallbackReplicas: s.FallbackReplicas,
-		OfflineRestartCursor: s.OfflineRestartCursor, RegionLosses: s.RegionLosses,
+		OfflineRestartCursor: s.OfflineRestartCursor, RegionLosses: s.RegionLosses, Job: s.Job,
 		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
 		CreationCommandId: s.CreationCommandID, PredecessorServiceId: s.PredecessorServiceID, InterruptedReplicas: s.InterruptedReplicas,
 		CountChange: s.CountChange, PreemptionClockMs: s.PreemptionClockMs, LacksVictims: s.LacksVictims,
@@ -192,7 +193,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 	s.CreatedAtMs, s.UpdatedAtMs, s.LastFailure = record.GetCreatedAtMs(), record.GetUpdatedAtMs(), record.GetLastFailure()
 	s.Proven, s.FallbackReplicas, s.CreationCommandID = record.GetProven(), record.FallbackReplicas, record.GetCreationCommandId()
 	s.PredecessorServiceID, s.InterruptedReplicas = record.GetPredecessorServiceId(), record.GetInterruptedReplicas()
-	s.CountChange = record.GetCountChange()
+	s.CountChange, s.Job = record.GetCountChange(), record.GetJob()
 	s.PreemptionClockMs, s.LacksVictims = record.GetPreemptionClockMs(), record.GetLacksVictims()
 	s.OfflineRestartCursor, s.RegionLosses = record.GetOfflineRestartCursor(), record.GetRegionLosses()
 	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}

@@ -148,7 +148,11 @@ func (s *Service) GetSlotRevision(sl *Slot) *ParsedRevision {
 // GetNewSlotRevision returns the revision of the next slot that the service adds. While an update is paused or has
 // slots left to visit, that is the stable revision, except for the replicas that the update itself asked for.
 // From feature level 4, a job gets its current revision, because a run of a superseded one cannot be undone.
+// A scheduled job gets the revision with which its run has started.
 func (s *Service) GetNewSlotRevision(st *Store) *ParsedRevision {
+	if s.IsScheduled() && len(s.Config.Retained) > 0 {
+		return s.Config.Retained[0]
+	}
 	if s.Config.Spec.GetJob() && !st.IsBelowLevel4() {
 		return s.Config.ParsedRevision
 	}
@@ -174,7 +178,7 @@ func (s *Service) GetNewSlotRevision(st *Store) *ParsedRevision {
 // IsRolloutSuspended reports whether the newest rollout has ended before any task of its revision could start. The service
 // then keeps its fallback and its retained revisions, and the rollout resumes once such a task can start.
 func (s *Service) IsRolloutSuspended() bool {
-	return len(s.Config.Retained) > 0 && !s.Rollout.IsActive() && !s.Rollout.IsPaused() && !s.Removed
+	return len(s.Config.Retained) > 0 && !s.Rollout.IsActive() && !s.Rollout.IsPaused() && !s.Removed && !s.IsScheduled()
 }
 
 // HasOutdatedTasks reports whether an assigned task has another task spec than the current one.

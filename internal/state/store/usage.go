@@ -136,7 +136,7 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 		next.maxSurge = max(next.maxSurge, uint32(max(secondTaskCount, 0)))
 		if s.Removed {
 			next.ingressPorts = 0
-		} else if next.replicas, next.isGlobal = s.Replicas, s.IsGlobal(); s.FallbackReplicas != nil {
+		} else if next.replicas, next.isGlobal = max(s.Replicas, s.GetSlotTarget()), s.IsGlobal(); s.FallbackReplicas != nil {
 			next.replicas = max(s.Replicas, *s.FallbackReplicas)
 		}
 	}

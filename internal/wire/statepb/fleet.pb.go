@@ -66,7 +66,10 @@ type FleetRecord struct {
 	// Absent until a replica may preempt a task. From feature level 5.
 	Preemption *PreemptionRecord `protobuf:"bytes,140,opt,name=preemption,proto3" json:"preemption,omitempty"`
 	// Set while orchestration is paused. From feature level 5.
-	Pause         *api.OrchestrationPause `protobuf:"bytes,480,opt,name=pause,proto3" json:"pause,omitempty"`
+	Pause *api.OrchestrationPause `protobuf:"bytes,480,opt,name=pause,proto3" json:"pause,omitempty"`
+	// The first cluster time after the newest restore from a backup, -1 until that is known, or 0. No instant of a schedule
+	// up to it starts a run. From feature level 5.
+	RestoredAtMs  int64 `protobuf:"varint,210,opt,name=restored_at_ms,json=restoredAtMs,proto3" json:"restored_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,13 @@ func (x *FleetRecord) GetPause() *api.OrchestrationPause {
 		return x.Pause
 	}
 	return nil
+}
+
+func (x *FleetRecord) GetRestoredAtMs() int64 {
+	if x != nil {
+		return x.RestoredAtMs
+	}
+	return 0
 }
 
 // PreemptionRecord is the progress of the sweep over the services with pending replicas, and the preemptions in progress.
@@ -1919,8 +1929,10 @@ type ServiceRecord struct {
 	// From feature level 5.
 	PreemptionClockMs int64 `protobuf:"varint,140,opt,name=preemption_clock_ms,json=preemptionClockMs,proto3" json:"preemption_clock_ms,omitempty"`
 	LacksVictims      bool  `protobuf:"varint,141,opt,name=lacks_victims,json=lacksVictims,proto3" json:"lacks_victims,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From feature level 5.
+	Job           *JobRecord `protobuf:"bytes,210,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -2128,6 +2140,94 @@ func (x *ServiceRecord) GetLacksVictims() bool {
 	return false
 }
 
+func (x *ServiceRecord) GetJob() *JobRecord {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+// JobRecord is the state of a job that has a schedule, or has been the target of RunJob.
+type JobRecord struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status *api.JobStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	// The replica count at the start of the active run.
+	Replicas uint32 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The cause of the newest start or end of a run.
+	Cause *api.Cause `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	// When a waiting run stops waiting, or a running one times out. 0 means never.
+	DeadlineClockMs int64 `protobuf:"varint,4,opt,name=deadline_clock_ms,json=deadlineClockMs,proto3" json:"deadline_clock_ms,omitempty"`
+	// ServiceRecord.interrupted_replicas at the start of the active run.
+	InterruptedReplicas uint32 `protobuf:"varint,5,opt,name=interrupted_replicas,json=interruptedReplicas,proto3" json:"interrupted_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *JobRecord) Reset() {
+	*x = JobRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRecord) ProtoMessage() {}
+
+func (x *JobRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
+func (*JobRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *JobRecord) GetStatus() *api.JobStatus {
+	if x != nil {
+		return x.Status
+	}
+	return nil
+}
+
+func (x *JobRecord) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *JobRecord) GetCause() *api.Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *JobRecord) GetDeadlineClockMs() int64 {
+	if x != nil {
+		return x.DeadlineClockMs
+	}
+	return 0
+}
+
+func (x *JobRecord) GetInterruptedReplicas() uint32 {
+	if x != nil {
+		return x.InterruptedReplicas
+	}
+	return 0
+}
+
 // CountChangeRecord is a change of the replica count that made no revision.
 type CountChangeRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2140,7 +2240,7 @@ type CountChangeRecord struct {
 
 func (x *CountChangeRecord) Reset() {
 	*x = CountChangeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2252,7 @@ func (x *CountChangeRecord) String() string {
 func (*CountChangeRecord) ProtoMessage() {}
 
 func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2265,7 @@ func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountChangeRecord.ProtoReflect.Descriptor instead.
 func (*CountChangeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CountChangeRecord) GetPreviousReplicas() uint32 {
@@ -2195,7 +2295,7 @@ type RegionLossList struct {
 
 func (x *RegionLossList) Reset() {
 	*x = RegionLossList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2307,7 @@ func (x *RegionLossList) String() string {
 func (*RegionLossList) ProtoMessage() {}
 
 func (x *RegionLossList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2320,7 @@ func (x *RegionLossList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLossList.ProtoReflect.Descriptor instead.
 func (*RegionLossList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegionLossList) GetEntries() []*RegionLoss {
@@ -2252,7 +2352,7 @@ type RegionLoss struct {
 
 func (x *RegionLoss) Reset() {
 	*x = RegionLoss{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2364,7 @@ func (x *RegionLoss) String() string {
 func (*RegionLoss) ProtoMessage() {}
 
 func (x *RegionLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2377,7 @@ func (x *RegionLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoss.ProtoReflect.Descriptor instead.
 func (*RegionLoss) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegionLoss) GetRegion() string {
@@ -2319,7 +2419,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2431,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2444,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -2391,7 +2491,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2503,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2516,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -2552,7 +2652,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2664,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2677,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -2635,7 +2735,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2747,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2760,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -2710,7 +2810,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xdc\b\n" +
+	"quorate.v1\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\x83\t\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2738,7 +2838,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"preemption\x18\x8c\x01 \x01(\v2\x1c.quorate.v1.PreemptionRecordR\n" +
 	"preemption\x125\n" +
-	"\x05pause\x18\xe0\x03 \x01(\v2\x1e.quorate.v1.OrchestrationPauseR\x05pause\"\xe6\x01\n" +
+	"\x05pause\x18\xe0\x03 \x01(\v2\x1e.quorate.v1.OrchestrationPauseR\x05pause\x12%\n" +
+	"\x0erestored_at_ms\x18\xd2\x01 \x01(\x03R\frestoredAtMs\"\xe6\x01\n" +
 	"\x10PreemptionRecord\x12%\n" +
 	"\x0eservice_cursor\x18\x01 \x01(\x04R\rserviceCursor\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
@@ -2912,7 +3013,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xd7\b\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x81\t\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -2939,8 +3040,15 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\rregion_losses\x18\xab\x01 \x01(\v2\x1a.quorate.v1.RegionLossListR\fregionLosses\x12@\n" +
 	"\fcount_change\x18\x1e \x01(\v2\x1d.quorate.v1.CountChangeRecordR\vcountChange\x12/\n" +
 	"\x13preemption_clock_ms\x18\x8c\x01 \x01(\x03R\x11preemptionClockMs\x12$\n" +
-	"\rlacks_victims\x18\x8d\x01 \x01(\bR\flacksVictimsB\x14\n" +
-	"\x12_fallback_replicas\"[\n" +
+	"\rlacks_victims\x18\x8d\x01 \x01(\bR\flacksVictims\x12(\n" +
+	"\x03job\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobRecordR\x03jobB\x14\n" +
+	"\x12_fallback_replicas\"\xde\x01\n" +
+	"\tJobRecord\x12-\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12\x1a\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\x12'\n" +
+	"\x05cause\x18\x03 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12*\n" +
+	"\x11deadline_clock_ms\x18\x04 \x01(\x03R\x0fdeadlineClockMs\x121\n" +
+	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\"[\n" +
 	"\x11CountChangeRecord\x12+\n" +
 	"\x11previous_replicas\x18\x01 \x01(\rR\x10previousReplicas\x12\x19\n" +
 	"\bis_scale\x18\x02 \x01(\bR\aisScale\"u\n" +
@@ -3003,7 +3111,7 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),            // 0: quorate.v1.FleetRecord
 	(*PreemptionRecord)(nil),       // 1: quorate.v1.PreemptionRecord
@@ -3021,73 +3129,78 @@ var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*VolumeLocationRecord)(nil),   // 13: quorate.v1.VolumeLocationRecord
 	(*RestartRecord)(nil),          // 14: quorate.v1.RestartRecord
 	(*ServiceRecord)(nil),          // 15: quorate.v1.ServiceRecord
-	(*CountChangeRecord)(nil),      // 16: quorate.v1.CountChangeRecord
-	(*RegionLossList)(nil),         // 17: quorate.v1.RegionLossList
-	(*RegionLoss)(nil),             // 18: quorate.v1.RegionLoss
-	(*ResizeRecord)(nil),           // 19: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),          // 20: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),             // 21: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),   // 22: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),    // 23: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),      // 24: quorate.v1.VolumeFleetRecord
-	(*api.OrchestrationPause)(nil), // 25: quorate.v1.OrchestrationPause
-	(*api.WorkerSpec)(nil),         // 26: quorate.v1.WorkerSpec
-	(api.Availability)(0),          // 27: quorate.v1.Availability
-	(*api.Cause)(nil),              // 28: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),       // 29: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),      // 30: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil),  // 31: quorate.v1.VolumeStoreStatus
-	(*api.RestartPolicy)(nil),      // 32: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),        // 33: quorate.v1.TaskMountRecord
-	(api.RolloutState)(0),          // 34: quorate.v1.RolloutState
-	(*api.Revision)(nil),           // 35: quorate.v1.Revision
-	(*api.TaskInfo)(nil),           // 36: quorate.v1.TaskInfo
+	(*JobRecord)(nil),              // 16: quorate.v1.JobRecord
+	(*CountChangeRecord)(nil),      // 17: quorate.v1.CountChangeRecord
+	(*RegionLossList)(nil),         // 18: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),             // 19: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),           // 20: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),          // 21: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),             // 22: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),   // 23: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),    // 24: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),      // 25: quorate.v1.VolumeFleetRecord
+	(*api.OrchestrationPause)(nil), // 26: quorate.v1.OrchestrationPause
+	(*api.WorkerSpec)(nil),         // 27: quorate.v1.WorkerSpec
+	(api.Availability)(0),          // 28: quorate.v1.Availability
+	(*api.Cause)(nil),              // 29: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),       // 30: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),      // 31: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil),  // 32: quorate.v1.VolumeStoreStatus
+	(*api.RestartPolicy)(nil),      // 33: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),        // 34: quorate.v1.TaskMountRecord
+	(*api.JobStatus)(nil),          // 35: quorate.v1.JobStatus
+	(api.RolloutState)(0),          // 36: quorate.v1.RolloutState
+	(*api.Revision)(nil),           // 37: quorate.v1.Revision
+	(*api.TaskInfo)(nil),           // 38: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
-	23, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	24, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	24, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	25, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
 	1,  // 3: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
-	25, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
+	26, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
 	2,  // 5: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
 	3,  // 6: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
 	3,  // 7: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
-	26, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	27, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	28, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	28, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	29, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	30, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	27, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	28, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	29, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	29, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	30, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	31, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	6,  // 14: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	31, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	32, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
 	7,  // 16: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	28, // 17: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	29, // 17: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
 	8,  // 18: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	28, // 19: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	32, // 20: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	33, // 21: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	28, // 22: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	29, // 19: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	33, // 20: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	34, // 21: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	29, // 22: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
 	14, // 23: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
 	11, // 24: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	19, // 25: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	20, // 26: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	21, // 27: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	17, // 28: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	16, // 29: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	18, // 30: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	28, // 31: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	34, // 32: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	28, // 33: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	28, // 34: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	35, // 35: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	35, // 36: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	36, // 37: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	35, // 38: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	20, // 25: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	21, // 26: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	22, // 27: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	18, // 28: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	17, // 29: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	16, // 30: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
+	35, // 31: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	29, // 32: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
+	19, // 33: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	29, // 34: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	36, // 35: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	29, // 36: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	29, // 37: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	37, // 38: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	37, // 39: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	38, // 40: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	37, // 41: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -3103,7 +3216,7 @@ func file_internal_wire_statepb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -94,6 +94,9 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 				job.SetAppliedRevision(first)
 			}
 		}
+		if service.Spec.GetSchedule() != nil && (first.Spec == nil || first.Spec.Schedule != nil) {
+			return describeSchedule(service), nil
+		}
 		// A deploy that changes no task leaves an earlier rollback to finish.
 		isEarlierRollback := isOwnRevision && service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK &&
 			service.Revision == first.Revision

@@ -44,6 +44,7 @@ func NewEditor(flags *pflag.FlagSet, forUpdate bool) *Editor {
 	editor.defineHealthFlags()
 	editor.definePlacementFlags()
 	editor.defineRestartFlags()
+	editor.defineScheduleFlags()
 	editor.defineRolloutFlags("update", func(spec *api.ServiceSpec) *api.UpdatePolicy { return getOrAllocate(&spec.Update) })
 	editor.defineRolloutFlags("rollback", func(spec *api.ServiceSpec) *api.UpdatePolicy { return getOrAllocate(&spec.Rollback) })
 	return editor
@@ -71,6 +72,9 @@ func (e *Editor) Apply(spec *api.ServiceSpec) error {
 	slices.SortStableFunc(spec.Labels, func(left, right *api.Label) int { return strings.Compare(left.Key, right.Key) })
 	if !e.forUpdate {
 		e.mode.Apply(spec)
+	}
+	if err := compose.CompileSchedule(spec); err != nil {
+		return &app.ExitError{Code: app.ExitUsage, Err: err}
 	}
 	e.AddNotice(compose.ExplainOfflineRestart(spec))
 	notices, err := compose.ApplySwarmRules(spec, current)

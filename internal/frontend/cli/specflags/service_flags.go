@@ -151,7 +151,7 @@ func (e *Editor) defineRestartFlags() {
 		func(s *api.ServiceSpec, v api.RestartCondition) { getOrAllocate(&s.Restart).Condition = v })
 	defineEdit(e, flagvalue.Duration, "restart-delay", "base of the backoff between restarts (default 5s)",
 		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Restart).DelayMs = &v })
-	defineEdit(e, flagvalue.Count, "restart-max-attempts", "most restarts of a slot; 0 means no limit",
+	defineEdit(e, flagvalue.Count, "restart-max-attempts", "most restarts of a slot; 0 means no limit, or 3 for a scheduled job",
 		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Restart).MaxAttempts = v })
 	defineEdit(e, flagvalue.Duration, "restart-window", "period in which restarts count toward the limit",
 		func(s *api.ServiceSpec, v uint32) { getOrAllocate(&s.Restart).WindowMs = v })

@@ -10,12 +10,13 @@ const dayFormat = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "sho
 const fullFormat = new Intl.DateTimeFormat("en-GB", { dateStyle: "full", timeStyle: "long" });
 
 /**
- * Returns the local time, with the day unless that is today.
+ * Returns the local time, with the day unless that is today, and the year unless that is this one.
  * @param {number} timeMs
  */
 export function formatTime(timeMs) {
-  const date = new Date(timeMs);
-  return (date.toDateString() === new Date().toDateString() ? "" : `${dayFormat.format(date)} `) + clockFormat.format(date);
+  const [date, now] = [new Date(timeMs), new Date()];
+  const year = date.getFullYear() === now.getFullYear() ? "" : `${date.getFullYear()} `;
+  return (date.toDateString() === now.toDateString() ? "" : `${dayFormat.format(date)} ${year}`) + clockFormat.format(date);
 }
 
 /** @param {number} timeMs 0 if unknown. */

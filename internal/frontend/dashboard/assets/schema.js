@@ -23,6 +23,10 @@
  *   evidence: {manager: string, epoch: number, description: string}[]}} StatusDocument
  * @typedef {{name: string, stack: string, state: State, cause: string, image: Image, running: number, desired: number,
  *   priority?: string}} ServiceRow
+ * @typedef {{number: number, state: State, scheduled_at_ms: number, started_at_ms: number, ended_at_ms: number, revision: number,
+ *   cause: string}} RunRow
+ * @typedef {{name: string, state: State, cause: string, schedule: string, next_run_at_ms: number, last_success_at_ms: number,
+ *   skipped_count: number, runs: RunRow[]}} ScheduleRow
  * @typedef {{revision: number, created_at_ms: number, state: State, image: Image, changes: Change[]}} RevisionRow
  * @typedef {{id: string, service: string, slot: number, worker: string, image: Image, state: State, cause: string,
  *   updated_at_ms: number, started_at_ms: number, replacement_id: string, replacement_worker: string,
@@ -54,6 +58,7 @@
  *   events?: EventPage | Notice, service?: ServiceRow | Notice, worker?: WorkerRow | Notice, spec?: Field[] | Notice,
  *   revisions?: RevisionRow[] | Notice, tasks?: Table<TaskRow> | Notice, past_tasks?: Table<TaskRow> | Notice,
  *   stats?: Table<StatsRow> | Notice, logs?: LogRow[] | Notice,
+ *   schedules?: Table<ScheduleRow> | Notice, job?: ScheduleRow | Notice,
  *   volumes?: Table<VolumeRow> | Notice, volume?: VolumeRow | Notice, instances?: Table<InstanceRow> | Notice}} Sections
  * @typedef {Sections & {connection: Connection}} Message
  */

@@ -23,7 +23,7 @@ import { createBadge, createElement, createLink, formatNumber, setAttributes } f
  * @param {Column<Row>[]} columns
  * @param {string} emptyText
  */
-function createTable(rows, getKey, columns, emptyText) {
+export function createTable(rows, getKey, columns, emptyText) {
   const bodyRows = rows.map((row) => setAttributes(createElement("tr", "", ...columns.map(([heading, className, createCell]) => {
     const content = createCell(row);
     return setAttributes(createElement("td", className, ...(content === "" ? [] : [content])), { "data-heading": heading });
@@ -210,7 +210,7 @@ function createTarget({ action, target, is_rejected: isRejected }) {
   const [subject] = action.split(".");
   if (isRejected) return target;
   if (subject === "worker") return createDetailLink("worker", target);
-  return ["service", "rollout", "task", "grant"].includes(subject) ? createDetailLink("service", target) : target;
+  return ["service", "rollout", "task", "job", "grant"].includes(subject) ? createDetailLink("service", target) : target;
 }
 
 /** @param {import("./schema.js").EventRow} event */

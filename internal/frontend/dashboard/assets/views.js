@@ -2,8 +2,9 @@
 // Arranges the sections of each view.
 
 import { formatAddress, getParameter, getViewKind } from "./address.js";
-import { createDetailLink, createDetailLinks, createFields, createImage, createReplicaBar, createReservationBar } from "./cells.js";
+import { createDetailLink, createDetailLinks, createFields, createImage, createReplicaBar, createReservationBar, createTime } from "./cells.js";
 import { createBadge, createElement, createLink, formatNumber, setAttributes } from "./elements.js";
+import { createNextRun, createRunTable, createScheduleTable } from "./jobs.js";
 import { maxSearchLength } from "./limits.js";
 import { createLogLines, createStatsTable } from "./live.js";
 import { createManagerCards } from "./managers.js";
@@ -81,11 +82,18 @@ function createOverview(sections, { rate, latency }) {
     ...(sections.proposals?.length ? [createPanel("proposals", "", ["Awaiting approval", createElement("small", "", "Another administrator runs: quorate proposal approve ID")], createProposalTable(sections.proposals))] : []),
     setAttributes(createElement("section", "", createElement("h2", "", "Managers", legend), createSection(sections.managers, createManagerCards)), { id: "managers" }),
     createPanel("services", "", ["Services", createLink(formatAddress({ view: "services" }), "Search all")], createSection(sections.services, createServiceTable)),
+    ...createSchedulePanels(sections),
     createPanel("rate", "quarter", ["Commands per second", createElement("b", "", rate.formatValue())], rate.createImage()),
     createPanel("latency", "quarter", ["Verified read latency", createElement("b", "", latency.formatValue())], latency.createImage()),
     createPanel("regions", "half", ["Regions"], createSection(sections.regions, createRegionTable)),
     createPanel("events", "", ["Events", createLink(formatAddress({ view: "events" }), "Filter all")], createSection(sections.events, createEventTable)),
   ];
+}
+
+/** @param {Record<string, Content>} properties Empty ones are omitted. */
+function createProperties(properties) {
+  return Object.entries(properties).filter(([, value]) => value !== "").map(([label, value]) =>
+    createElement("span", "", createElement("small", "", label), value));
 }
 
 /**
@@ -95,8 +103,7 @@ function createOverview(sections, { rate, latency }) {
  */
 function createSummary(state, cause, properties) {
   return createElement("div", "",
-    createElement("div", "properties", createBadge(state), ...Object.entries(properties).filter(([, value]) => value !== "").map(([label, value]) =>
-      createElement("span", "", createElement("small", "", label), value))),
+    createElement("div", "properties", createBadge(state), ...createProperties(properties)),
     cause && createElement("p", state.tone === "good" ? "muted" : state.tone, cause));
 }
 
@@ -119,6 +126,26 @@ function createWorkerSummary(worker) {
 /** @param {import("./schema.js").VolumeRow} volume */
 function createVolumeSummary(volume) {
   return createSummary(volume.state, "", { Kind: volume.kind, Source: volume.source, Services: createDetailLinks("service", volume.services) });
+}
+
+/**
+ * Returns no panel in a cluster without schedules.
+ * @param {Sections} sections
+ */
+function createSchedulePanels({ schedules }) {
+  return schedules && "rows" in schedules && schedules.total > 0 ? [createPanel("schedules", "", ["Schedules"], createScheduleTable(schedules))] : [];
+}
+
+/**
+ * Returns no panel for a service that has neither a schedule nor runs.
+ * @param {Sections} sections
+ */
+function createRunPanels({ job }) {
+  if (!job || "notice" in job || (!job.schedule && job.runs.length === 0)) return [];
+  const properties = createProperties({
+    Schedule: job.schedule, "Next run": createNextRun(job), "Last success": createTime(job.last_success_at_ms), Skipped: job.skipped_count || "",
+  });
+  return [createPanel("runs", "", ["Runs"], createElement("div", "", createElement("div", "properties", ...properties), createRunTable(job.runs)))];
 }
 
 /**
@@ -146,6 +173,7 @@ function createDetails(sections, kind) {
     createPanel("summary", "", [createElement("small", "", isService ? "Service" : "Worker"), getParameter("name"),
       isService ? createLink(formatAddress({ view: "live", name: getParameter("name") }), "Resource use and logs") : ""],
       isService ? createSection(sections.service, createServiceSummary) : createSection(sections.worker, createWorkerSummary)),
+    ...createRunPanels(sections),
     createPanel("tasks", "", ["Tasks", createInput("search", "Name, ID, worker or state")],
       createSection(sections.tasks, (table) => createTaskTable(table, kind))),
     ...createVolumePanels(sections, kind),

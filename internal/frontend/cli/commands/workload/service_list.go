@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/cli/specflags"
 	"github.com/quorate/quorate/internal/frontend/compose"
+	"github.com/quorate/quorate/internal/frontend/jobs"
 )
 
 var serviceListing = listing.Definition[*api.ServiceInfo]{
@@ -52,7 +54,20 @@ func getServiceMode(service *api.ServiceInfo) string {
 
 // describeServiceStatus says all that is unusual about service.
 func describeServiceStatus(service *api.ServiceInfo) string {
-	var parts []string
+	parts := listServiceConditions(service)
+	if service.GetJobStatus().GetIsSuspended() {
+		parts = slices.Insert(parts, 0, "schedule suspended")
+	} else if jobs.IsIdle(service) {
+		parts = slices.Insert(parts, 0, "scheduled: "+jobs.FormatSchedule(service.Spec.Schedule))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// listServiceConditions returns the parts of describeServiceStatus that do not concern a schedule itself.
+func listServiceConditions(service *api.ServiceInfo) (parts []string) {
+	if failure := jobs.DescribeLastFailure(service); failure != "" {
+		parts = append(parts, failure)
+	}
 	if service.PendingTasks > 0 {
 		parts = append(parts, output.DescribePending(service))
 	}
@@ -69,8 +84,8 @@ func describeServiceStatus(service *api.ServiceInfo) string {
 	if service.RunningTasks+service.CompletedTasks < service.DesiredTasks && service.LastFailure != "" {
 		parts = append(parts, "last failure: "+service.LastFailure)
 	}
-	if service.GetSpec().GetGlobal() && service.DesiredTasks == 0 {
+	if service.GetSpec().GetGlobal() && service.DesiredTasks == 0 && !jobs.IsIdle(service) {
 		parts = append(parts, output.NoEligibleWorkerMessage)
 	}
-	return strings.Join(parts, "; ")
+	return parts
 }

@@ -83,6 +83,6 @@ func NewTaskCommand(a *app.App) *cobra.Command {
 		}
 		return printer.PrintItems(result.Tasks)
 	})
-	return app.NewGroup("task", "Enter tasks, and explain what happened to them",
-		command, newTaskExecCommand(a), newTaskCopyCommand(a), newTaskForwardCommand(a))
+	return app.NewGroup("task", "Enter and restart tasks, and explain what happened to them",
+		command, newTaskExecCommand(a), newTaskCopyCommand(a), newTaskForwardCommand(a), newTaskRestartCommand(a))
 }

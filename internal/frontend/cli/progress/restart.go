@@ -1,0 +1,54 @@
+package progress
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/frontend/cli/app"
+	"github.com/quorate/quorate/internal/wire/apijson"
+)
+
+// ObserveRestart follows the replacement of restarted, which the last command of the connection has assigned.
+func ObserveRestart(restarted *api.TaskInfo) ObserverConstructor {
+	return func(conn *app.Connection, name string) Observer {
+		readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: restarted.Service})
+		return func(ctx context.Context) (observation, error) {
+			result, err := readNext(ctx)
+			if err != nil {
+				return observation{}, fmt.Errorf("the tasks of service %s cannot be read: %w", restarted.Service, err)
+			}
+			return describeRestart(name, restarted.Id, conn.Applied.Result.GetCommandId(), result.Tasks)
+		}
+	}
+}
+
+func describeRestart(name string, restartedID uint64, commandID []byte, tasks []*api.TaskInfo) (observation, error) {
+	index := slices.IndexFunc(tasks, func(task *api.TaskInfo) bool {
+		return task.Id != 0 && task.Id != restartedID && bytes.Equal(task.Cause.GetCommandId(), commandID)
+	})
+	if index < 0 {
+		return observation{}, fmt.Errorf("the replacement of task %s has been stopped or replaced; see `quorate task history`", name)
+	}
+	replacement := tasks[index]
+	if !replacement.Assigned {
+		return observation{}, fmt.Errorf("task %d, the replacement of %s, has ended with code %d: %s", replacement.Id, name, replacement.ExitCode, replacement.Message)
+	}
+	current := observation{
+		description: fmt.Sprintf("%s: task %d is %s on %s", name, replacement.Id, apijson.FormatEnum(replacement.State), replacement.Worker),
+		total:       1, completed: countTasks(tasks[index:index+1], api.TaskState_TASK_STATE_RUNNING), cause: replacement.Message,
+	}
+	current.remaining = uint64(1 - current.completed)
+	if slices.ContainsFunc(tasks, func(task *api.TaskInfo) bool {
+		return task.Id == restartedID && slices.Contains(liveTaskStates, task.State)
+	}) {
+		current.remaining++
+		current.description += fmt.Sprintf(", and task %d has not exited", restartedID)
+	}
+	if current.done = current.remaining == 0; replacement.Runtime == api.Runtime_RUNTIME_CONTAINER {
+		current.stabilityPeriod = stabilityPeriod
+	}
+	return current, nil
+}
