@@ -27,6 +27,7 @@ type confirmationProbes struct {
 func (d *Dispatcher) recordProbeReply(worker *workerStream, id uint64) {
 	if id%2 == 1 {
 		d.pacer.RecordReply(id)
+		d.resources.directoryWindow.RecordReply(id, time.Now())
 	} else if id > worker.probes.lastEchoedID.Load() && id <= d.lastProbeID.Load() {
 		worker.probes.lastEchoedID.Store(id)
 	}

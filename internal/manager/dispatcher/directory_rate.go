@@ -4,33 +4,34 @@ import (
 	"context"
 	"time"
 
-	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
+	"github.com/quorate/quorate/internal/async/wait"
 )
 
-// A directory update leaves if it is within the rate of the fleetAllowance, or if the pacer's window has room. The rate
-// holds while workers are slow to echo probes. The window grows with the updates that the link delivers, so it returns to
-// their need within a few round trips after a congestion, and yields only what the link cannot carry.
+// A directory update leaves if it is within the rate of the fleetAllowance, or if resources.directoryWindow has room. The rate is
+// granted in advance, and returns slowly after a congestion. The window takes whatever the link has left, within about a second.
+
+// capacityPollInterval is how often a waiting directory update looks for room.
+const capacityPollInterval = 2 * time.Millisecond
 
 func (d *Dispatcher) hasDirectoryCapacity(now time.Time) bool {
-	return d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) == 0 || d.pacer.GetFreeBytes(pacer.KindDirectory) > 0
+	return d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) == 0 || d.resources.directoryWindow.HasRoom(now)
 }
 
 // waitForDirectoryCapacity blocks until hasDirectoryCapacity holds, but at most for directoryRequestTimeout.
 func (d *Dispatcher) waitForDirectoryCapacity(ctx context.Context) {
-	if delay := d.resources.directoryLinkBytes.GetDelay(struct{}{}, time.Now()); delay > 0 {
-		ctx, cancel := context.WithTimeout(ctx, min(delay, directoryRequestTimeout))
-		defer cancel()
-		d.pacer.Admit(ctx, pacer.KindDirectory, func() {})
-	}
+	ctx, cancel := context.WithTimeout(ctx, directoryRequestTimeout)
+	defer cancel()
+	_ = wait.Until(ctx, capacityPollInterval, func() bool { return d.hasDirectoryCapacity(time.Now()) })
 }
 
 // recordDirectoryUpdate charges an update of size bytes, and returns the probe that it must carry, or 0. One that the window
 // has admitted beyond the rate is not charged to the rate.
 func (d *Dispatcher) recordDirectoryUpdate(workerIndex uint32, size int) (probe uint64) {
-	if now := time.Now(); d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) == 0 {
+	now := time.Now()
+	if d.resources.directoryLinkBytes.GetDelay(struct{}{}, now) == 0 {
 		d.resources.directoryLinkBytes.Charge(struct{}{}, float64(size), now)
 	}
-	return d.pacer.RecordSend(pacer.KindDirectory, workerIndex, size)
+	return d.resources.directoryWindow.RecordSend(workerIndex, size, now)
 }
 
 const (

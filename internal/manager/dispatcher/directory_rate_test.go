@@ -1,7 +1,6 @@
 package dispatcher
 
 import (
-	"context"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -69,6 +68,7 @@ func TestDirectoryUpdatesOfALargeFleetAreNotDelayed(t *testing.T) {
 }
 
 // pollSimulation sends the directory updates of the peak workload's fleet, 6 MB/s, over a link with an unlimited queue.
+// Congestion has withdrawn the allowance, and left the pacer's window at 64 KiB.
 type pollSimulation struct {
 	*Dispatcher
 	random *rand.Rand
@@ -76,60 +76,55 @@ type pollSimulation struct {
 }
 
 func newPollSimulation() *pollSimulation {
-	workers := newWorkerRegistry()
-	for index := range uint32(2000) {
-		workers.add(&workerStream{index: index})
-	}
-	d := &Dispatcher{workers: workers, pacer: pacer.New(workers.count), resources: newResources(nil)}
+	d := New(Config{})
+	d.resources.directoryLinkBytes.SetLimits(getDirectoryLinkLimits(directoryWindowsPerSecond*64<<10), time.Now())
 	return &pollSimulation{Dispatcher: d, random: rand.New(rand.NewPCG(1, 0))}
 }
 
-// servePolls returns the rate of the updates, and their longest wait in the link's queue.
-func (s *pollSimulation) servePolls(duration, roundTrip time.Duration, linkBytesPerSecond int) (bytesPerSecond float64, maxDelay time.Duration) {
+// servePolls returns the rate of the updates, and their longest wait in the link's queue. The workers have round trips of 2 to
+// 62 ms, and slowPercent of them echo a second later.
+func (s *pollSimulation) servePolls(duration time.Duration, linkBytesPerSecond int, slowPercent uint32) (bytesPerSecond float64, maxDelay time.Duration) {
 	const updateBytes = 6000
 	sentBytes := 0
-	for tick := range duration / time.Millisecond {
-		if time.Sleep(time.Millisecond); tick%100 == 0 {
-			s.AdaptDirectoryRate()
-			// A push makes the pacer look for late probes.
-			ctx, cancel := context.WithCancel(context.Background())
-			s.pacer.Admit(ctx, pacer.KindPush, cancel)
-			cancel()
-		}
-		if !s.hasDirectoryCapacity(time.Now()) {
+	for range duration / time.Millisecond {
+		if time.Sleep(time.Millisecond); !s.hasDirectoryCapacity(time.Now()) {
 			continue
 		}
 		delay := max(0, time.Until(s.idleAt)) + updateBytes*time.Second/time.Duration(linkBytesPerSecond)
 		s.idleAt, maxDelay, sentBytes = time.Now().Add(delay), max(maxDelay, delay), sentBytes+updateBytes
-		if probe := s.recordDirectoryUpdate(s.random.Uint32N(2000), updateBytes); probe != 0 {
-			time.AfterFunc(delay+roundTrip, func() { s.pacer.RecordReply(probe) })
+		worker := s.random.Uint32N(2000)
+		if delay += time.Duration(2+20*(worker%4)) * time.Millisecond; worker/20 < slowPercent {
+			delay += time.Second
+		}
+		if probe := s.recordDirectoryUpdate(worker, updateBytes); probe != 0 {
+			time.AfterFunc(delay, func() { s.recordProbeReply(nil, probe) })
 		}
 	}
 	return float64(sentBytes) / duration.Seconds(), maxDelay
 }
 
-func TestDirectoryUpdatesResumeWithinASecondAfterRepeatedCongestion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const fastLink, roundTrip = 100 << 20, 40 * time.Millisecond
-		s := newPollSimulation()
-		s.servePolls(time.Second, roundTrip, fastLink)
-		for range 3 {
-			s.servePolls(3*time.Second, 500*time.Millisecond, fastLink)
-			require.Less(t, s.pacer.GetWindowBytes(), 256<<10, "the late probes have not counted as congestion")
-			s.servePolls(time.Second, roundTrip, fastLink)
-			rate, _ := s.servePolls(3*time.Second, roundTrip, fastLink)
-			require.InEpsilon(t, 6e6, rate, 0.001)
-		}
-	})
+func TestDirectoryUpdatesResumeWithinTheStopDelayAfterACongestion(t *testing.T) {
+	for _, slowPercent := range []uint32{0, 25} {
+		synctest.Test(t, func(t *testing.T) {
+			const fastLink = 100 << 20
+			s := newPollSimulation()
+			s.servePolls(time.Second, fastLink, slowPercent)
+			for range 3 {
+				s.servePolls(3*time.Second, fastLink, 100)
+				s.servePolls(2*time.Second, fastLink, slowPercent)
+				rate, _ := s.servePolls(3*time.Second, fastLink, slowPercent)
+				require.Greater(t, rate, 0.95*6e6, "with %d%% of slow workers", slowPercent)
+			}
+		})
+	}
 }
 
 func TestDirectoryUpdatesFillASlowLinkAndKeepItsQueueShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const slowLink, roundTrip = 2 << 20, 40 * time.Millisecond
-		s := newPollSimulation()
-		s.servePolls(15*time.Second, roundTrip, slowLink)
-		rate, delay := s.servePolls(10*time.Second, roundTrip, slowLink)
-		require.Greater(t, rate, 0.9*slowLink)
-		require.Less(t, delay, 400*time.Millisecond)
+		const slowLink = 2 << 20
+		rate, delay := newPollSimulation().servePolls(20*time.Second, slowLink, 0)
+		require.Greater(t, rate, 0.8*slowLink)
+		// From 200 ms on, the probes of assignment updates would be late.
+		require.Less(t, delay, 150*time.Millisecond)
 	})
 }

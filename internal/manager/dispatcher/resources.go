@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
+	"github.com/quorate/quorate/internal/manager/dispatcher/pacer"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/trunk"
@@ -31,6 +32,7 @@ type resources struct {
 	directorySlots     *fairshare.Semaphore[certificate.PublicKey]
 	directoryLinkBytes *fairshare.Rate[struct{}]
 	directoryAllowance fleetAllowance
+	directoryWindow    pacer.SpareWindow
 
 	// relayRequests and relayReplyBytes count, for each worker, what all clients have relayed to it.
 	relayRequests, relayReplyBytes *fairshare.Rate[certificate.PublicKey]

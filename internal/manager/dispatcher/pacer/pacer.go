@@ -7,8 +7,7 @@
 // in about 100 ms.
 //
 // Faulty workers can request large responses and withhold the echoes. The responses to requests therefore wait in a
-// queue of their own, and take at most half of the window from pushes. Directory updates have a third queue, and share
-// that half. The others take at most half of the window from them, because late endpoints misdirect connections.
+// queue of their own, and take at most half of the window from pushes.
 package pacer
 
 import (
@@ -40,8 +39,6 @@ const (
 	KindPush Kind = iota
 	// KindResponse follows a request of its worker.
 	KindResponse
-	// KindDirectory follows a poll of the directory.
-	KindDirectory
 	kindCount
 )
 
@@ -94,17 +91,11 @@ func New(countWorkers func() int) *Pacer {
 func (p *Pacer) GetFreeBytes(kind Kind) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	pushBytes, responseBytes, directoryBytes := p.inFlightBytes[KindPush], p.inFlightBytes[KindResponse], p.inFlightBytes[KindDirectory]
-	var usedBytes int
-	switch half := p.windowBytes / 2; kind {
-	case KindPush:
-		usedBytes = pushBytes + min(responseBytes+directoryBytes, half)
-	case KindResponse:
-		usedBytes = pushBytes + responseBytes + min(directoryBytes, half/2)
-	default:
-		usedBytes = directoryBytes + min(pushBytes+responseBytes, half)
+	responseBytes := p.inFlightBytes[KindResponse]
+	if kind == KindPush {
+		responseBytes = min(responseBytes, p.windowBytes/2)
 	}
-	return max(0, p.windowBytes-usedBytes)
+	return max(0, p.windowBytes-p.inFlightBytes[KindPush]-responseBytes)
 }
 
 // GetWindowBytes returns the size of the window.
