@@ -23,7 +23,8 @@ pool, so there is no second rule for which commands are overdue.
 
 A quarantine lasts one second, and the leader's deadline starts one second after it, because the leader's own quarantine may
 have begun later. A deterministic test for expired and canceled commands would save those executions, but would miss every
-other change of the state that removes the panic.
+other change of the state that removes the panic. Reports need the same slack: without it, the followers deposed a second
+leader when an eviction's panic ended, so the report after a quarantined one has no deadline.
 
 ## The pause
 
@@ -43,3 +44,5 @@ Four manager processes on an emulated WAN, with a panic compiled in, and one com
 | --- | ---: | ---: | ---: |
 | A command | 0 | 119 | 1 s |
 | An eviction | 0 | 120 | 1 s |
+
+With 120 panicking commands in 48 s, there was no crash either, and at most 1 s between two receipts.

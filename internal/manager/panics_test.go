@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,7 +85,8 @@ func requireNoSuspicion(t *testing.T, cluster *testcluster.Cluster, maxExclusion
 		require.NoError(t, running.CheckReady())
 		for _, peer := range running.GetStatus().Peers {
 			require.Empty(t, peer.Suspicion)
-			if peer.LeadershipNote != "" {
+			// A manager that starts last may also be excluded, as unavailable.
+			if strings.Contains(peer.LeadershipNote, "in time") {
 				excluded[peer.Index] = peer.LeadershipNote
 			}
 		}

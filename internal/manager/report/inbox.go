@@ -197,8 +197,10 @@ func (r *Inbox) GetOwnArrival(parent *state.State) (time.Time, bool) {
 	if parent.Managers().Epoch == r.epoch && r.ownIndex >= 0 {
 		own := r.recent[r.ownIndex]
 		isSmall := len(own[len(own)-1].signed.Report) <= witness.GetSmallReportBytes(parent.Fleet().CountWorkers())
-		for _, report := range own {
-			if report.body.Sequence > parent.GetReportSequence(r.ownIndex) && isSmall && !report.isQuarantined {
+		for index, report := range own {
+			// The leader may have quarantined the report after a quarantined one too, on a state in which it still panicked.
+			isExcused := report.isQuarantined || own[max(index-1, 0)].isQuarantined
+			if report.body.Sequence > parent.GetReportSequence(r.ownIndex) && isSmall && !isExcused {
 				return report.arrival, true
 			}
 		}
