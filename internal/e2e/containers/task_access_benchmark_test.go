@@ -81,10 +81,16 @@ func startAccessBench(b *testing.B, workerRegion int, hasDelays bool) *accessBen
 	worker := bench.AddWorker(inprocess.NewWorkerSpec(0, regionNames[workerRegion]))
 	worker.Driver, worker.WrapDial = dockerDriver{containers}, func(transport.DialFunc) transport.DialFunc { return bench.dialFrom(workerRegion) }
 	worker.Start()
+	bench.WaitUntil(func(ctx context.Context) error {
+		result, _, err := bench.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS})
+		return lo.Validate(err == nil && result.Workers[0].Spec.Runtime == api.Runtime_RUNTIME_CONTAINER, "the worker still runs stand-ins")
+	})
 	image := (&fixture{t: b, registry: dockertest.StartRegistry(b)}).pushBusybox()
 	spec := &api.ServiceSpec{Name: "web", Task: &api.TaskSpec{
-		Image: image, Command: []string{"sleep", "3600"}, StopSignal: "SIGKILL", Container: &api.ContainerSpec{},
+		Image: image, Command: []string{"sleep", "3600"}, StopSignal: "SIGKILL", Container: &api.ContainerSpec{HostNetwork: true},
 	}}
+	// An agent in this process has no resolver, and so no service networks.
+	bench.Apply(&api.Operation{Kind: &api.Operation_UpdateGrant{UpdateGrant: &api.UpdateGrant{Service: "web", AddPermissions: []string{"host-network"}}}})
 	bench.Apply(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}})
 	bench.WaitForService("web", 1)
 	return bench
