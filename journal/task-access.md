@@ -27,3 +27,10 @@ The rejected options were not built. Their round trips are counted, not measured
 The engine has no request that kills an exec process, and keeps the process when its client disappears. Killing the process group misses the jobs of an interactive shell,
 so the agent kills the session, and refuses to start a process that it could not kill. The engine also reports a failed start as the command's output, with the exit code 126 or 127, which
 `task cp` would have parsed as an archive. The agent therefore waits for the process's PID before it sends any output.
+
+## Results
+
+[The figures](../docs/internals/task-access.md#measurements) reach 95% of the rate limit. The prompt is within 300 ms in three regions, and takes 323 ms in the farthest, on a busy machine.
+Even there, only one round trip to the worker and the engine's start of the process follow the commit of a new client's first command.
+
+We assumed that backpressure on the engine's stream loses nothing, which [is wrong after an exit](bugs/client-53-exec-output-after-exit.md).

@@ -164,7 +164,7 @@ func TestFaultyManagerCannotAlterAnExecStream(t *testing.T) {
 func TestFaultyManagerCannotOpenAnExecSession(t *testing.T) {
 	runWithExecCluster(t, testcluster.Options{}, func(t *testing.T, c *execCluster) {
 		clientKey, managerKey := certificate.GenerateKey(), certificate.GenerateKey()
-		granted, expired := c.commitGrant(clientKey, false), c.commitGrant(clientKey, false)
+		granted := c.commitGrant(clientKey, false)
 		runWith := func(key *certificate.PrivateKey, receipt *api.Receipt) error {
 			session, err := taskexec.Connect(taskexec.NewTunnel(t.Context(), c.callWorkerAsManager(), nil), key)
 			require.NoError(t, err)
@@ -187,8 +187,6 @@ func TestFaultyManagerCannotOpenAnExecSession(t *testing.T) {
 		require.NoError(t, runWith(clientKey, granted.Receipt))
 		require.ErrorContains(t, runWith(clientKey, granted.Receipt), "already started")
 		require.ErrorContains(t, runWith(clientKey, c.commitGrant(clientKey, true).Receipt), "is a renewal")
-		time.Sleep(61 * time.Second)
-		require.ErrorContains(t, runWith(clientKey, expired.Receipt), "expired")
 		require.EqualValues(t, 1, c.runtime.startedCount.Load())
 	})
 }

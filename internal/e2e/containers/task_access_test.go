@@ -3,7 +3,7 @@ package containers
 import (
 	"bufio"
 	"cmp"
-	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -18,11 +18,13 @@ import (
 	"syscall"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/moby/moby/client"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
@@ -126,8 +128,10 @@ func TestTaskAccess(t *testing.T) {
 		f.expectExitCode(fmt.Sprintf("quorate operator add %[1]s %[2]s --key=$(quorate operator keygen %[1]s --trust trust.json -o %[1]s.json)", name, flags), 0, "")
 	}
 	f.checkExitCodes()
+	waitForReaders := f.startStalledReaders()
 	f.checkCopies()
 	f.checkHalfClosedConnection()
+	require.NoError(t, waitForReaders())
 	f.checkEndsOfSessions()
 }
 
@@ -158,6 +162,30 @@ func (f *fixture) checkCopies() {
 	f.expectExitCode("quorate task cp large shop-web.1:/missing/", 1, "No such file")
 }
 
+// hasProcess reports whether the command line of a process in the test's only container contains text.
+func (f *fixture) hasProcess(text string) bool {
+	top := lo.Must(engine.ContainerTop(f.t.Context(), f.listContainerIDs()[0], client.ContainerTopOptions{}))
+	return strings.Contains(fmt.Sprint(top.Processes), text)
+}
+
+// startStalledReaders lets processes exit while all buffers before the reader are full, which takes about 3.4 MiB. The engine
+// discards the output that it cannot deliver within 2 s of an exit.
+func (f *fixture) startStalledReaders() (wait func() error) {
+	var readers errgroup.Group
+	for size := 3200 << 10; size < 3750<<10; size += 48 << 10 {
+		readers.Go(func() error {
+			command := f.newShellCommand(fmt.Sprintf("quorate task exec shop-web.1 busybox head -c %d /dev/zero", size))
+			output := lo.Must(command.StdoutPipe())
+			lo.Must0(command.Start())
+			byteCount, _ := io.CopyN(io.Discard, output, 1)
+			time.Sleep(7 * time.Second)
+			byteCount += lo.Must(io.Copy(io.Discard, output))
+			return errors.Join(command.Wait(), lo.Validate(byteCount == int64(size), "the output has %d bytes, expected %d", byteCount, size))
+		})
+	}
+	return readers.Wait
+}
+
 func (f *fixture) checkHalfClosedConnection() {
 	_, notice := f.startInBackground("quorate task port-forward shop-web.1 0:9000")
 	for range 2 {
@@ -176,10 +204,6 @@ func (f *fixture) checkEndsOfSessions() {
 		f.waitUntil("the restart of "+name, func() bool { return len(lo.Must(f.RestartExited())) > 0 })
 	}
 	containerIDs, relay := f.listContainerIDs(), f.Trust.Current().Set().Managers[3].Name
-	hasProcess := func() bool {
-		top := lo.Must(engine.ContainerTop(context.Background(), containerIDs[0], client.ContainerTopOptions{}))
-		return strings.Contains(fmt.Sprint(top.Processes), "sleep")
-	}
 	for _, test := range []struct {
 		config string
 		end    func()
@@ -191,11 +215,11 @@ func (f *fixture) checkEndsOfSessions() {
 		line := fmt.Sprintf("quorate --config %s task exec --manager %s shop-web.1 ", cmp.Or(test.config, f.configPath), relay)
 		f.waitUntil("access to the task", func() bool { return f.newShellCommand(line+"id").Run() == nil })
 		command, _ := f.startInBackground(line + "sh -c 'sleep 600 & echo started; sleep 600'")
-		require.True(f.t, hasProcess())
+		require.True(f.t, f.hasProcess("sleep"))
 		test.end()
 		_ = command.Wait()
 		require.Equal(f.t, 125, command.ProcessState.ExitCode())
-		f.waitUntil("the end of the processes", func() bool { return !hasProcess() })
+		f.waitUntil("the end of the processes", func() bool { return !f.hasProcess("sleep") })
 	}
 	f.expectContainers(containerIDs)
 }

@@ -177,10 +177,14 @@ func (p *execProcess) Resize(ctx context.Context, size *workerpb.TerminalSize) {
 }
 
 func (p *execProcess) CopyOutput(stdout, stderr io.Writer) (err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	output := &execOutput{source: p.attached.Reader}
+	go output.drainAfterExit(ctx, func() bool { return !p.driver.isOfContainer(p.task, p.pid) })
 	if p.hasTerminal {
-		_, err = io.Copy(stdout, p.attached.Reader)
+		_, err = io.Copy(stdout, output)
 	} else {
-		_, err = stdcopy.StdCopy(stdout, stderr, p.attached.Reader)
+		_, err = stdcopy.StdCopy(stdout, stderr, output)
 	}
 	// An engine that closes the socket with unread input causes this error, after all of its output.
 	if errors.Is(err, unix.ECONNRESET) {
