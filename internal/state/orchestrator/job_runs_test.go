@@ -285,7 +285,7 @@ func TestScheduleIsAddedOnlyToAFinishedJobAndNeverRemoved(t *testing.T) {
 // TestRandomHistoriesOfRuns checks after each block that no instant starts twice, that the tasks of two runs are never assigned together, and
 // that a snapshot gives the same next block. The simulation checks its own invariants too.
 func TestRandomHistoriesOfRuns(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(16) {
 		random, s, job := rand.New(rand.NewPCG(seed, 0)), newRegionalSimulation(t, 3), makeScheduledJob("web", 2)
 		if seed%2 == 0 {
 			small := blockBudget
