@@ -9,8 +9,7 @@ import (
 	"math"
 	"strings"
 	"time"
-	// A client in a minimal container has no time zone database.
-	_ "time/tzdata"
+	_ "time/tzdata" // A client in a minimal container has no time zone database.
 
 	"github.com/robfig/cron/v3"
 

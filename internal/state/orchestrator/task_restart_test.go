@@ -34,7 +34,7 @@ func TestRestartReplacesExactlyOneTask(t *testing.T) {
 			before, old := s.getService("web"), s.listAssignedTasks("web")[1]
 			effects, err := s.restartTask(old.Id)
 			s.requireNoError(err)
-			changes := append(effects.TaskChanges, s.runUntilSettled()...)
+			changes := slices.Concat(effects.TaskChanges, s.runUntilSettled())
 			s.requireChanges(changes, 1, 1, api.CauseKind_CAUSE_KIND_RESTART)
 			stopIndex := slices.IndexFunc(changes, func(change TaskChange) bool { return !change.Start })
 			s.require((stopIndex == 0) == test.stopsFirst && (len(effects.TaskChanges) == 2) == test.stopsFirst, "wrong order: %+v", changes)
