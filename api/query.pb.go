@@ -2831,8 +2831,10 @@ type Tombstone struct {
 	// A later service or secret has the name, so a restore is rejected.
 	IsNameInUse bool `protobuf:"varint,7,opt,name=is_name_in_use,json=isNameInUse,proto3" json:"is_name_in_use,omitempty"`
 	// Exactly one of these two is set. service is the newest spec with the replica count, and secret has only the newest version.
-	Service       *ServiceSpec `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
-	Secret        *SecretInfo  `protobuf:"bytes,9,opt,name=secret,proto3" json:"secret,omitempty"`
+	Service *ServiceSpec `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
+	Secret  *SecretInfo  `protobuf:"bytes,9,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The service is a job whose schedule was suspended.
+	IsSuspended   bool `protobuf:"varint,10,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2928,6 +2930,13 @@ func (x *Tombstone) GetSecret() *SecretInfo {
 		return x.Secret
 	}
 	return nil
+}
+
+func (x *Tombstone) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 // Event is an entry of the audit trail.
@@ -3689,7 +3698,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x0ekey_commitment\x18\x04 \x01(\fR\rkeyCommitment\x12.\n" +
 	"\x13recovery_sealed_key\x18\x05 \x01(\fR\x11recoverySealedKey\x12,\n" +
 	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\x12&\n" +
-	"\x0fhas_void_shares\x18\a \x01(\bR\rhasVoidShares\"\xc6\x02\n" +
+	"\x0fhas_void_shares\x18\a \x01(\bR\rhasVoidShares\"\xe9\x02\n" +
 	"\tTombstone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stack\x18\x02 \x01(\tR\x05stack\x12%\n" +
@@ -3699,7 +3708,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\aremover\x18\x06 \x01(\tR\aremover\x12#\n" +
 	"\x0eis_name_in_use\x18\a \x01(\bR\visNameInUse\x121\n" +
 	"\aservice\x18\b \x01(\v2\x17.quorate.v1.ServiceSpecR\aservice\x12.\n" +
-	"\x06secret\x18\t \x01(\v2\x16.quorate.v1.SecretInfoR\x06secret\"\xbd\x03\n" +
+	"\x06secret\x18\t \x01(\v2\x16.quorate.v1.SecretInfoR\x06secret\x12!\n" +
+	"\fis_suspended\x18\n" +
+	" \x01(\bR\visSuspended\"\xbd\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +

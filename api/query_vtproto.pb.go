@@ -668,6 +668,7 @@ func (m *Tombstone) CloneVT() *Tombstone {
 	r.IsNameInUse = m.IsNameInUse
 	r.Service = m.Service.CloneVT()
 	r.Secret = m.Secret.CloneVT()
+	r.IsSuspended = m.IsSuspended
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2003,6 +2004,9 @@ func (this *Tombstone) EqualVT(that *Tombstone) bool {
 		return false
 	}
 	if !this.Secret.EqualVT(that.Secret) {
+		return false
+	}
+	if this.IsSuspended != that.IsSuspended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4359,6 +4363,16 @@ func (m *Tombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSuspended {
+		i--
+		if m.IsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Secret != nil {
 		size, err := m.Secret.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5788,6 +5802,9 @@ func (m *Tombstone) SizeVT() (n int) {
 	if m.Secret != nil {
 		l = m.Secret.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsSuspended {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12049,6 +12066,26 @@ func (m *Tombstone) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

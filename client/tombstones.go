@@ -33,7 +33,7 @@ func (c *Client) readTombstones(ctx context.Context, query *api.Query) ([]*api.T
 
 // RestoreOptions modifies a restore.
 type RestoreOptions struct {
-	// RunsJobs restores jobs as they were, so that they run again.
+	// RunsJobs restores the jobs without a schedule as they were, so that they run again.
 	RunsJobs bool
 }
 
@@ -46,13 +46,13 @@ type RestorePlan struct {
 	Notices []string
 }
 
-// RestoreService restores a removed service, and the removed secrets that it uses. A job does not run.
+// RestoreService restores a removed service, and the removed secrets that it uses. It starts no run of a job.
 func (c *Client) RestoreService(ctx context.Context, name string) Outcome {
 	plan, err := c.PlanServiceRestore(ctx, RestoreOptions{}, name)
 	return c.executePlan(ctx, plan.GetOperations(), err)
 }
 
-// RestoreStack executes the plan of PlanStackRestore. No job runs.
+// RestoreStack executes the plan of PlanStackRestore. It starts no run of a job.
 func (c *Client) RestoreStack(ctx context.Context, name string) Outcome {
 	plan, err := c.PlanStackRestore(ctx, RestoreOptions{}, name)
 	return c.executePlan(ctx, plan.GetOperations(), err)
@@ -156,10 +156,11 @@ func buildRestorePlan(options RestoreOptions, services, secrets []*api.Tombstone
 	for _, service := range services {
 		restore := service.MakeRestore()
 		switch spec := restore.GetDeployService().Spec; {
-		case !spec.Job || options.RunsJobs:
-		case spec.Schedule != nil:
-			plan.Notices = append(plan.Notices, fmt.Sprintf("the schedule of job %s is suspended: `quorate job resume %[1]s` continues it", service.Name))
+		case service.IsSuspended:
+			plan.Notices = append(plan.Notices, fmt.Sprintf("the schedule of job %s is suspended, as it was: `quorate job resume %[1]s` continues it", service.Name))
 			suspensions = append(suspensions, &api.Operation{Kind: &api.Operation_SuspendJob{SuspendJob: &api.SuspendJob{Name: service.Name}}})
+		case !spec.Job || spec.Schedule != nil || options.RunsJobs:
+			// The deploy of a scheduled job starts no run.
 		case spec.Global:
 			plan.Notices = append(plan.Notices, fmt.Sprintf(
 				"the global job %s stays removed, because it would run at once: `quorate service restore --run-jobs %[1]s` runs it", service.Name))

@@ -25,8 +25,10 @@ A removal now hashes what it keeps, so it has a scan cost of one unit for each K
 `ReshareSecret` for a tombstone that is gone has no effect, and is not rejected. Tombstones expire and are displaced while a replacement runs, so a deployer
 could otherwise make each batch fail.
 
+A scheduled job returns with its schedule, which is suspended only if it was. Suspending it always would silently end a nightly backup.
+
 ## Limits
 
-- A global job cannot have 0 replicas, so it is restored only with `--run-jobs`.
+- A global job without a schedule cannot have 0 replicas, so it is restored only with `--run-jobs`.
 - The restore of one service that writes a volume together with a running service is rejected, like any deploy of it alone.
 - A purge deletes the secret from the state. Earlier blocks, snapshots and backups keep its ciphertext, as they always have.

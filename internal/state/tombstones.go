@@ -75,12 +75,16 @@ func (c *clusterContext) addTombstone(
 }
 
 func (s *State) removeService(r *request, operation *api.RemoveService) error {
-	spec, _, replicas := s.Fleet().GetServiceValues(operation.Name)
-	err := s.orchestrator.RemoveService(r.command.ID, operation)
-	if err == nil && !s.IsBelowLevel5() {
-		s.addTombstone(&s.tombstones, r, serviceTombstone, operation.Name, &statepb.StoredTombstone{Service: spec, Replicas: replicas}, nil)
+	service := s.getStore().LookUpService(operation.Name)
+	if service == nil || s.IsBelowLevel5() {
+		return s.orchestrator.RemoveService(r.command.ID, operation)
 	}
-	return err
+	row := &statepb.StoredTombstone{Service: service.Config.Spec, Replicas: service.Replicas, IsSuspended: service.IsScheduled() && service.Job.Status.IsSuspended}
+	if err := s.orchestrator.RemoveService(r.command.ID, operation); err != nil {
+		return err
+	}
+	s.addTombstone(&s.tombstones, r, serviceTombstone, operation.Name, row, nil)
+	return nil
 }
 
 // addSecretTombstone keeps the newest version of stored, whose payloads must still exist.
@@ -158,7 +162,7 @@ func getTombstoneStack(row *statepb.StoredTombstone) string {
 func (s *State) describeTombstone(kind tombstoneKind, name string, row *statepb.StoredTombstone) *api.Tombstone {
 	tombstone := &api.Tombstone{
 		Name: name, Stack: getTombstoneStack(row), RemovalNumber: row.RemovalNumber, RemovedAtMs: row.RemovedAtMs,
-		ExpiresAtMs: row.RemovedAtMs + tombstoneLifetimeMs, Remover: row.Remover, IsNameInUse: s.isNameInUse(kind, name),
+		ExpiresAtMs: row.RemovedAtMs + tombstoneLifetimeMs, Remover: row.Remover, IsNameInUse: s.isNameInUse(kind, name), IsSuspended: row.IsSuspended,
 	}
 	if kind == secretTombstone {
 		tombstone.Secret = describeSecret(name, row.Secret, &s.tombstones.payloads)

@@ -643,6 +643,7 @@ type StoredTombstone struct {
 	Service       *api.ServiceSpec `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"`
 	Replicas      uint32           `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Secret        *Secret          `protobuf:"bytes,8,opt,name=secret,proto3" json:"secret,omitempty"`
+	IsSuspended   bool             `protobuf:"varint,9,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +732,13 @@ func (x *StoredTombstone) GetSecret() *Secret {
 		return x.Secret
 	}
 	return nil
+}
+
+func (x *StoredTombstone) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 // Reporter is what remains of a manager's newest committed report.
@@ -1117,7 +1125,7 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x120\n" +
-	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xae\x02\n" +
+	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xd1\x02\n" +
 	"\x0fStoredTombstone\x12%\n" +
 	"\x0eremoval_number\x18\x01 \x01(\x04R\rremovalNumber\x12\"\n" +
 	"\rremoved_at_ms\x18\x02 \x01(\x03R\vremovedAtMs\x12\x18\n" +
@@ -1126,7 +1134,8 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\rcharged_bytes\x18\x05 \x01(\rR\fchargedBytes\x121\n" +
 	"\aservice\x18\x06 \x01(\v2\x17.quorate.v1.ServiceSpecR\aservice\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12*\n" +
-	"\x06secret\x18\b \x01(\v2\x12.quorate.v1.SecretR\x06secret\"\xdf\x03\n" +
+	"\x06secret\x18\b \x01(\v2\x12.quorate.v1.SecretR\x06secret\x12!\n" +
+	"\fis_suspended\x18\t \x01(\bR\visSuspended\"\xdf\x03\n" +
 	"\bReporter\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x16\n" +

@@ -248,6 +248,7 @@ func (m *StoredTombstone) CloneVT() *StoredTombstone {
 	r.Service = m.Service.CloneVT()
 	r.Replicas = m.Replicas
 	r.Secret = m.Secret.CloneVT()
+	r.IsSuspended = m.IsSuspended
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -717,6 +718,9 @@ func (this *StoredTombstone) EqualVT(that *StoredTombstone) bool {
 		return false
 	}
 	if !this.Secret.EqualVT(that.Secret) {
+		return false
+	}
+	if this.IsSuspended != that.IsSuspended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1495,6 +1499,16 @@ func (m *StoredTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSuspended {
+		i--
+		if m.IsSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Secret != nil {
 		size, err := m.Secret.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2141,6 +2155,9 @@ func (m *StoredTombstone) SizeVT() (n int) {
 	if m.Secret != nil {
 		l = m.Secret.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsSuspended {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3865,6 +3882,26 @@ func (m *StoredTombstone) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
