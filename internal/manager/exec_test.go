@@ -34,14 +34,26 @@ func TestExecReachesAWorkerBehindConcentratorsAtTheRateLimit(t *testing.T) {
 	})
 }
 
-func TestExecSessionIsRenewedWhileItsStreamsAreBlocked(t *testing.T) {
+func forbidExec(c *execCluster) {
+	c.Apply(&api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: &api.UpdateOperator{Name: "alice", NoExec: new(true)}}})
+}
+
+// The session without renewals has a relay that keeps it open. The renewed one has blocked streams in both directions.
+func TestExecSessionOutlastsItsGrantOnlyIfRenewed(t *testing.T) {
 	runWithExecCluster(t, testcluster.Options{}, func(t *testing.T, c *execCluster) {
+		c.keepsStreamsOpen.Store(true)
+		_, forbiddenResult := c.startEcho()
+		forbidExec(c)
 		reader, writer := io.Pipe()
 		go func() {
-			_, err := c.alice.Exec(t.Context(), webTask, client.ExecOptions{Command: []string{"cat"}, Stdin: bytes.NewReader(make([]byte, 5<<20)), Stdout: writer})
+			_, err := c.Client.Exec(t.Context(), webTask, client.ExecOptions{
+				Command: []string{"cat"}, Stdin: bytes.NewReader(make([]byte, 5<<20)), Stdout: writer, Manager: c.Managers[1].Identity.Name,
+			})
 			writer.CloseWithError(err)
 		}()
-		time.Sleep(70 * time.Second)
+		time.Sleep(62 * time.Second)
+		require.Error(t, <-forbiddenResult)
+		require.EqualValues(t, 1, c.runtime.runningCount.Load(), "running processes")
 		require.Zero(t, c.runtime.completedCount.Load(), "processes that have read all input")
 		byteCount, err := io.Copy(io.Discard, reader)
 		require.NoError(t, err)
@@ -65,9 +77,6 @@ func TestExecProcessEndsWithItsAuthorization(t *testing.T) {
 	suspend := func(c *execCluster) {
 		c.Apply(&api.Operation{Kind: &api.Operation_SuspendOperator{SuspendOperator: &api.SuspendOperator{Name: "alice"}}})
 	}
-	forbid := func(c *execCluster) {
-		c.Apply(&api.Operation{Kind: &api.Operation_UpdateOperator{UpdateOperator: &api.UpdateOperator{Name: "alice", NoExec: new(true)}}})
-	}
 	for name, test := range map[string]struct {
 		isRelayFaulty bool
 		revoke        func(*execCluster)
@@ -75,8 +84,7 @@ func TestExecProcessEndsWithItsAuthorization(t *testing.T) {
 	}{
 		"suspension":                  {false, suspend, 2 * time.Second},
 		"suspension with a bad relay": {true, suspend, 2 * time.Second},
-		"no-exec":                     {false, forbid, 2 * time.Second},
-		"no-exec with a bad relay":    {true, forbid, 61 * time.Second},
+		"no-exec":                     {false, forbidExec, 2 * time.Second},
 		"loss of the relay":           {false, func(c *execCluster) { c.Managers[0].Stop() }, 2 * time.Second},
 		"loss of the lease":           {true, func(c *execCluster) { c.Managers[1].Stop(); c.Managers[2].Stop() }, 10 * time.Second},
 		"stop of the agent":           {false, func(c *execCluster) { c.Workers[0].Stop() }, 0},
