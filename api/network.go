@@ -26,6 +26,17 @@ func (k TunnelKind) FormatName() string {
 	}
 }
 
+// RoutesOnDemandName is the name that users know NetworkSettings.HasRoutesOnDemand by.
+const RoutesOnDemandName = "on-demand"
+
+// FormatRoutes returns the name of the way in which workers get their routes under s, which may be nil.
+func (s *NetworkSettings) FormatRoutes() string {
+	if s.GetHasRoutesOnDemand() {
+		return RoutesOnDemandName
+	}
+	return "full-mesh"
+}
+
 // FormatChanges describes the fields of u that are set.
 func (u *UpdateNetwork) FormatChanges() (changes []string) {
 	if u.AddressRange != nil {
@@ -33,6 +44,9 @@ func (u *UpdateNetwork) FormatChanges() (changes []string) {
 	}
 	if u.Tunnel != TunnelKind_TUNNEL_KIND_UNSPECIFIED {
 		changes = append(changes, "tunnel "+u.Tunnel.FormatName())
+	}
+	if u.EnableRoutesOnDemand {
+		changes = append(changes, "routes "+RoutesOnDemandName)
 	}
 	return changes
 }

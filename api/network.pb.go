@@ -139,8 +139,10 @@ type NetworkSettings struct {
 	HasPreviousAddressRange bool          `protobuf:"varint,2,opt,name=has_previous_address_range,json=hasPreviousAddressRange,proto3" json:"has_previous_address_range,omitempty"`
 	PreviousAddressRange    *AddressRange `protobuf:"bytes,3,opt,name=previous_address_range,json=previousAddressRange,proto3" json:"previous_address_range,omitempty"`
 	Tunnel                  TunnelKind    `protobuf:"varint,4,opt,name=tunnel,proto3,enum=quorate.v1.TunnelKind" json:"tunnel,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// A worker has routes only to the workers with which its tasks can exchange traffic, instead of to all. From feature level 5.
+	HasRoutesOnDemand bool `protobuf:"varint,5,opt,name=has_routes_on_demand,json=hasRoutesOnDemand,proto3" json:"has_routes_on_demand,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NetworkSettings) Reset() {
@@ -201,6 +203,13 @@ func (x *NetworkSettings) GetTunnel() TunnelKind {
 	return TunnelKind_TUNNEL_KIND_UNSPECIFIED
 }
 
+func (x *NetworkSettings) GetHasRoutesOnDemand() bool {
+	if x != nil {
+		return x.HasRoutesOnDemand
+	}
+	return false
+}
+
 // AddressRange is an IPv4 prefix.
 type AddressRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -257,11 +266,13 @@ func (x *AddressRange) GetPrefixLength() uint32 {
 
 // UpdateNetwork changes the NetworkSettings. An absent field keeps its value.
 type UpdateNetwork struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AddressRange  *AddressRange          `protobuf:"bytes,1,opt,name=address_range,json=addressRange,proto3" json:"address_range,omitempty"`
-	Tunnel        TunnelKind             `protobuf:"varint,2,opt,name=tunnel,proto3,enum=quorate.v1.TunnelKind" json:"tunnel,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AddressRange *AddressRange          `protobuf:"bytes,1,opt,name=address_range,json=addressRange,proto3" json:"address_range,omitempty"`
+	Tunnel       TunnelKind             `protobuf:"varint,2,opt,name=tunnel,proto3,enum=quorate.v1.TunnelKind" json:"tunnel,omitempty"`
+	// Sets NetworkSettings.has_routes_on_demand, which nothing clears. From feature level 5.
+	EnableRoutesOnDemand bool `protobuf:"varint,3,opt,name=enable_routes_on_demand,json=enableRoutesOnDemand,proto3" json:"enable_routes_on_demand,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateNetwork) Reset() {
@@ -306,6 +317,13 @@ func (x *UpdateNetwork) GetTunnel() TunnelKind {
 		return x.Tunnel
 	}
 	return TunnelKind_TUNNEL_KIND_UNSPECIFIED
+}
+
+func (x *UpdateNetwork) GetEnableRoutesOnDemand() bool {
+	if x != nil {
+		return x.EnableRoutesOnDemand
+	}
+	return false
 }
 
 // WorkerTunnel is a container worker's WireGuard endpoint, at the host in WorkerSpec.address.
@@ -465,18 +483,20 @@ var File_api_network_proto protoreflect.FileDescriptor
 const file_api_network_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/network.proto\x12\n" +
-	"quorate.v1\"\x8d\x02\n" +
+	"quorate.v1\"\xbe\x02\n" +
 	"\x0fNetworkSettings\x12=\n" +
 	"\raddress_range\x18\x01 \x01(\v2\x18.quorate.v1.AddressRangeR\faddressRange\x12;\n" +
 	"\x1ahas_previous_address_range\x18\x02 \x01(\bR\x17hasPreviousAddressRange\x12N\n" +
 	"\x16previous_address_range\x18\x03 \x01(\v2\x18.quorate.v1.AddressRangeR\x14previousAddressRange\x12.\n" +
-	"\x06tunnel\x18\x04 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\"M\n" +
+	"\x06tunnel\x18\x04 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\x12/\n" +
+	"\x14has_routes_on_demand\x18\x05 \x01(\bR\x11hasRoutesOnDemand\"M\n" +
 	"\fAddressRange\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\aR\aaddress\x12#\n" +
-	"\rprefix_length\x18\x02 \x01(\rR\fprefixLength\"~\n" +
+	"\rprefix_length\x18\x02 \x01(\rR\fprefixLength\"\xb5\x01\n" +
 	"\rUpdateNetwork\x12=\n" +
 	"\raddress_range\x18\x01 \x01(\v2\x18.quorate.v1.AddressRangeR\faddressRange\x12.\n" +
-	"\x06tunnel\x18\x02 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\"\xaa\x01\n" +
+	"\x06tunnel\x18\x02 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\x125\n" +
+	"\x17enable_routes_on_demand\x18\x03 \x01(\bR\x14enableRoutesOnDemand\"\xaa\x01\n" +
 	"\fWorkerTunnel\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x12\n" +

@@ -29,6 +29,7 @@ func (m *NetworkSettings) CloneVT() *NetworkSettings {
 	r.HasPreviousAddressRange = m.HasPreviousAddressRange
 	r.PreviousAddressRange = m.PreviousAddressRange.CloneVT()
 	r.Tunnel = m.Tunnel
+	r.HasRoutesOnDemand = m.HasRoutesOnDemand
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -65,6 +66,7 @@ func (m *UpdateNetwork) CloneVT() *UpdateNetwork {
 	r := new(UpdateNetwork)
 	r.AddressRange = m.AddressRange.CloneVT()
 	r.Tunnel = m.Tunnel
+	r.EnableRoutesOnDemand = m.EnableRoutesOnDemand
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -139,6 +141,9 @@ func (this *NetworkSettings) EqualVT(that *NetworkSettings) bool {
 	if this.Tunnel != that.Tunnel {
 		return false
 	}
+	if this.HasRoutesOnDemand != that.HasRoutesOnDemand {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -181,6 +186,9 @@ func (this *UpdateNetwork) EqualVT(that *UpdateNetwork) bool {
 		return false
 	}
 	if this.Tunnel != that.Tunnel {
+		return false
+	}
+	if this.EnableRoutesOnDemand != that.EnableRoutesOnDemand {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -281,6 +289,16 @@ func (m *NetworkSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRoutesOnDemand {
+		i--
+		if m.HasRoutesOnDemand {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Tunnel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tunnel))
@@ -393,6 +411,16 @@ func (m *UpdateNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EnableRoutesOnDemand {
+		i--
+		if m.EnableRoutesOnDemand {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Tunnel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tunnel))
@@ -567,6 +595,9 @@ func (m *NetworkSettings) SizeVT() (n int) {
 	if m.Tunnel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tunnel))
 	}
+	if m.HasRoutesOnDemand {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -599,6 +630,9 @@ func (m *UpdateNetwork) SizeVT() (n int) {
 	}
 	if m.Tunnel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tunnel))
+	}
+	if m.EnableRoutesOnDemand {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -793,6 +827,26 @@ func (m *NetworkSettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRoutesOnDemand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRoutesOnDemand = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -979,6 +1033,26 @@ func (m *UpdateNetwork) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnableRoutesOnDemand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EnableRoutesOnDemand = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,10 +6,11 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// UpdateNetwork changes the cluster's tunnel or address range. Running tasks keep their addresses.
+// UpdateNetwork changes the cluster's tunnel, address range or routes. Running tasks keep their addresses.
 func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 	next := o.store.Network.CloneVT()
 	switch update.Tunnel {
@@ -18,6 +19,12 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 		next.Tunnel = update.Tunnel
 	default:
 		return fmt.Errorf("tunnel kind %d is unknown", int32(update.Tunnel))
+	}
+	if update.EnableRoutesOnDemand && !next.HasRoutesOnDemand {
+		if err := o.checkAgentsReadRoutesOnDemand(); err != nil {
+			return err
+		}
+		next.HasRoutesOnDemand = true
 	}
 	if update.AddressRange != nil && !update.AddressRange.EqualVT(next.AddressRange) {
 		if err := spec.ValidateAddressRange(update.AddressRange); err != nil {
@@ -47,6 +54,28 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 	o.store.SetNetwork(next)
 	o.store.ReleasePreviousRange()
 	return nil
+}
+
+func (o *Orchestrator) checkAgentsReadRoutesOnDemand() error {
+	isUpgrading := o.store.Network.Tunnel == api.TunnelKind_TUNNEL_KIND_UNSPECIFIED
+	for w := range o.store.ListContainerWorkers() {
+		if w.HasOutdatedAgent() || isUpgrading && w.Tunnel == nil {
+			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+				"the agent of worker %q is of a release without routes on demand; upgrade it or remove the worker", w.Name)
+		}
+	}
+	return nil
+}
+
+// leaveOutgrownFullMesh changes a large fleet to routes on demand. That rewrites every endpoint, once in a cluster's life.
+func (o *Orchestrator) leaveOutgrownFullMesh() {
+	if !o.store.HasOutgrownFullMesh() {
+		return
+	}
+	next := o.store.Network.CloneVT()
+	next.HasRoutesOnDemand = true
+	o.store.SetNetwork(next)
+	o.effects.emitEvent("network.routes-on-demand", "", stable.Sprintf("the cluster has more than %d container workers", store.MaxFullMeshWorkers))
 }
 
 // checkRangeChange ensures that every task's address stays in one of two disjoint ranges.

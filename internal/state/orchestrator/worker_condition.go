@@ -42,6 +42,7 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	o.emitProblemEvent(w, previousProblem)
 	o.volumes.recordStoreStatus(w)
 	o.finishTunnelUpgrade()
+	o.leaveOutgrownFullMesh()
 	w.ReserveResources(store.Resources{}, 0)
 	o.store.WorkerSets.PublishLoad(w)
 }

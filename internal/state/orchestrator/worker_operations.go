@@ -38,6 +38,7 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 		Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true, HasIndexMAC: o.store.NeedsIndexMAC(workerSpec),
 	})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
+	o.leaveOutgrownFullMesh()
 	// The key of a removed worker can return once the cluster has forgotten its removal.
 	o.store.Block.HasAffinityChange = true
 	return index, nil
@@ -132,6 +133,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	o.store.RecordRemoval(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})
 	o.finishTunnelUpgrade()
+	o.leaveOutgrownFullMesh()
 	o.store.Block.HasAffinityChange = true
 	return w.Index, nil
 }

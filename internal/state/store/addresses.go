@@ -1,13 +1,11 @@
 package store
 
 import (
-	"encoding/binary"
 	"iter"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/directory"
-	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // The addresses of a subnet that tasks get: all but the subnet's own, the gateway's and the broadcast address.
@@ -132,62 +130,4 @@ func (st *Store) releaseAddress(t *Task) {
 	if st.Network.GetHasPreviousAddressRange() && st.isInPreviousRange(t) && st.findTaskInPreviousRange(st.GetWorkerOf(t.ID)) == nil {
 		st.ReleasePreviousRange()
 	}
-}
-
-// SetNetwork replaces the settings, and publishes them with the routes that follow from them.
-func (st *Store) SetNetwork(settings *api.NetworkSettings) {
-	if st.Network.EqualVT(settings) {
-		return
-	}
-	st.Network = settings
-	nextGroup := uint32(0)
-	for w := range st.ListContainerWorkers() {
-		if group := w.Index / routesPerLeaf; group >= nextGroup {
-			st.publishRouteGroup(group)
-			nextGroup = group + 1
-		}
-	}
-}
-
-// publishRoute updates the directory after the status of w, which was previous, has been written.
-func (st *Store) publishRoute(w *Worker, previous *WorkerStatus) {
-	hasChanged := previous.Spec != w.Spec || previous.Tunnel != w.Tunnel || previous.Down != w.Down
-	if !hasChanged || (!runsContainers(previous.Spec) && !runsContainers(w.Spec)) {
-		return
-	}
-	if key := w.Spec.GetKey(); st.subnetOffset == 0 && len(key) >= 2 {
-		st.subnetOffset = MaxNarrowWorkers + uint32(binary.BigEndian.Uint16(key))
-	}
-	if !st.isLoading() {
-		st.publishRouteGroup(w.Index / routesPerLeaf)
-	}
-}
-
-func (st *Store) publishRouteGroup(group uint32) {
-	var record workerpb.DirectoryRoutes
-	for index, member := range st.Workers.Ascend(group * routesPerLeaf) {
-		if index/routesPerLeaf != group {
-			break
-		}
-		if runsContainers(member.Spec) {
-			record.Routes, record.Settings = append(record.Routes, st.describeRoute(member)), st.Network
-		}
-	}
-	routes := st.Trees.Directory.FindNested(directory.RoutesScope)
-	routes = routes.Set(directory.EncodeID(uint64(group)), api.Encode(&record), nil)
-	st.Trees.Directory = st.Trees.Directory.Set(directory.RoutesScope, nil, routes)
-}
-
-func (st *Store) describeRoute(w *Worker) *workerpb.DirectoryRoute {
-	route := &workerpb.DirectoryRoute{
-		Subnet: st.GetSubnet(w.Index), Address: w.Spec.GetAddress(), KeyPrefix: directory.EncodeRouteID(w.Spec.GetKey(), w.Index, w.HasIndexMAC),
-		Tunnel: w.Tunnel, IsDown: w.Down && !st.IsBelowLevel3(),
-	}
-	if st.Network.GetHasPreviousAddressRange() {
-		previous := directory.GetSubnet(st.Network.PreviousAddressRange, w.Index, st.subnetOffset)
-		if previous != route.Subnet {
-			route.PreviousSubnet = previous
-		}
-	}
-	return route
 }

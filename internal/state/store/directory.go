@@ -74,7 +74,7 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 	}
 	var value []byte
 	if next != nil && (next.IsReady() || (hasOwnName && !next.Held)) {
-		endpoint.Address, endpoint.IngressPorts = next.Address, ports
+		endpoint.Address, endpoint.IngressPorts, endpoint.Route = next.Address, ports, st.encodeEndpointRoute(next)
 		endpoint.IsFallback, endpoint.IsUnready = !next.IsServing(), !next.IsReady()
 		endpoint.IsLeaving = hasOwnName && (next.IsStopping() || next.Lost || next.Failing)
 		value = api.AppendEncoded([]byte{}, &endpoint)

@@ -126,14 +126,3 @@ func (st *Store) loadDirectory() {
 	})
 	st.publishAllRoutes()
 }
-
-// publishAllRoutes publishes each group of routes that has a container worker.
-func (st *Store) publishAllRoutes() {
-	nextGroup := uint32(0)
-	for _, w := range st.Workers.Ascend(0) {
-		if group := w.Index / routesPerLeaf; group >= nextGroup && runsContainers(w.Spec) {
-			st.publishRouteGroup(group)
-			nextGroup = group + 1
-		}
-	}
-}

@@ -15,9 +15,14 @@ func isOfOutdatedAgent(tunnel *api.WorkerTunnel) bool {
 	return tunnel != nil && !tunnel.SendsTaskNumbers
 }
 
+// HasOutdatedAgent reports whether w is a container worker whose agent cannot read routes on demand.
+func (w *WorkerStatus) HasOutdatedAgent() bool {
+	return runsContainers(w.Spec) && isOfOutdatedAgent(w.Tunnel)
+}
+
 // findOutdatedAgentProblem returns a problem if the agent that has stated condition would not find the route of w, or nil.
 func (st *Store) findOutdatedAgentProblem(w *Worker, condition *statepb.WorkerCondition) *api.WorkerProblem {
-	if w.HasIndexMAC && isOfOutdatedAgent(condition.GetTunnel()) {
+	if (w.HasIndexMAC || st.HasRoutesOnDemand()) && isOfOutdatedAgent(condition.GetTunnel()) {
 		return outdatedAgentProblem
 	}
 	return nil

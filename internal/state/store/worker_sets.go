@@ -52,6 +52,8 @@ type workerSets struct {
 	totalCPUMillis, totalMemoryMiB int64
 	// byTunnelKey maps the public key of each tunnel to the index of its worker.
 	byTunnelKey table.Map[string, uint32]
+	// outdatedAgentCount is the number of workers with HasOutdatedAgent.
+	outdatedAgentCount int
 
 	workerLoads
 
@@ -74,6 +76,7 @@ func (ws *workerSets) indexStatus(w *Worker, previous *WorkerStatus) {
 	if previous.Tunnel != w.Tunnel && w.Tunnel != nil {
 		ws.byTunnelKey.Set(string(w.Tunnel.PublicKey), w.Index)
 	}
+	ws.outdatedAgentCount += CountIf(w.HasOutdatedAgent()) - CountIf(previous.HasOutdatedAgent())
 	ws.All = ws.updateSet(ws.All, w.Index, w.Spec != nil)
 	if ws.Schedulable.Has(w.Index) != w.IsSchedulable() {
 		ws.toggleSchedulable(w.Index)

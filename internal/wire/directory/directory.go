@@ -7,6 +7,7 @@
 //	a network          a lowercase DNS name   the service's ID         the task's ID -> workerpb.DirectoryEndpoint
 //	IngressScope       PORT/PROTOCOL          the same                 the same
 //	RoutesScope        a range of worker indexes -> workerpb.DirectoryRoutes
+//	WorkersScope       FormatRouteName        the worker's index -> workerpb.DirectoryRoute
 //
 // A service's names on a network share its endpoints there, which a large service divides among leaves (EncodeGroupKey).
 // trie.go is the data structure, and proof.go transfers a Selection to a worker, with evidence that nothing was added,
@@ -51,7 +52,12 @@ const (
 type Selection struct{ Scope, Name string }
 
 // IsNetwork reports whether the scope is a network.
-func (s Selection) IsNetwork() bool { return s.Scope != IngressScope && s.Scope != RoutesScope }
+func (s Selection) IsNetwork() bool {
+	return s.Scope != IngressScope && s.Scope != RoutesScope && s.Scope != WorkersScope
+}
+
+// HasEndpoints reports whether the scope is a network or IngressScope.
+func (s Selection) HasEndpoints() bool { return s.IsNetwork() || s.Scope == IngressScope }
 
 // FindContent returns the trie of the selected names or, for one name, of its services. It is nil if there is none.
 func (s Selection) FindContent(root *Node) *Node {
@@ -62,9 +68,9 @@ func (s Selection) FindContent(root *Node) *Node {
 	return names.FindNested(s.Name)
 }
 
-// IsTooLarge reports whether content is a network whose names must be selected one by one.
+// IsTooLarge reports whether content is a network, or WorkersScope, whose names must be selected one by one.
 func (s Selection) IsTooLarge(content *Node) bool {
-	return s.Name == "" && s.IsNetwork() && content.Len() > MaxSelectedNames
+	return s.Name == "" && (s.IsNetwork() || s.Scope == WorkersScope) && content.Len() > MaxSelectedNames
 }
 
 // ComputeDigest returns a value that changes when a worker needs a new copy of content.

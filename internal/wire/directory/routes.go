@@ -2,8 +2,15 @@ package directory
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"slices"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
+
+// WorkersScope exists with routes on demand. It has a name for each container worker that has a tunnel.
+const WorkersScope = "/workers"
 
 const (
 	// KeyPrefixLength is the number of bytes of a worker's key that identify it in a route.
@@ -31,4 +38,19 @@ func DecodeRouteID(routeID []byte) (keyPrefix, index []byte) {
 		return routeID[:KeyPrefixLength], routeID[KeyPrefixLength:]
 	}
 	return nil, nil
+}
+
+// FormatRouteName returns the name in WorkersScope of the worker whose key starts with keyPrefix.
+func FormatRouteName(keyPrefix []byte) string {
+	return hex.EncodeToString(keyPrefix[:min(len(keyPrefix), KeyPrefixLength)])
+}
+
+// SetSubnets gives route the subnets of the worker with workerIndex. level2Offset is that of GetSubnet.
+func SetSubnets(route *workerpb.DirectoryRoute, workerIndex uint32, settings *api.NetworkSettings, level2Offset uint32) {
+	route.Subnet = GetSubnet(settings.GetAddressRange(), workerIndex, level2Offset)
+	if settings.GetHasPreviousAddressRange() {
+		if previous := GetSubnet(settings.PreviousAddressRange, workerIndex, level2Offset); previous != route.Subnet {
+			route.PreviousSubnet = previous
+		}
+	}
 }

@@ -36,7 +36,9 @@ type DirectoryEndpoint struct {
 	// The task's own DNS name, if its spec has one.
 	Hostname string `protobuf:"bytes,5,opt,name=hostname,proto3" json:"hostname,omitempty"`
 	// The task has left its assignment or failed its health check, or its worker is down.
-	IsLeaving     bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	IsLeaving bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	// With routes on demand, the encoded DirectoryRoute of the task's worker, if it has one. Its is_down says that the task is lost.
+	Route         []byte `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,12 +115,21 @@ func (x *DirectoryEndpoint) GetIsLeaving() bool {
 	return false
 }
 
+func (x *DirectoryEndpoint) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 // DirectoryRoutes holds the routes to the container workers in one range of indexes.
 type DirectoryRoutes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*DirectoryRoute      `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// From feature level 3. All ranges of indexes have the same.
-	Settings      *api.NetworkSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *api.NetworkSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// With routes on demand, this is the only such message, and has no routes but the FleetRecord.subnet_offset.
+	SubnetOffset  uint32 `protobuf:"varint,3,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +178,13 @@ func (x *DirectoryRoutes) GetSettings() *api.NetworkSettings {
 	return nil
 }
 
+func (x *DirectoryRoutes) GetSubnetOffset() uint32 {
+	if x != nil {
+		return x.SubnetOffset
+	}
+	return 0
+}
+
 // DirectoryRoute locates the subnet of one worker.
 type DirectoryRoute struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -179,8 +197,10 @@ type DirectoryRoute struct {
 	PreviousSubnet uint32            `protobuf:"fixed32,4,opt,name=previous_subnet,json=previousSubnet,proto3" json:"previous_subnet,omitempty"`
 	Tunnel         *api.WorkerTunnel `protobuf:"bytes,5,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
 	IsDown         bool              `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With routes on demand, this replaces the two subnets, so that a change of the address range changes no route.
+	WorkerIndex   uint32 `protobuf:"varint,7,opt,name=worker_index,json=workerIndex,proto3" json:"worker_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryRoute) Reset() {
@@ -253,6 +273,13 @@ func (x *DirectoryRoute) GetIsDown() bool {
 		return x.IsDown
 	}
 	return false
+}
+
+func (x *DirectoryRoute) GetWorkerIndex() uint32 {
+	if x != nil {
+		return x.WorkerIndex
+	}
+	return 0
 }
 
 // DirectoryRequest asks for the selections that differ from the worker's copies. If none does, it gets no response.
@@ -517,7 +544,7 @@ var File_internal_wire_workerpb_directory_proto protoreflect.FileDescriptor
 const file_internal_wire_workerpb_directory_proto_rawDesc = "" +
 	"\n" +
 	"&internal/wire/workerpb/directory.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\xdf\x01\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\"\xf5\x01\n" +
 	"\x11DirectoryEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\aR\aaddress\x12\x1f\n" +
 	"\vis_fallback\x18\x02 \x01(\bR\n" +
@@ -527,10 +554,12 @@ const file_internal_wire_workerpb_directory_proto_rawDesc = "" +
 	"is_unready\x18\x04 \x01(\bR\tisUnready\x12\x1a\n" +
 	"\bhostname\x18\x05 \x01(\tR\bhostname\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"~\n" +
+	"is_leaving\x18\x06 \x01(\bR\tisLeaving\x12\x14\n" +
+	"\x05route\x18\a \x01(\fR\x05route\"\xa3\x01\n" +
 	"\x0fDirectoryRoutes\x122\n" +
 	"\x06routes\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryRouteR\x06routes\x127\n" +
-	"\bsettings\x18\x02 \x01(\v2\x1b.quorate.v1.NetworkSettingsR\bsettings\"\xd5\x01\n" +
+	"\bsettings\x18\x02 \x01(\v2\x1b.quorate.v1.NetworkSettingsR\bsettings\x12#\n" +
+	"\rsubnet_offset\x18\x03 \x01(\rR\fsubnetOffset\"\xf8\x01\n" +
 	"\x0eDirectoryRoute\x12\x16\n" +
 	"\x06subnet\x18\x01 \x01(\aR\x06subnet\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -538,7 +567,8 @@ const file_internal_wire_workerpb_directory_proto_rawDesc = "" +
 	"key_prefix\x18\x03 \x01(\fR\tkeyPrefix\x12'\n" +
 	"\x0fprevious_subnet\x18\x04 \x01(\aR\x0epreviousSubnet\x120\n" +
 	"\x06tunnel\x18\x05 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x12\x17\n" +
-	"\ais_down\x18\x06 \x01(\bR\x06isDown\"x\n" +
+	"\ais_down\x18\x06 \x01(\bR\x06isDown\x12!\n" +
+	"\fworker_index\x18\a \x01(\rR\vworkerIndex\"x\n" +
 	"\x10DirectoryRequest\x124\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryQueryR\aqueries\x12.\n" +
 	"\x13accepts_task_owners\x18\x02 \x01(\bR\x11acceptsTaskOwners\"s\n" +

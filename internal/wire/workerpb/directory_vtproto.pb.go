@@ -38,6 +38,11 @@ func (m *DirectoryEndpoint) CloneVT() *DirectoryEndpoint {
 		}
 		r.IngressPorts = tmpContainer
 	}
+	if rhs := m.Route; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Route = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -55,6 +60,7 @@ func (m *DirectoryRoutes) CloneVT() *DirectoryRoutes {
 	}
 	r := new(DirectoryRoutes)
 	r.Settings = m.Settings.CloneVT()
+	r.SubnetOffset = m.SubnetOffset
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*DirectoryRoute, len(rhs))
 		for k, v := range rhs {
@@ -83,6 +89,7 @@ func (m *DirectoryRoute) CloneVT() *DirectoryRoute {
 	r.PreviousSubnet = m.PreviousSubnet
 	r.Tunnel = m.Tunnel.CloneVT()
 	r.IsDown = m.IsDown
+	r.WorkerIndex = m.WorkerIndex
 	if rhs := m.KeyPrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -238,6 +245,9 @@ func (this *DirectoryEndpoint) EqualVT(that *DirectoryEndpoint) bool {
 	if this.IsLeaving != that.IsLeaving {
 		return false
 	}
+	if string(this.Route) != string(that.Route) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -274,6 +284,9 @@ func (this *DirectoryRoutes) EqualVT(that *DirectoryRoutes) bool {
 	if !this.Settings.EqualVT(that.Settings) {
 		return false
 	}
+	if this.SubnetOffset != that.SubnetOffset {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -306,6 +319,9 @@ func (this *DirectoryRoute) EqualVT(that *DirectoryRoute) bool {
 		return false
 	}
 	if this.IsDown != that.IsDown {
+		return false
+	}
+	if this.WorkerIndex != that.WorkerIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -479,6 +495,13 @@ func (m *DirectoryEndpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Route) > 0 {
+		i -= len(m.Route)
+		copy(dAtA[i:], m.Route)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Route)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsLeaving {
 		i--
 		if m.IsLeaving {
@@ -567,6 +590,11 @@ func (m *DirectoryRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubnetOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubnetOffset))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -621,6 +649,11 @@ func (m *DirectoryRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WorkerIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkerIndex))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsDown {
 		i--
@@ -939,6 +972,10 @@ func (m *DirectoryEndpoint) SizeVT() (n int) {
 	if m.IsLeaving {
 		n += 2
 	}
+	l = len(m.Route)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -958,6 +995,9 @@ func (m *DirectoryRoutes) SizeVT() (n int) {
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SubnetOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubnetOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -989,6 +1029,9 @@ func (m *DirectoryRoute) SizeVT() (n int) {
 	}
 	if m.IsDown {
 		n += 2
+	}
+	if m.WorkerIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkerIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1253,6 +1296,40 @@ func (m *DirectoryEndpoint) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaving = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Route = append(m.Route[:0], dAtA[iNdEx:postIndex]...)
+			if m.Route == nil {
+				m.Route = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1374,6 +1451,25 @@ func (m *DirectoryRoutes) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubnetOffset", wireType)
+			}
+			m.SubnetOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SubnetOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1567,6 +1663,25 @@ func (m *DirectoryRoute) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDown = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerIndex", wireType)
+			}
+			m.WorkerIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WorkerIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,11 @@ const (
 	// probeBufferBytes holds the responses of several thousand peers.
 	probeBufferBytes = 8 << 20
 
+	// heldRoutesCheckInterval is the time between the checks of the routes on demand that no endpoint has.
+	heldRoutesCheckInterval = 5 * time.Second
+	// unansweredSenderTimeout bounds the wait for the route of a worker that has introduced itself.
+	unansweredSenderTimeout = 2 * time.Second
+
 	// announcementInterval is the time between the announcements of one task's datagrams to another. It bounds the effect of a
 	// lost first one. The receiver keeps each for announcementLifetime, so that the loss of later ones has none.
 	announcementInterval = 250 * time.Millisecond

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
@@ -49,6 +50,10 @@ type dataPath struct {
 	prober  *prober
 	flows   *flowCleaner
 
+	introducer introducer
+	// unansweredSenders holds when each of inputs.unansweredSenders has arrived, until it has got a probe.
+	unansweredSenders map[peering.WorkerID]time.Time
+
 	resolverReplacement sync.Once
 	applied             appliedTunnel
 
@@ -63,8 +68,9 @@ func newDataPath(s *site) *dataPath {
 	d := &dataPath{
 		site: s, peers: newPeerSet(s), problems: newProblems(s.Logger), table: nftables.NewTable("quorate", false),
 		records: resolver.NewWriter(s.getResolver()), tunnels: newTunnels(s), routes: &routes{site: s},
-		prober: &prober{site: s}, flows: newFlowCleaner(s),
+		flows: newFlowCleaner(s), unansweredSenders: map[peering.WorkerID]time.Time{},
 	}
+	d.prober = &prober{site: s, introducer: &d.introducer}
 	d.uplink, d.planner = newUplink(s, d.flows), newPlanner(d.table.SetElement, d.records.SetRecord)
 	d.planner.balancers.isDead = d.isDead
 	d.planner.balancers.isLocalTask = func(address netip.Addr) bool { return d.report.contains(address) }
@@ -105,6 +111,7 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 	if err != nil {
 		return err
 	}
+	d.respondToSenders(time.Now())
 	d.applied.recordWrite(d.peers.settings.GetTunnel(), time.Now())
 	d.flows.removeAddresses(d.planner.balancers.staleAddresses)
 	clear(d.planner.balancers.staleAddresses)
@@ -116,6 +123,14 @@ func (d *dataPath) applyInputs(changes inputs) {
 		d.peers.applyRoutes(changes.workerKey, changes.view[routesSelection])
 		d.planner.setTunnel(d.peers.settings.GetTunnel())
 		d.planner.setAddressRanges(directory.ListAddressRanges(d.peers.settings))
+	}
+	if changes.routes != nil {
+		storeHeldRoutes(d.site, changes.heldRoutes)
+		d.peers.hasFetchedOwnRoute = changes.routes.HasFetchedOwnRoute
+		d.peers.setRoutes(changes.routes.All)
+	}
+	for id := range changes.unansweredSenders {
+		d.unansweredSenders[id] = time.Now()
 	}
 	d.planner.setTasks(changes.tasks)
 	if len(changes.tasks) > 0 || d.peers.hasChanged {
@@ -175,7 +190,7 @@ func (d *dataPath) probePeers(ctx context.Context) {
 	d.problems.set(probeProblem, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, err)
 	scope, err := d.peers.checkReachability()
 	d.problems.set(peersProblem, scope, err)
-	scope, err = d.peers.checkAddresses(slices.Concat(d.ownSubnets, listServiceRanges(balancers.addressRanges)))
+	scope, err = d.peers.checkAddresses(slices.Concat(d.ownSubnets, listServiceRanges(balancers.addressRanges), listTaskRanges(d.peers.settings)))
 	d.problems.set(addressProblem, scope, err)
 }
 
@@ -247,6 +262,7 @@ func (d *dataPath) writeTable(ctx context.Context) error {
 		Gateway: getGateway(d.ownSubnets[0]), UplinkAddress: d.site.getUplinkAddress(routerOffset),
 		WireGuardName:   d.site.getWireGuardName(),
 		ServiceRanges:   joinValues(listServiceRanges(d.planner.balancers.addressRanges)),
+		TaskRanges:      joinValues(listTaskRanges(d.peers.settings)),
 		MembershipCount: d.rules.MembershipCount,
 	}
 	// The count only grows, and by doubling, because each change replaces the table.
@@ -270,7 +286,15 @@ func (d *dataPath) writeTable(ctx context.Context) error {
 }
 
 func (d *dataPath) writeHost(ctx context.Context, isCheck bool) {
+	var socketErr error
+	if d.peers.isOnDemand() {
+		socketErr = d.introducer.ensureSocket()
+	} else {
+		d.introducer.close()
+	}
+	d.uplink.setIntroducer(&d.introducer)
 	conflict, err := d.uplink.update(ctx, d.planner, isCheck)
+	err = errors.Join(err, socketErr)
 	d.problems.set(hostProblem, api.ProblemScope_PROBLEM_SCOPE_TASK_INTERFACES, err)
 	d.problems.set(portProblem, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, conflict)
 }
@@ -296,6 +320,7 @@ func (d *dataPath) stopHelpers(ctx context.Context) error {
 func (d *dataPath) close() {
 	d.isClosed = true
 	d.prober.socket.close()
+	d.introducer.close()
 	d.uplink.testSocket.close()
 	d.routes.events.close()
 	d.site.close()

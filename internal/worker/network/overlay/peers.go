@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -16,6 +17,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/wireguard"
 )
 
 // transport is how packets travel to a peer.
@@ -53,6 +55,14 @@ func (p *peer) mayLackCurrentRange() bool {
 	return len(p.subnets) > 1 && p.confirmedSubnet != p.subnets[0]
 }
 
+// getTunnelPort returns the UDP port of the peer's machine to which this worker sends.
+func (p *peer) getTunnelPort() int {
+	if p.sendTransport == wireGuardTransport {
+		return int(p.route.Tunnel.GetPort())
+	}
+	return VXLANPort
+}
+
 // getNextHop returns the address that stands for the peer's VXLAN device.
 func (p *peer) getNextHop() netip.Addr { return p.subnets[0].Addr() }
 
@@ -66,7 +76,7 @@ func listSubnets(route *workerpb.DirectoryRoute) (subnets []netip.Prefix) {
 	return subnets
 }
 
-// peerSet is the certified list of the container workers.
+// peerSet holds the certified routes: those of all container workers, or those of a peering.Table.
 type peerSet struct {
 	site    *site
 	lookups *hostLookups
@@ -78,6 +88,8 @@ type peerSet struct {
 	// own is nil until the directory lists this worker. ownKey is its identity, not its WireGuard key.
 	own    *workerpb.DirectoryRoute
 	ownKey certificate.PublicKey
+	// hasFetchedOwnRoute is peering.Routes.HasFetchedOwnRoute.
+	hasFetchedOwnRoute bool
 	// ownAddress is the result for own.Address. sourceAddress is the same if this machine has that address.
 	ownAddress, sourceAddress netip.Addr
 	// ordered starts after this worker's subnet, so that the workers' samples differ.
@@ -95,33 +107,44 @@ func newPeerSet(s *site) *peerSet {
 	return &peerSet{site: s, lookups: newHostLookups(s.getPath("hosts.json")), adoptedTransports: loadTransports(s.getPath(transportsFileName))}
 }
 
+// applyRoutes takes the content of routesSelection. With routes on demand that has no routes, and setRoutes follows.
 func (ps *peerSet) applyRoutes(workerKey certificate.PublicKey, groups *directory.Node) {
 	ps.ownKey = workerKey
 	if groups.GetHash() == ps.routesHash {
 		return
 	}
+	ps.routesHash = groups.GetHash()
+	var routes []*workerpb.DirectoryRoute
+	for leaf := range groups.ListLeaves() {
+		var group workerpb.DirectoryRoutes
+		if group.UnmarshalVT(leaf.Value) == nil {
+			ps.settings, routes = group.Settings, append(routes, group.Routes...)
+		}
+	}
+	if !ps.isOnDemand() {
+		ps.setRoutes(routes)
+	}
+}
+
+func (ps *peerSet) isOnDemand() bool { return ps.settings.GetHasRoutesOnDemand() }
+
+// setRoutes replaces the peers and the worker's own route.
+func (ps *peerSet) setRoutes(routes []*workerpb.DirectoryRoute) {
 	previousPeers := map[string]*peer{}
 	for _, p := range ps.ordered {
 		previousPeers[string(p.route.KeyPrefix)] = p
 	}
 	previousOwn, previousCount := ps.own, len(ps.ordered)
-	ps.routesHash, ps.own, ps.ordered, ps.bySubnet, ps.needsRefresh = groups.GetHash(), nil, nil, map[netip.Prefix]*peer{}, true
+	ps.own, ps.ordered, ps.bySubnet, ps.needsRefresh = nil, nil, map[netip.Prefix]*peer{}, true
 	byPrefix := map[string]*workerpb.DirectoryRoute{}
-	for leaf := range groups.ListLeaves() {
-		var group workerpb.DirectoryRoutes
-		if group.UnmarshalVT(leaf.Value) != nil {
-			continue
-		}
-		ps.settings = group.Settings
-		for _, route := range group.Routes {
-			// Below feature level 4, a key with a copied prefix can enrol. It gets no tunnel, which needs its private key.
-			if other := byPrefix[string(route.KeyPrefix)]; other == nil || (other.Tunnel == nil && route.Tunnel != nil) {
-				byPrefix[string(route.KeyPrefix)] = route
-			}
+	for _, route := range routes {
+		// Below feature level 4, a key with a copied prefix can enrol. It gets no tunnel, which needs its private key.
+		if other := byPrefix[string(route.KeyPrefix)]; other == nil || (other.Tunnel == nil && route.Tunnel != nil) {
+			byPrefix[string(route.KeyPrefix)] = route
 		}
 	}
 	for prefix, route := range byPrefix {
-		if keyPrefix, _ := directory.DecodeRouteID(route.KeyPrefix); bytes.Equal(keyPrefix, workerKey[:directory.KeyPrefixLength]) {
+		if keyPrefix, _ := directory.DecodeRouteID(route.KeyPrefix); bytes.Equal(keyPrefix, ps.ownKey[:directory.KeyPrefixLength]) {
 			ps.own = route
 		} else if keyPrefix != nil && route.Subnet != 0 {
 			added := &peer{transportState: ps.adoptedTransports[hex.EncodeToString(route.KeyPrefix)]}
@@ -250,11 +273,15 @@ func (ps *peerSet) findOwnerOfTunnelKey() *peer {
 	}
 	key := ps.site.privateKey.PublicKey()
 	for _, p := range ps.ordered {
-		if bytes.Equal(p.route.Tunnel.GetPublicKey(), key[:]) {
+		if isPublicKeyOf(p.route, key) {
 			return p
 		}
 	}
 	return nil
+}
+
+func isPublicKeyOf(route *workerpb.DirectoryRoute, key wireguard.Key) bool {
+	return bytes.Equal(route.GetTunnel().GetPublicKey(), key[:])
 }
 
 // checkAddresses returns what is wrong with this worker's own address or key. ownRanges holds addresses that tasks cannot
@@ -263,6 +290,11 @@ func (ps *peerSet) checkAddresses(ownRanges []netip.Prefix) (api.ProblemScope, e
 	if owner := ps.findOwnerOfTunnelKey(); owner != nil {
 		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
 			fmt.Errorf("delete containers/wireguard.key and restart the agent: the worker at %s has the same key", owner.route.Address)
+	}
+	if ps.isOnDemand() && ps.hasFetchedOwnRoute && !isPublicKeyOf(ps.own, ps.site.privateKey.PublicKey()) {
+		// With routes on demand, the other worker is rarely a peer.
+		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+			errors.New("delete containers/wireguard.key and restart the agent: the cluster ignores this key, so another worker has it")
 	}
 	host := ps.own.GetAddress()
 	if len(ps.ordered) > 0 && ps.lookups.hasFailed(host) {

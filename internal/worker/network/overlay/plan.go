@@ -14,11 +14,12 @@ import (
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 var (
-	routesSelection  = directory.Selection{Scope: directory.RoutesScope}
+	routesSelection  = peering.RoutesSelection
 	ingressSelection = directory.Selection{Scope: directory.IngressScope}
 )
 
@@ -240,7 +241,7 @@ func selectEffectiveView(view discovery.View) (discovery.View, map[string]networ
 	for selection, content := range view {
 		whole := directory.Selection{Scope: selection.Scope}
 		isLarge := whole.IsTooLarge(view[whole])
-		if selection != routesSelection && isLarge == (selection != whole) {
+		if selection.HasEndpoints() && isLarge == (selection != whole) {
 			effective[selection] = content
 		}
 		if selection != whole || !selection.IsNetwork() {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
@@ -28,6 +29,8 @@ type probeState struct {
 	// report responds to the probe of reportedAt, which is zero without one.
 	report     taskReport
 	reportedAt time.Time
+	// introducedAt is the time of the last introduction.
+	introducedAt time.Time
 }
 
 // lacksTask reports whether connections to address, which has been ready since readyAt, would fail. p may be nil.
@@ -36,8 +39,9 @@ func (p *peer) lacksTask(address netip.Addr, readyAt time.Time) bool {
 }
 
 type prober struct {
-	site   *site
-	socket polledSocket
+	site       *site
+	introducer *introducer
+	socket     polledSocket
 	// A probe holds the time since startedAt.
 	startedAt time.Time
 	// probed holds the peers of the last round.
@@ -81,6 +85,10 @@ func (pr *prober) probePeers(
 		}
 		// The intervals double, because a reset abandons a handshake. After 5 s, WireGuard retries by itself.
 		p.needsReset = slices.Contains([]int{maxMissedProbes, 2 * maxMissedProbes, 4 * maxMissedProbes}, p.missedCount)
+		if isUnanswered := p.missedCount > 0 || p.reportedAt.IsZero(); isUnanswered || time.Since(p.introducedAt) >= peering.KeepaliveInterval {
+			pr.introducer.sendIntroduction(peering.WorkerID(peers.ownKey[:]), p, isUnanswered)
+			p.introducedAt = time.Now()
+		}
 		p.missedCount++
 		if !p.needsReset {
 			pr.sendProbe(p)
@@ -122,11 +130,12 @@ func selectProbedPeers(
 ) (map[*peer]bool, error) {
 	selected := map[*peer]bool{}
 	var used []*peer
+	// With routes on demand, only peers with recent connections are probed. A probe needs a route at its receiver, and the
+	// workers behind an ingress port would otherwise get one for every worker.
+	probesIdlePeers := !peers.isOnDemand()
 	for _, p := range peers.ordered {
-		if len(selected) < samplePeerCount && !p.route.IsDown && p.sendTransport != noTransport {
-			selected[p] = true
-		}
-		if p.sendTransport != p.transport && !p.route.IsDown {
+		isSample := len(selected) < samplePeerCount && p.sendTransport != noTransport
+		if probesIdlePeers && !p.route.IsDown && (isSample || p.sendTransport != p.transport) {
 			selected[p] = true
 		}
 		if slices.ContainsFunc(p.subnets, hasEndpoints) {
@@ -136,7 +145,8 @@ func selectProbedPeers(
 	// With many ingress ports, every worker has endpoints on every other one.
 	var listing string
 	var err error
-	if len(used) > maxIdleProbedPeers || slices.ContainsFunc(peers.ordered, (*peer).mayLackCurrentRange) {
+	probesIdlePeers = probesIdlePeers && len(used) <= maxIdleProbedPeers
+	if len(used) > 0 && !probesIdlePeers || slices.ContainsFunc(peers.ordered, (*peer).mayLackCurrentRange) {
 		listing, err = listActive()
 	}
 	isActive := map[*peer]bool{}
@@ -150,7 +160,7 @@ func selectProbedPeers(
 		}
 	}
 	for _, p := range used {
-		if len(used) <= maxIdleProbedPeers || isActive[p] || p.isUnreachable {
+		if probesIdlePeers || isActive[p] || p.isUnreachable {
 			selected[p] = true
 		}
 	}
@@ -175,9 +185,9 @@ func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 		return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, nil
 	}
 	first := silent[0]
-	ownPort, peerPort := VXLANPort, VXLANPort
+	ownPort := VXLANPort
 	if first.sendTransport == wireGuardTransport {
-		ownPort, peerPort = ps.site.getWireGuardPort(), int(first.route.Tunnel.GetPort())
+		ownPort = ps.site.getWireGuardPort()
 	}
 	if len(silent) > 1 && !hasReachablePeer {
 		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
@@ -186,7 +196,7 @@ func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 				ownPort,
 			)
 	}
-	err := fmt.Errorf("the worker at %s is unreachable through the tunnel on UDP port %d", first.route.Address, peerPort)
+	err := fmt.Errorf("the worker at %s is unreachable through the tunnel on UDP port %d", first.route.Address, first.getTunnelPort())
 	if !hasReachablePeer && ps.own.GetSubnet() > first.route.Subnet {
 		// Two workers cannot tell whose fault it is. New tasks reach each other if only one of the two gets them.
 		err = suspectedError{err}

@@ -23,6 +23,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 )
 
 // Attachment is what the router knows of a local task. A container's label stores it.
@@ -72,6 +73,8 @@ type Router struct {
 	site *site
 	// changed wakes the goroutine that writes the kernel's state, and selectionsChanged the agent's poller.
 	changed, selectionsChanged wait.Signal
+	// hasNewRouteSelection follows the introduction of an unknown worker.
+	hasNewRouteSelection wait.Signal
 
 	// pathMutex guards path. It is taken before mutex.
 	pathMutex sync.Mutex
@@ -91,6 +94,9 @@ type Router struct {
 	// refreshes holds the requests that the poller has not taken. None is made before hasPoller is set.
 	refreshes []discovery.Refresh
 	hasPoller bool
+	// routeTable has the routes on demand. routesVersion is its version that pending or path has.
+	routeTable    *peering.Table
+	routesVersion uint64
 }
 
 // inputs is a change of what the kernel's state derives from.
@@ -100,6 +106,15 @@ type inputs struct {
 	// view is nil if it has not changed.
 	view      discovery.View
 	workerKey certificate.PublicKey
+	// routes and heldRoutes, the content of heldRoutesFileName, are nil unless routes on demand have changed.
+	routes     *peering.Routes
+	heldRoutes []byte
+	// unansweredSenders holds the workers that have introduced themselves, and get no response through the tunnel.
+	unansweredSenders map[peering.WorkerID]bool
+}
+
+func newInputs(workerKey certificate.PublicKey) inputs {
+	return inputs{tasks: map[uint64]*localTask{}, workerKey: workerKey, unansweredSenders: map[peering.WorkerID]bool{}}
 }
 
 // Open returns the router of a worker, and adopts what an earlier one has left. See CheckRequirements.
@@ -109,10 +124,11 @@ func Open(config Config) (*Router, error) {
 		return nil, fmt.Errorf("set up the containers' network: %w", err)
 	}
 	r := &Router{
-		site: s, changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(),
-		tasks: map[uint64]*localTask{}, pending: inputs{tasks: map[uint64]*localTask{}},
+		site: s, changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(), hasNewRouteSelection: wait.NewSignal(),
+		tasks: map[uint64]*localTask{}, pending: newInputs(certificate.PublicKey{}), routeTable: loadRouteTable(s),
 	}
 	r.path = newDataPath(s)
+	r.path.introducer.header, r.path.introducer.receive = computeIntroductionHeader(r.GetTunnel().PublicKey), r.receiveIntroduction
 	return r, nil
 }
 
@@ -156,6 +172,8 @@ func (r *Router) Run(ctx context.Context) {
 	defer background.Wait()
 	background.Go(func() { r.path.flows.run(ctx) })
 	background.Go(func() { r.path.peers.lookups.run(ctx, r.changed) })
+	background.Go(func() { r.checkHeldRoutes(ctx) })
+	background.Go(func() { r.signalRouteSelections(ctx) })
 	timer := time.NewTimer(checkInterval)
 	defer timer.Stop()
 	for {
@@ -181,8 +199,9 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 		r.mutex.Unlock()
 		return errors.New("the worker has not read its directory")
 	}
+	r.takeRouteChanges()
 	pending, version := r.pending, r.version
-	r.pending.tasks, r.pending.view = map[uint64]*localTask{}, nil
+	r.pending = newInputs(pending.workerKey)
 	r.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
 	defer cancel()

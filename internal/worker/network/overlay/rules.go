@@ -63,6 +63,8 @@ type routerRules struct {
 	Gateway, UplinkAddress netip.Addr
 	WireGuardName          string
 	ServiceRanges          string
+	// TaskRanges is the result of listTaskRanges.
+	TaskRanges string
 	// MembershipCount is at least the number of networks of every local task.
 	MembershipCount int
 }
@@ -123,7 +125,14 @@ type hostRules struct {
 	// The host forwards what the router sends to Reflector back to Router, which tests the whole path.
 	Router, Reflector netip.Addr
 	// VXLANIDs lists the network identifiers of the worker's VXLAN devices.
-	VXLANIDs string
+	VXLANIDs      string
+	Introductions introductionRule
+}
+
+// introductionRule passes the packets with the hexadecimal Token from the ports of the tunnels to SocketPort.
+type introductionRule struct {
+	WireGuardPort, SocketPort int
+	Token                     string
 }
 
 //go:embed router.nft host.nft

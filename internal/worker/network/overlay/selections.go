@@ -3,6 +3,7 @@ package overlay
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/samber/lo"
 
@@ -25,6 +26,9 @@ func (r *Router) ApplyView(workerKey certificate.PublicKey, view discovery.View)
 		}
 	}
 	r.receivedView, r.view = view, r.retainGrownNetworks(view)
+	if r.routeTable.ApplyView(workerKey, r.view, time.Now()) {
+		r.selectionsChanged.Notify()
+	}
 	r.pending.view, r.pending.workerKey = r.view, workerKey
 	r.version++
 	r.viewVersion = r.version
@@ -61,8 +65,8 @@ func (r *Router) ListSelections() []directory.Selection {
 			isUsed[network] = true
 		}
 	}
+	selections := append(r.routeTable.ListSelections(), ingressSelection)
 	r.mutex.Unlock()
-	selections := []directory.Selection{routesSelection, ingressSelection}
 	for _, scope := range slices.Sorted(maps.Keys(isUsed)) {
 		network := directory.Selection{Scope: scope}
 		selections = append(selections, network)

@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,6 +35,8 @@ type uplink struct {
 	elements *entries[nftables.Element]
 	rules    hostRules
 	vxlanIDs string
+	// introductions is the zero value in a full mesh.
+	introductions introductionRule
 
 	listeners     listeners
 	procDirectory string
@@ -130,6 +133,14 @@ func (u *uplink) setVXLANPeers(peers *peerSet) {
 	u.elements.replace(vxlanOwner{}, elements)
 }
 
+// setIntroducer passes introductions to the socket of i, if it has one.
+func (u *uplink) setIntroducer(i *introducer) {
+	u.introductions = introductionRule{}
+	if port := i.getPort(); port != 0 {
+		u.introductions = introductionRule{u.site.getWireGuardPort(), port, hex.EncodeToString(i.header[introductionPaddingBytes:])}
+	}
+}
+
 // update writes the host's part. conflict describes a published port that a process of the machine holds.
 func (u *uplink) update(ctx context.Context, plan *planner, isCheck bool) (conflict, _ error) {
 	requested, hostPorts := maps.Clone(plan.balancers.ingressPorts), plan.listHostPorts()
@@ -148,7 +159,7 @@ func (u *uplink) update(ctx context.Context, plan *planner, isCheck bool) (confl
 		u.conflict = u.planPorts(plan, hostPorts)
 	}
 	rules := hostRules{
-		Name: u.site.getHostName(), VXLANIDs: u.vxlanIDs,
+		Name: u.site.getHostName(), VXLANIDs: u.vxlanIDs, Introductions: u.introductions,
 		Router: u.site.getUplinkAddress(routerOffset), Reflector: u.site.getUplinkAddress(reflectorOffset),
 	}
 	if rules != u.rules {

@@ -21,7 +21,7 @@ func NewNetworkCommand(a *app.App) *cobra.Command {
 func newNetworkShowCommand(a *app.App) *cobra.Command {
 	return &cobra.Command{
 		Use:   "show",
-		Short: "Show the address range and the tunnel",
+		Short: "Show the address range, the tunnel and the kind of routes",
 		Args:  cobra.NoArgs,
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 			cluster, err := conn.GetCluster(ctx)
@@ -40,19 +40,21 @@ func newNetworkShowCommand(a *app.App) *cobra.Command {
 			if len(pending) > 0 {
 				lines = append(lines, describePendingWorkers(pending, cluster.Network.GetTunnel()))
 			}
-			return a.PrintLines(output.Object{"address_range": addressRange, "tunnel": tunnel, "pending_workers": pending}, lines...)
+			routes := cluster.Network.FormatRoutes()
+			document := output.Object{"address_range": addressRange, "tunnel": tunnel, "pending_workers": pending, "routes": routes}
+			return a.PrintLines(document, append(lines, "Routes: "+routes)...)
 		}),
 	}
 }
 
 func newNetworkUpdateCommand(a *app.App) *cobra.Command {
-	var addressRange, tunnel string
+	var addressRange, tunnel, routes string
 	command := &cobra.Command{
 		Use:   "update",
-		Short: "Change the address range of new tasks, or the tunnel between workers",
+		Short: "Change the address range of new tasks, or the tunnel or the routes between workers",
 		Args:  cobra.NoArgs,
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
-			update, err := parseNetworkUpdate(addressRange, tunnel)
+			update, err := parseNetworkUpdate(addressRange, tunnel, routes)
 			if err != nil {
 				return err
 			}
@@ -77,14 +79,18 @@ func newNetworkUpdateCommand(a *app.App) *cobra.Command {
 		"",
 		"wireguard, or vxlan, which is faster and neither encrypts nor authenticates",
 	)
+	command.Flags().StringVar(&routes, "routes", "", "on-demand, which is permanent, and automatic above 2,048 container workers")
 	return command
 }
 
-func parseNetworkUpdate(addressRange, tunnel string) (*api.UpdateNetwork, error) {
-	if addressRange == "" && tunnel == "" {
-		return nil, app.NewUsageError("give --address-range or --tunnel")
+func parseNetworkUpdate(addressRange, tunnel, routes string) (*api.UpdateNetwork, error) {
+	if addressRange == "" && tunnel == "" && routes == "" {
+		return nil, app.NewUsageError("give --address-range, --tunnel or --routes")
 	}
-	update := &api.UpdateNetwork{}
+	if routes != "" && routes != api.RoutesOnDemandName {
+		return nil, app.NewUsageError("--routes is %q, expected %s; a cluster cannot return to a full mesh", routes, api.RoutesOnDemandName)
+	}
+	update := &api.UpdateNetwork{EnableRoutesOnDemand: routes != ""}
 	switch tunnel {
 	case "":
 	case api.TunnelKind_TUNNEL_KIND_WIREGUARD.FormatName():
