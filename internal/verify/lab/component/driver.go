@@ -5,7 +5,9 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/lab/history"
+	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 )
 
 // fleetDriver is what the memory and process drivers have in common.
@@ -22,6 +24,7 @@ type recordingDriver struct {
 	worker    int
 	endpoints endpointConsumer
 	runtime   api.Runtime
+	tunnel    *api.WorkerTunnel
 
 	mutex sync.Mutex
 	// signalled holds the tasks that were told to stop and have not been removed.
@@ -32,8 +35,16 @@ func newRecordingDriver(tasks fleetDriver, writer *history.Writer, worker int) *
 	return &recordingDriver{fleetDriver: tasks, history: writer, worker: worker, signalled: map[uint64]bool{}}
 }
 
+// setRuntime lets the driver of a container worker state a tunnel and follow the routes, as a real one does.
+func (d *recordingDriver) setRuntime(worker trace.Worker) {
+	if d.runtime, d.tunnel = worker.GetRuntime(), worker.DeriveTunnel(); worker.RunsContainers {
+		d.endpoints.routes = peering.NewTable()
+	}
+}
+
 func (d *recordingDriver) GetTraits() driver.Traits {
 	traits := d.fleetDriver.GetTraits()
+	traits.Tunnel = d.tunnel
 	traits.Runtime, traits.IsImmediate = d.runtime, traits.IsImmediate && d.runtime != api.Runtime_RUNTIME_CONTAINER
 	return traits
 }

@@ -3,12 +3,14 @@ package component
 import (
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 )
 
 // endpointConsumer selects what the router of a container worker would select for the same tasks, and routes nothing.
@@ -19,6 +21,8 @@ type endpointConsumer struct {
 	view        discovery.View
 	updateCount int
 	removals    removalRecorder
+	// routes is nil unless the worker poses as a container worker.
+	routes *peering.Table
 }
 
 func (c *endpointConsumer) addTask(task driver.Task) {
@@ -50,6 +54,11 @@ func (c *endpointConsumer) removeTask(taskID uint64) {
 func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.routes != nil {
+		// The lab's tasks open no connections, so no worker introduces itself either.
+		c.routes.CheckHeldRoutes(time.Now(), func(uint32) bool { return false })
+		selections = append(c.routes.ListSelections(), directory.Selection{Scope: directory.IngressScope})
+	}
 	for _, lookups := range c.lookups {
 		for _, lookup := range lookups {
 			network := directory.Selection{Scope: lookup.Scope}
@@ -63,7 +72,7 @@ func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
 
 func (c *endpointConsumer) GetSelectionSignal() <-chan struct{} { return nil }
 
-func (c *endpointConsumer) ApplyView(_ certificate.PublicKey, view discovery.View) {
+func (c *endpointConsumer) ApplyView(workerKey certificate.PublicKey, view discovery.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for selection, content := range view {
@@ -73,7 +82,9 @@ func (c *endpointConsumer) ApplyView(_ certificate.PublicKey, view discovery.Vie
 		}
 	}
 	c.removals.recordRemovals(c.view, view)
-	c.view = view
+	if c.view = view; c.routes != nil {
+		c.routes.ApplyView(workerKey, view, time.Now())
+	}
 }
 
 // takeUpdateCount returns the number of verified changes of the view since the last call.

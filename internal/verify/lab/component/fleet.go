@@ -121,8 +121,8 @@ func (h *workerHost) run(ctx context.Context, driverName string) (err error) {
 		tasks = processes
 	}
 	h.driver = newRecordingDriver(tasks, h.process.History, h.worker.Index)
-	h.driver.runtime = h.worker.GetRuntime()
 	h.driver.endpoints.removals = removalRecorder{h.driver.record, uint64(h.worker.Index), h.samplePeriod}
+	h.driver.setRuntime(h.worker)
 	defer h.driver.recordListing()
 	h.process.Watch(h.applyFaults)
 	for ctx.Err() == nil && err == nil {

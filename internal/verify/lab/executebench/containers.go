@@ -22,13 +22,15 @@ func addVolume(operation *api.Operation, volumePercent int) {
 	service.Task.Container = &api.ContainerSpec{Mounts: []*api.Mount{mount}}
 }
 
-// reportStores has each container worker state the key of its volume store.
+// reportStores has each container worker state the key of its volume store, and its tunnel.
 func (r *recorder) reportStores(fleet *trace.Fleet) error {
 	var conditions []*statepb.WorkerCondition
 	for _, worker := range fleet.ListWorkers() {
 		if worker.RunsContainers && !r.state.IsBelowLevel5() {
 			storeKey := sha256.Sum256([]byte(worker.Name))
-			conditions = append(conditions, &statepb.WorkerCondition{WorkerKey: derivePublicKey(worker.Name), VolumeStore: &api.VolumeStoreStatus{Key: storeKey[:]}})
+			conditions = append(conditions, &statepb.WorkerCondition{
+				WorkerKey: derivePublicKey(worker.Name), VolumeStore: &api.VolumeStoreStatus{Key: storeKey[:]}, Tunnel: worker.DeriveTunnel(),
+			})
 		}
 	}
 	defer func() { r.reporters.conditions = nil }()

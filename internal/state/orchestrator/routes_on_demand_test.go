@@ -1,0 +1,102 @@
+package orchestrator
+
+import (
+	"crypto/sha256"
+	"strconv"
+	"testing"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+// makeCurrentTunnel returns what this release's agent of the worker with number states.
+func makeCurrentTunnel(number int) *api.WorkerTunnel {
+	key := sha256.Sum256([]byte(strconv.Itoa(number)))
+	return &api.WorkerTunnel{PublicKey: key[:], Port: 7406, SendsTaskNumbers: true}
+}
+
+func (s *simulation) enableRoutesOnDemand() (err error) {
+	s.runBlock(func(o *Orchestrator) { err = o.UpdateNetwork(&api.UpdateNetwork{EnableRoutesOnDemand: true}) })
+	return err
+}
+
+// findRouteOnDemand returns the route of the worker with number in directory.WorkersScope, or nil.
+func (s *simulation) findRouteOnDemand(number int) (route *workerpb.DirectoryRoute) {
+	name := directory.Selection{Scope: directory.WorkersScope, Name: directory.FormatRouteName(makeWorkerSpec(number).Key)}
+	for leaf := range name.FindContent(s.fleet.store.Trees.Directory).ListLeaves() {
+		route = &workerpb.DirectoryRoute{}
+		s.requireNoError(route.UnmarshalVT(leaf.Value))
+	}
+	return route
+}
+
+// requireRoutesInEndpoints checks that each endpoint of "web" has the route that its worker has by name, and leads to it.
+func (s *simulation) requireRoutesInEndpoints(expectedCount int) {
+	s.t.Helper()
+	endpoints, header := s.listEndpoints("web"), s.readRoutes()
+	s.require(len(endpoints) == expectedCount && len(header.Routes) == 0, "%d endpoints, and the routes %v", len(endpoints), header.Routes)
+	for _, endpoint := range endpoints {
+		route := &workerpb.DirectoryRoute{}
+		s.requireNoError(route.UnmarshalVT(endpoint.Route))
+		s.require(route.EqualVT(s.findRouteOnDemand(int(route.WorkerIndex))), "an endpoint has the outdated route %v", route)
+		directory.SetSubnets(route, route.WorkerIndex, header.Settings, header.SubnetOffset)
+		subnet := endpoint.Address - endpoint.Address%directory.SubnetSize
+		s.require(subnet == route.Subnet || subnet == route.PreviousSubnet, "the address %x is outside the route %v", endpoint.Address, route)
+	}
+}
+
+// After each block, the simulation checks that a snapshot yields the same directory.
+func TestEndpointsFollowTheRouteOfTheirWorker(t *testing.T) {
+	s := newContainerSimulation(t, 3)
+	for number := range 3 {
+		s.setWorkerCondition(number, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(number)})
+	}
+	s.runBlock(func(o *Orchestrator) { s.submitDeploy(o, makeNetworkedSpec("web", "nginx", 6, 8080)) })
+	s.require(s.listEndpoints("web")[0].Route == nil, "an endpoint of a full mesh has a route")
+	s.requireNoError(s.enableRoutesOnDemand())
+	s.requireRoutesInEndpoints(6)
+
+	s.setWorkerCondition(1, &statepb.WorkerCondition{Address: "moved.test"})
+	s.require(s.findRouteOnDemand(1).Address == "moved.test", "the route is %v", s.findRouteOnDemand(1))
+	s.requireRoutesInEndpoints(6)
+
+	s.runBlock(func(o *Orchestrator) {
+		s.requireNoError(o.UpdateNetwork(&api.UpdateNetwork{AddressRange: &api.AddressRange{Address: 172<<24 | 16<<16, PrefixLength: 12}}))
+		_, err := o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: "worker-2", Force: true})
+		s.requireNoError(err)
+	})
+	s.require(s.findRouteOnDemand(2) == nil, "a removed worker has a route")
+	s.requireRoutesInEndpoints(6)
+}
+
+func TestRoutesOnDemandCanPrecedeTheFirstWorker(t *testing.T) {
+	s := newSimulation(t)
+	s.requireNoError(s.enableRoutesOnDemand())
+	s.addWorkers(0, 1, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
+	s.require(s.findRouteOnDemand(0) == nil && s.readRoutes().SubnetOffset != 0, "the settings are %v", s.readRoutes())
+	s.setWorkerCondition(0, &statepb.WorkerCondition{Tunnel: makeTunnel(1)})
+	s.requireContains(s.fleet.store.Workers.Get(0).Problem.GetMessage(), "upgrade the agent")
+}
+
+func TestLargeFleetKeepsItsFullMeshWhileAnAgentIsOutdated(t *testing.T) {
+	for _, hasOutdatedAgent := range []bool{false, true} {
+		s := newSimulation(t)
+		s.checked = false
+		runContainers := func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER }
+		s.addWorkers(0, store.MaxFullMeshWorkers, runContainers)
+		s.require(!s.fleet.store.HasRoutesOnDemand(), "the largest full mesh has routes on demand")
+		if hasOutdatedAgent {
+			s.setWorkerCondition(7, &statepb.WorkerCondition{Tunnel: makeTunnel(7)})
+		}
+		s.addWorkers(store.MaxFullMeshWorkers, 1, runContainers)
+		if hasOutdatedAgent {
+			s.requireRejection(s.enableRoutesOnDemand(), api.ResultCode_RESULT_CODE_CONFLICT, `"worker-7"`)
+			s.require(!s.fleet.store.HasRoutesOnDemand(), "an outdated agent has lost its routes")
+			s.setWorkerCondition(7, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(7)})
+		}
+		s.require(s.fleet.store.HasRoutesOnDemand() && s.hasEvent("network.routes-on-demand"), "the fleet has a full mesh")
+	}
+}
