@@ -81,6 +81,16 @@ func TestRoutesOnDemandCanPrecedeTheFirstWorker(t *testing.T) {
 	s.requireContains(s.fleet.store.Workers.Get(0).Problem.GetMessage(), "upgrade the agent")
 }
 
+func TestCopiedTunnelKeyImpairsTheCopyWithRoutesOnDemand(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.requireNoError(s.enableRoutesOnDemand())
+	for number := range 2 {
+		s.setWorkerCondition(number, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(0)})
+	}
+	s.require(s.fleet.store.Workers.Get(0).Problem == nil && s.findRouteOnDemand(1) == nil, "the copy has displaced the original")
+	s.requireContains(s.fleet.store.Workers.Get(1).Problem.GetMessage(), "wireguard.key")
+}
+
 func TestLargeFleetKeepsItsFullMeshWhileAnAgentIsOutdated(t *testing.T) {
 	for _, hasOutdatedAgent := range []bool{false, true} {
 		s := newSimulation(t)

@@ -13,8 +13,9 @@ import (
 // its own, and directory.RoutesScope has only the settings. Neither a worker's failure nor a change of the settings changes
 // a route, because either would rewrite the endpoints of many workers in one block.
 
-// MaxFullMeshWorkers is the number of container workers above which a cluster changes to routes on demand.
-const MaxFullMeshWorkers = 2048
+// MaxFullMeshWorkers is the number of container workers above which a cluster changes to routes on demand. In smaller fleets,
+// a worker's endpoints can be on most other workers anyway (journal/routes-on-demand.md).
+const MaxFullMeshWorkers = 4096
 
 // HasRoutesOnDemand reports whether the directory has that layout.
 func (st *Store) HasRoutesOnDemand() bool { return st.Network.GetHasRoutesOnDemand() }

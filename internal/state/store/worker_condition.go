@@ -18,7 +18,7 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	} else if st.needsRuntimeApproval(worker, condition) {
 		runtimeProblem = unapprovedRuntimeProblem
 	}
-	problem := cmp.Or(runtimeProblem, st.findOutdatedAgentProblem(worker, condition), spec.NormalizeProblem(condition.GetProblem()))
+	problem := cmp.Or(runtimeProblem, st.findRouteProblem(worker, condition), spec.NormalizeProblem(condition.GetProblem()))
 	if !problem.EqualVT(w.Problem) {
 		w.Problem = problem
 	}

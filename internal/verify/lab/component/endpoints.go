@@ -56,7 +56,7 @@ func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
 	defer c.mutex.Unlock()
 	if c.routes != nil {
 		// The lab's tasks open no connections, so no worker introduces itself either.
-		c.routes.CheckHeldRoutes(time.Now(), func(uint32) bool { return false })
+		c.routes.CheckHeldRoutes(time.Now(), func(uint32) peering.Connections { return peering.NoConnections })
 		selections = append(c.routes.ListSelections(), directory.Selection{Scope: directory.IngressScope})
 	}
 	for _, lookups := range c.lookups {

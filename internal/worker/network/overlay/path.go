@@ -124,10 +124,9 @@ func (d *dataPath) applyInputs(changes inputs) {
 		d.planner.setTunnel(d.peers.settings.GetTunnel())
 		d.planner.setAddressRanges(directory.ListAddressRanges(d.peers.settings))
 	}
-	if changes.routes != nil {
+	if changes.heldRoutes != nil {
 		storeHeldRoutes(d.site, changes.heldRoutes)
-		d.peers.hasFetchedOwnRoute = changes.routes.HasFetchedOwnRoute
-		d.peers.setRoutes(changes.routes.All)
+		d.peers.setRoutes(changes.routes)
 	}
 	for id := range changes.unansweredSenders {
 		d.unansweredSenders[id] = time.Now()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -17,7 +16,6 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
-	"github.com/quorate/quorate/internal/worker/network/wireguard"
 )
 
 // transport is how packets travel to a peer.
@@ -88,8 +86,6 @@ type peerSet struct {
 	// own is nil until the directory lists this worker. ownKey is its identity, not its WireGuard key.
 	own    *workerpb.DirectoryRoute
 	ownKey certificate.PublicKey
-	// hasFetchedOwnRoute is peering.Routes.HasFetchedOwnRoute.
-	hasFetchedOwnRoute bool
 	// ownAddress is the result for own.Address. sourceAddress is the same if this machine has that address.
 	ownAddress, sourceAddress netip.Addr
 	// ordered starts after this worker's subnet, so that the workers' samples differ.
@@ -273,15 +269,11 @@ func (ps *peerSet) findOwnerOfTunnelKey() *peer {
 	}
 	key := ps.site.privateKey.PublicKey()
 	for _, p := range ps.ordered {
-		if isPublicKeyOf(p.route, key) {
+		if bytes.Equal(p.route.Tunnel.GetPublicKey(), key[:]) {
 			return p
 		}
 	}
 	return nil
-}
-
-func isPublicKeyOf(route *workerpb.DirectoryRoute, key wireguard.Key) bool {
-	return bytes.Equal(route.GetTunnel().GetPublicKey(), key[:])
 }
 
 // checkAddresses returns what is wrong with this worker's own address or key. ownRanges holds addresses that tasks cannot
@@ -290,11 +282,6 @@ func (ps *peerSet) checkAddresses(ownRanges []netip.Prefix) (api.ProblemScope, e
 	if owner := ps.findOwnerOfTunnelKey(); owner != nil {
 		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
 			fmt.Errorf("delete containers/wireguard.key and restart the agent: the worker at %s has the same key", owner.route.Address)
-	}
-	if ps.isOnDemand() && ps.hasFetchedOwnRoute && !isPublicKeyOf(ps.own, ps.site.privateKey.PublicKey()) {
-		// With routes on demand, the other worker is rarely a peer.
-		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
-			errors.New("delete containers/wireguard.key and restart the agent: the cluster ignores this key, so another worker has it")
 	}
 	host := ps.own.GetAddress()
 	if len(ps.ordered) > 0 && ps.lookups.hasFailed(host) {

@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 	"github.com/quorate/quorate/internal/worker/network/peering"
 )
@@ -107,7 +108,7 @@ type inputs struct {
 	view      discovery.View
 	workerKey certificate.PublicKey
 	// routes and heldRoutes, the content of heldRoutesFileName, are nil unless routes on demand have changed.
-	routes     *peering.Routes
+	routes     []*workerpb.DirectoryRoute
 	heldRoutes []byte
 	// unansweredSenders holds the workers that have introduced themselves, and get no response through the tunnel.
 	unansweredSenders map[peering.WorkerID]bool

@@ -84,37 +84,47 @@ func (r *Router) checkHeldRoutesAt(now time.Time) {
 	r.mutex.Lock()
 	needsConnections := r.routeTable.NeedsConnections(now)
 	r.mutex.Unlock()
-	var connected map[netip.Prefix]bool
+	var connections map[netip.Prefix]peering.Connections
 	var err error
 	if needsConnections {
-		if connected, err = r.site.listConnectedSubnets(); err != nil {
+		if connections, err = r.site.listConnections(); err != nil {
 			r.site.Logger.Warn("cannot list the flows; keeping the routes that no endpoint has", "error", err)
 		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.routeTable.CheckHeldRoutes(now, func(subnet uint32) bool { return err != nil || connected[getSubnet(ConvertAddress(subnet))] }) {
+	getConnections := func(subnet uint32) peering.Connections {
+		if connections == nil || err != nil {
+			return peering.OpenConnections
+		}
+		return connections[getSubnet(ConvertAddress(subnet))]
+	}
+	if r.routeTable.CheckHeldRoutes(now, getConnections) {
 		r.selectionsChanged.Notify()
 	}
 }
 
-// listConnectedSubnets returns the subnets at both ends of the router's flows, except for probes and closed connections.
-func (s *site) listConnectedSubnets() (map[netip.Prefix]bool, error) {
-	connected := map[netip.Prefix]bool{}
+// listConnections describes the subnets at both ends of the router's flows, except for probes.
+func (s *site) listConnections() (map[netip.Prefix]peering.Connections, error) {
+	bySubnet := map[netip.Prefix]peering.Connections{}
 	err := s.router.Run(func() error {
 		flows, err := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
 		for _, flow := range flows {
-			server := convertIP(flow.Reverse.SrcIP)
+			client, server, state := convertIP(flow.Forward.SrcIP), convertIP(flow.Reverse.SrcIP), peering.OpenConnections
+			if flow.Forward.DstPort == resolver.ProbePort && server == getGateway(getSubnet(server)) {
+				continue
+			}
 			tcp, isTCP := flow.ProtoInfo.(*netlink.ProtoInfoTCP)
-			isClosed := isTCP && (tcp.State == nl.TCP_CONNTRACK_TIME_WAIT || tcp.State == nl.TCP_CONNTRACK_CLOSE)
-			isProbe := flow.Forward.DstPort == resolver.ProbePort && server == getGateway(getSubnet(server))
-			if !isClosed && !isProbe {
-				connected[getSubnet(convertIP(flow.Forward.SrcIP))], connected[getSubnet(server)] = true, true
+			if isTCP && (tcp.State == nl.TCP_CONNTRACK_TIME_WAIT || tcp.State == nl.TCP_CONNTRACK_CLOSE) {
+				state = peering.ClosedConnections
+			}
+			for _, subnet := range []netip.Prefix{getSubnet(client), getSubnet(server)} {
+				bySubnet[subnet] = max(bySubnet[subnet], state)
 			}
 		}
 		return err
 	})
-	return connected, err
+	return bySubnet, err
 }
 
 // respondToSenders probes each unanswered sender once it is a peer. With WireGuard that starts a handshake, after which the

@@ -31,7 +31,7 @@ func (t *Table) Load(encoded []byte) error { return json.Unmarshal(encoded, &t.s
 
 func (t *Table) holdStoredRoutes(now time.Time) {
 	for _, stored := range t.stored.Routes {
-		t.holdRoute(stored.Route, now)
+		t.holdRoute(stored.Route, stored.IsIntroduced, now)
 		if held := t.held[GetWorkerID(decodeRoute(stored.Route))]; held != nil && stored.IsIntroduced {
 			held.introducedAt = now
 		}

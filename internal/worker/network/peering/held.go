@@ -2,6 +2,7 @@ package peering
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/netip"
 	"time"
@@ -17,7 +18,22 @@ type heldRoute struct {
 	versionedRoute
 	// checkAt is when the route is dropped or fetched again. The other times may be zero.
 	checkAt, fetchedAt, introducedAt time.Time
+	// mayBeSender is set if the worker has introduced itself, or has not needed to in a full mesh. Its closed connections then
+	// count too, so that its traffic keeps the route while its agent is stopped. Those of a removed endpoint would only
+	// cause fetches.
+	mayBeSender bool
 }
+
+// Connections says what connections the worker's tasks have with one subnet.
+type Connections int
+
+// Each value implies more use than the ones before it.
+const (
+	NoConnections Connections = iota
+	// ClosedConnections have ended within about two minutes.
+	ClosedConnections
+	OpenConnections
+)
 
 // Introduction is the unauthenticated statement that a worker sends to this one.
 type Introduction struct {
@@ -33,7 +49,7 @@ func (t *Table) AcceptIntroduction(introduction Introduction, now time.Time) (ha
 	id := introduction.Sender
 	held := t.held[id]
 	if held != nil {
-		held.introducedAt = now
+		held.introducedAt, held.mayBeSender = now, true
 	}
 	switch _, isRequested := t.requested[id]; {
 	case !t.IsOnDemand() || id == t.ownID:
@@ -64,20 +80,20 @@ func (t *Table) holdFullMesh(groups *directory.Node, now time.Time) {
 		}
 		for _, route := range group.Routes {
 			if route.Tunnel != nil {
-				t.holdRoute(api.Encode(route), now)
+				t.holdRoute(api.Encode(route), true, now)
 			}
 		}
 	}
 }
 
 // holdRoute keeps encoded until its first check. It may be the worker's own route.
-func (t *Table) holdRoute(encoded []byte, now time.Time) {
+func (t *Table) holdRoute(encoded []byte, mayBeSender bool, now time.Time) {
 	switch route := decodeRoute(encoded); {
 	case route == nil:
 	case GetWorkerID(route) == t.ownID:
 		t.ownRoute = encoded
 	default:
-		t.held[GetWorkerID(route)] = &heldRoute{versionedRoute: t.newVersionedRoute(encoded), checkAt: now.Add(unlistedTimeout)}
+		t.held[GetWorkerID(route)] = &heldRoute{versionedRoute: t.newVersionedRoute(encoded), checkAt: now.Add(unlistedTimeout), mayBeSender: mayBeSender}
 	}
 }
 
@@ -93,8 +109,8 @@ func (t *Table) findFetchedRoute(id WorkerID) (encoded []byte, isFetched bool) {
 }
 
 func (t *Table) applyFetchedRoutes(now time.Time) {
-	if encoded, isFetched := t.findFetchedRoute(t.ownID); isFetched && (!bytes.Equal(encoded, t.ownRoute) || !t.hasFetchedOwnRoute) {
-		t.ownRoute, t.hasFetchedOwnRoute = encoded, true
+	if encoded, isFetched := t.findFetchedRoute(t.ownID); isFetched && !bytes.Equal(encoded, t.ownRoute) {
+		t.ownRoute = encoded
 		t.version++
 	}
 	for id, requestedAt := range t.requested {
@@ -108,7 +124,7 @@ func (t *Table) applyFetchedRoutes(now time.Time) {
 			continue
 		}
 		if t.held[id] == nil {
-			t.held[id] = &heldRoute{introducedAt: requestedAt}
+			t.held[id] = &heldRoute{introducedAt: requestedAt, mayBeSender: true}
 		}
 		held := t.held[id]
 		if held.fetchedAt, held.checkAt = now, now.Add(refetchInterval); !bytes.Equal(encoded, held.encoded) {
@@ -134,7 +150,7 @@ func (h *heldRoute) isIntroduced(now time.Time) bool {
 	return now.Sub(h.introducedAt) < introductionLifetime
 }
 
-// NeedsConnections reports whether CheckHeldRoutes would ask for the open connections at now.
+// NeedsConnections reports whether CheckHeldRoutes would ask for the connections at now.
 func (t *Table) NeedsConnections(now time.Time) bool {
 	for id, held := range t.held {
 		if t.isDue(id, now) && !held.isIntroduced(now) {
@@ -144,9 +160,9 @@ func (t *Table) NeedsConnections(now time.Time) bool {
 	return false
 }
 
-// CheckHeldRoutes requests each route that is due and in use, and drops the other due ones. hasConnection reports whether a
-// task has an open connection with a subnet. It reports whether ListSelections has gained a selection.
-func (t *Table) CheckHeldRoutes(now time.Time, hasConnection func(subnet uint32) bool) (hasNewSelection bool) {
+// CheckHeldRoutes requests each route that is due and in use, and drops the other due ones. It reports whether
+// ListSelections has gained a selection.
+func (t *Table) CheckHeldRoutes(now time.Time, getConnections func(subnet uint32) Connections) (hasNewSelection bool) {
 	if !t.IsOnDemand() {
 		return false
 	}
@@ -159,7 +175,8 @@ func (t *Table) CheckHeldRoutes(now time.Time, hasConnection func(subnet uint32)
 			continue
 		}
 		route := t.expandRoute(held.encoded)
-		if held.isIntroduced(now) || hasConnection(route.Subnet) || route.PreviousSubnet != 0 && hasConnection(route.PreviousSubnet) {
+		connections := max(getConnections(route.Subnet), getConnections(cmp.Or(route.PreviousSubnet, route.Subnet)))
+		if held.isIntroduced(now) || connections == OpenConnections || connections == ClosedConnections && held.mayBeSender {
 			t.requested[id], hasNewSelection = now, true
 		} else {
 			t.dropRoute(id)

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -53,8 +52,7 @@ type Table struct {
 	view   discovery.View
 	header *workerpb.DirectoryRoutes
 	// ownRoute is encoded. It is nil if the worker has none.
-	ownRoute           []byte
-	hasFetchedOwnRoute bool
+	ownRoute []byte
 
 	listed map[WorkerID][]listing
 	held   map[WorkerID]*heldRoute
@@ -139,18 +137,9 @@ func (t *Table) ListSelections() []directory.Selection {
 	return slices.Concat([]directory.Selection{RoutesSelection, t.ownID.getSelection()}, pending, refetched)
 }
 
-// Routes is a copy of the content of a Table.
-type Routes struct {
-	Settings *api.NetworkSettings
-	// All includes the worker's own route, if it has one. No two share a subnet or a tunnel key.
-	All []*workerpb.DirectoryRoute
-	// HasFetchedOwnRoute is set if the view shows whether the worker has a route.
-	HasFetchedOwnRoute bool
-}
-
-// ListRoutes returns nil in a full mesh. A removed worker's index or tunnel key can pass to another worker while an outdated
-// copy still has its route, so the route that has arrived last takes precedence.
-func (t *Table) ListRoutes() *Routes {
+// ListRoutes returns all routes, the worker's own included, or nil in a full mesh. A removed worker's index or tunnel key can
+// pass to another worker while an outdated copy still has its route. Of two such routes, it returns the one that came last.
+func (t *Table) ListRoutes() (routes []*workerpb.DirectoryRoute) {
 	if !t.IsOnDemand() {
 		return nil
 	}
@@ -165,13 +154,12 @@ func (t *Table) ListRoutes() *Routes {
 	if t.ownRoute != nil {
 		candidates = slices.Insert(candidates, 0, versionedRoute{encoded: t.ownRoute})
 	}
-	routes := &Routes{Settings: t.header.Settings, HasFetchedOwnRoute: t.hasFetchedOwnRoute}
 	hasSubnet, hasKey := make(map[uint32]bool, len(candidates)), make(map[string]bool, len(candidates))
 	for _, candidate := range candidates {
 		route := t.expandRoute(candidate.encoded)
 		if key := string(route.Tunnel.GetPublicKey()); !hasSubnet[route.Subnet] && !hasKey[key] {
 			hasSubnet[route.Subnet], hasKey[key] = true, true
-			routes.All = append(routes.All, route)
+			routes = append(routes, route)
 		}
 	}
 	return routes

@@ -99,8 +99,11 @@ func (f *fixture) poll() {
 // advance moves the clock and checks the held routes, while the workers with connectedNumbers have an open connection.
 func (f *fixture) advance(duration time.Duration, connectedNumbers ...int) {
 	f.now = f.now.Add(duration)
-	f.CheckHeldRoutes(f.now, func(subnet uint32) bool {
-		return slices.ContainsFunc(connectedNumbers, func(number int) bool { return directory.GetSubnet(testRange, uint32(number), 0) == subnet })
+	f.CheckHeldRoutes(f.now, func(subnet uint32) Connections {
+		if slices.ContainsFunc(connectedNumbers, func(number int) bool { return directory.GetSubnet(testRange, uint32(number), 0) == subnet }) {
+			return OpenConnections
+		}
+		return NoConnections
 	})
 }
 
@@ -111,7 +114,7 @@ func (f *fixture) introduce(number int, source byte) bool {
 }
 
 func (f *fixture) listAddresses() []string {
-	return slices.Sorted(slices.Values(lo.Map(f.ListRoutes().All, func(route *workerpb.DirectoryRoute, _ int) string { return route.Address })))
+	return slices.Sorted(slices.Values(lo.Map(f.ListRoutes(), func(route *workerpb.DirectoryRoute, _ int) string { return route.Address })))
 }
 
 func TestListedRoutesConvergeToThoseOfTheView(t *testing.T) {
@@ -145,9 +148,9 @@ func TestWorkerIsDownOnlyIfAllOfItsEndpointsAreLost(t *testing.T) {
 	lost.IsDown = true
 	f.setEndpoints("red", makeRoute(1, "a"))
 	f.setEndpoints("blue", lost)
-	require.False(t, f.ListRoutes().All[0].IsDown)
+	require.False(t, f.ListRoutes()[0].IsDown)
 	f.setEndpoints("red")
-	require.True(t, f.ListRoutes().All[0].IsDown)
+	require.True(t, f.ListRoutes()[0].IsDown)
 }
 
 func TestNewWorkerDisplacesARemovedOneWithItsIndexOrTunnelKey(t *testing.T) {
@@ -213,6 +216,17 @@ func TestIntroducedRouteOutlastsARestartAndTheLossOfTheQuorum(t *testing.T) {
 		restarted.advance(refetchInterval)
 	}
 	require.Equal(t, []string{"own", "sender"}, restarted.listAddresses())
+}
+
+func TestClosedConnectionsKeepOnlyTheRouteOfASender(t *testing.T) {
+	f := newFixture(nil).enableRoutesOnDemand()
+	f.publishRoute(makeRoute(1, "sender"))
+	f.introduce(1, 1)
+	f.poll()
+	f.setEndpoints("red", makeRoute(2, "former endpoint"))
+	f.setEndpoints("red")
+	f.CheckHeldRoutes(f.now.Add(2*introductionLifetime), func(uint32) Connections { return ClosedConnections })
+	require.Equal(t, []string{"sender"}, f.listAddresses())
 }
 
 func TestIntroductionsAreBounded(t *testing.T) {

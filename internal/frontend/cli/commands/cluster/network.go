@@ -79,7 +79,7 @@ func newNetworkUpdateCommand(a *app.App) *cobra.Command {
 		"",
 		"wireguard, or vxlan, which is faster and neither encrypts nor authenticates",
 	)
-	command.Flags().StringVar(&routes, "routes", "", "on-demand, which is permanent, and automatic above 2,048 container workers")
+	command.Flags().StringVar(&routes, "routes", "", "on-demand, which is permanent, and automatic above 4,096 container workers")
 	return command
 }
 

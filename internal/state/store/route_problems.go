@@ -10,6 +10,11 @@ var outdatedAgentProblem = &api.WorkerProblem{
 	Message: "the agent's release cannot read this worker's route; upgrade the agent",
 }
 
+var copiedTunnelKeyProblem = &api.WorkerProblem{
+	Scope:   api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+	Message: "delete containers/wireguard.key and restart the agent: another worker has the same key",
+}
+
 // isOfOutdatedAgent reports whether tunnel, which may be nil, was stated by a release before feature level 5.
 func isOfOutdatedAgent(tunnel *api.WorkerTunnel) bool {
 	return tunnel != nil && !tunnel.SendsTaskNumbers
@@ -20,10 +25,15 @@ func (w *WorkerStatus) HasOutdatedAgent() bool {
 	return runsContainers(w.Spec) && isOfOutdatedAgent(w.Tunnel)
 }
 
-// findOutdatedAgentProblem returns a problem if the agent that has stated condition would not find the route of w, or nil.
-func (st *Store) findOutdatedAgentProblem(w *Worker, condition *statepb.WorkerCondition) *api.WorkerProblem {
-	if (w.HasIndexMAC || st.HasRoutesOnDemand()) && isOfOutdatedAgent(condition.GetTunnel()) {
+// findRouteProblem returns why w has no route that the agent with condition can use, or nil.
+func (st *Store) findRouteProblem(w *Worker, condition *statepb.WorkerCondition) *api.WorkerProblem {
+	tunnel := condition.GetTunnel()
+	if (w.HasIndexMAC || st.HasRoutesOnDemand()) && isOfOutdatedAgent(tunnel) {
 		return outdatedAgentProblem
+	}
+	// In a full mesh, the agent finds the other worker among its peers.
+	if owner, found := st.WorkerSets.byTunnelKey.Get(string(tunnel.GetPublicKey())); found && owner != w.Index && st.HasRoutesOnDemand() {
+		return copiedTunnelKeyProblem
 	}
 	return nil
 }
