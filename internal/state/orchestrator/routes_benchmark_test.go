@@ -63,7 +63,7 @@ func (s *simulation) newDirectoryReader(workerIndex uint32) *directoryReader {
 // of 5 services of 50 replicas. It measures a full mesh first, which an outdated agent preserves.
 func BenchmarkRoutes(b *testing.B) {
 	const replicaCount, readerCount, changeCount = 50, 20, 50
-	for _, workerCount := range []int{2000, 20_000, 100_000} {
+	for _, workerCount := range []int{2000, 4096, 20_000, 100_000} {
 		b.Run(fmt.Sprint(workerCount), func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
@@ -82,20 +82,23 @@ func BenchmarkRoutes(b *testing.B) {
 			})
 			serviceCount := 10 * workerCount / replicaCount
 			networkNumbers := random.Perm(serviceCount)
+			makeSpec := func(number int, replicas uint32) *api.ServiceSpec {
+				service := makeServiceSpec(fmt.Sprint("service-", number), "nginx", replicas)
+				service.Task.UnresolvedImage = true
+				service.Task.Networks = []*api.NetworkAttachment{{Name: fmt.Sprint("network-", networkNumbers[number]/5)}}
+				return service
+			}
 			for _, numbers := range lo.Chunk(lo.Range(serviceCount), 20) {
 				s.runBlock(func(o *Orchestrator) {
 					for _, number := range numbers {
-						service := makeServiceSpec(fmt.Sprint("service-", number), "nginx", replicaCount)
-						service.Task.UnresolvedImage = true
-						service.Task.Networks = []*api.NetworkAttachment{{Name: fmt.Sprint("network-", networkNumbers[number]/5)}}
-						s.submitDeploy(o, service)
+						s.submitDeploy(o, makeSpec(number, replicaCount))
 					}
 				})
 			}
-			for s.countTasks() < 10*workerCount {
+			for s.countTasks() < serviceCount*replicaCount {
 				s.runBlock(nil)
 			}
-			measureLayout := func(layout string) {
+			measureLayout := func(layout string, addedCount int) {
 				readers := lo.Times(readerCount, func(int) *directoryReader { return s.newDirectoryReader(random.Uint32N(uint32(workerCount))) })
 				reportCosts := func(name string, divisor int) {
 					for _, r := range readers {
@@ -116,17 +119,30 @@ func BenchmarkRoutes(b *testing.B) {
 					}
 				}
 				reportCosts("moved-worker", changeCount)
+				// Each network gains a task, so a poll has about 10 new endpoints.
+				for _, numbers := range lo.Chunk(lo.Filter(lo.Range(serviceCount), func(number, _ int) bool { return networkNumbers[number]%5 == 0 }), 200) {
+					s.runBlock(func(o *Orchestrator) {
+						for _, number := range numbers {
+							s.submitDeploy(o, makeSpec(number, replicaCount+uint32(addedCount)))
+						}
+					})
+				}
+				for s.countTasks() < serviceCount*replicaCount+addedCount*((serviceCount+4)/5) {
+					s.runBlock(nil)
+				}
+				reportCosts("poll", 1)
 				var memory runtime.MemStats
 				runtime.GC()
 				runtime.ReadMemStats(&memory)
 				b.ReportMetric(float64(memory.HeapAlloc>>20), layout+"-state-MiB")
+				runtime.KeepAlive(s)
 			}
-			measureLayout("mesh")
-			startedAt := time.Now()
+			measureLayout("mesh", 1)
+			startedAt := getThreadTime()
 			s.setWorkerCondition(0, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(0)})
 			s.requireNoError(s.enableRoutesOnDemand())
-			b.ReportMetric(time.Since(startedAt).Seconds()*1000, "change-of-layout-ms")
-			measureLayout("demand")
+			b.ReportMetric((getThreadTime()-startedAt).Seconds()*1000, "change-of-layout-cpu-ms")
+			measureLayout("demand", 2)
 		})
 	}
 }

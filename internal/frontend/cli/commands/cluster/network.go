@@ -36,13 +36,13 @@ func newNetworkShowCommand(a *app.App) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			lines, pending := []string{"Address range: " + addressRange, "Tunnel: " + tunnel}, listPendingWorkers(result.Workers, cluster.Network.GetTunnel())
+			routes, pending := cluster.Network.FormatRoutes(), listPendingWorkers(result.Workers, cluster.Network.GetTunnel())
+			lines := []string{"Address range: " + addressRange, "Routes: " + routes, "Tunnel: " + tunnel}
 			if len(pending) > 0 {
 				lines = append(lines, describePendingWorkers(pending, cluster.Network.GetTunnel()))
 			}
-			routes := cluster.Network.FormatRoutes()
 			document := output.Object{"address_range": addressRange, "tunnel": tunnel, "pending_workers": pending, "routes": routes}
-			return a.PrintLines(document, append(lines, "Routes: "+routes)...)
+			return a.PrintLines(document, lines...)
 		}),
 	}
 }
