@@ -48,7 +48,7 @@ func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
 	flags.DurationVar(&w.overrides.Bulk.At, "bulk-at", 5*time.Second, "time of the bulk drains and deploy, and start of the flood and the secrets")
 	flags.IntVar(&w.overrides.WriterCount, "writers", 0, "add this `number` of services that write a volume, and make all tasks containers")
 	flags.BoolVar(&w.overrides.HasOfflineRestarts, "offline-restart", false, "make every service ask for offline restarts")
-	flags.IntVar(&w.overrides.ServicesPerNetwork, "services-per-network", 0, "put the services on networks of this `size`, and make every task a consumer of the busiest service")
+	flags.IntVar(&w.overrides.ServicesPerNetwork, "services-per-network", 0, "put the services on networks of this `size`, and make every task a container that resolves the busiest service")
 	return w
 }
 

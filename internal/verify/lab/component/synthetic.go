@@ -35,7 +35,7 @@ func RunSyntheticFleet(ctx context.Context, options Options, number int) error {
 		}
 		fleet, workers := synthetic.NewFleet(config), make([]*synthetic.Worker, len(members))
 		for position, member := range members {
-			workers[position] = fleet.AddWorker(member.Index, p.Plan.DeriveWorkerKey(member.Name).Public(), member.GetRuntime())
+			workers[position] = fleet.AddWorker(member.Index, p.Plan.DeriveWorkerKey(member.Name).Public(), member.GetRuntime(), member.DeriveTunnel())
 		}
 		var previousFaults []history.Fault
 		p.Watch(func(conditions *Conditions) {

@@ -27,14 +27,15 @@ func (g *generator) addWriters() {
 	}
 }
 
-// applyServiceOptions sets the fields that all deploys share. Only containers have volumes, and a worker has one runtime.
+// applyServiceOptions sets the fields that all deploys share. Only containers have volumes and routes, and a worker has one runtime.
 func (g *generator) applyServiceOptions(fleet *trace.Fleet) {
+	hasContainers := g.options.WriterCount > 0 || g.options.ServicesPerNetwork > 0
 	for index := range fleet.Workers {
-		fleet.Workers[index].RunsContainers = g.options.WriterCount > 0
+		fleet.Workers[index].RunsContainers = hasContainers
 	}
 	for index := range g.events {
 		if event := &g.events[index]; event.Type == trace.TypeDeploy {
-			event.IsContainer, event.OfflineRestart = g.options.WriterCount > 0, g.options.HasOfflineRestarts
+			event.IsContainer, event.OfflineRestart = hasContainers, g.options.HasOfflineRestarts
 		}
 	}
 }

@@ -63,9 +63,9 @@ func NewFleet(config Config) *Fleet {
 }
 
 // AddWorker adds the enrolled worker with key, whose events have index. It must precede Run.
-func (f *Fleet) AddWorker(index int, key certificate.PublicKey, runtime api.Runtime) *Worker {
+func (f *Fleet) AddWorker(index int, key certificate.PublicKey, runtime api.Runtime, tunnel *api.WorkerTunnel) *Worker {
 	added := &Worker{
-		fleet: f, index: index, key: key, description: &workerpb.AgentDescription{InstanceId: rand.Uint64(), Runtime: &runtime},
+		fleet: f, index: index, key: key, description: &workerpb.AgentDescription{InstanceId: rand.Uint64(), Runtime: &runtime, Tunnel: tunnel},
 	}
 	f.workers = append(f.workers, added)
 	return added
