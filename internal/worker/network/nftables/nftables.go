@@ -89,6 +89,9 @@ func (t *Table) Write(ctx context.Context) (isReplaced bool, err error) {
 	if t.updateInPlace(ctx) == nil {
 		return true, nil
 	}
+	if err := t.namespace.Run(t.recordGeneration); err != nil {
+		return true, err
+	}
 	return true, t.runTransaction(ctx, formatDeletion(t.name)+t.formatDeclaration()+t.formatDifference(nil))
 }
 
@@ -96,7 +99,9 @@ func (t *Table) Write(ctx context.Context) (isReplaced bool, err error) {
 func (t *Table) updateInPlace(ctx context.Context) error {
 	var listing string
 	err := t.namespace.Run(func() (err error) {
-		listing, err = t.listTable(ctx)
+		if err = t.recordGeneration(); err == nil {
+			listing, err = t.listTable(ctx)
+		}
 		return err
 	})
 	if err != nil {
@@ -170,18 +175,27 @@ func formatDeletion(name string) string {
 	return fmt.Sprintf("add table ip %[1]s\ndelete table ip %[1]s\n", name)
 }
 
+// recordGeneration acts on the caller's namespace.
+func (t *Table) recordGeneration() (err error) {
+	t.generation, err = readGeneration()
+	return err
+}
+
+// runTransaction runs script, which was derived from the table at t.generation or later. If another transaction has
+// changed the table since that generation, the next Check fails.
 func (t *Table) runTransaction(ctx context.Context, script string) error {
 	t.isWritten = false
 	return t.namespace.Run(func() error {
-		before, err := readGeneration()
-		if err == nil {
-			_, err = RunProgram(ctx, script, "nft", "-f", "-")
-		}
-		if err == nil && t.isShared {
+		_, err := RunProgram(ctx, script, "nft", "-f", "-")
+		if t.generation++; err == nil && t.isShared {
 			t.listing, err = t.listTable(ctx)
+			// The listing may show another transaction's change. Most are of other tables, and if each caused a rewrite, the
+			// workers of one machine would keep each other rewriting.
+			if generation, _ := readGeneration(); generation != t.generation && t.formatDifference(parseElements(t.listing)) != "" {
+				t.listing = ""
+			}
 		}
-		// If another transaction has run meanwhile, Check finds a higher generation.
-		t.generation, t.isWritten = before+1, err == nil
+		t.isWritten = err == nil
 		return err
 	})
 }
