@@ -47,8 +47,9 @@ func addWorkloadFlags(flags *pflag.FlagSet) *workloadFlags {
 	flags.IntVar(&w.overrides.Bulk.SecretCount, "bulk-secrets", 0, "`secrets` of 500 KiB that the operator \"bulk\" writes at once, every 10s")
 	flags.DurationVar(&w.overrides.Bulk.At, "bulk-at", 5*time.Second, "time of the bulk drains and deploy, and start of the flood and the secrets")
 	flags.IntVar(&w.overrides.WriterCount, "writers", 0, "add this `number` of services that write a volume, and make all tasks containers")
+	flags.BoolVar(&w.overrides.HasContainers, "containers", false, "make all tasks containers, whose workers state a tunnel and follow their routes")
 	flags.BoolVar(&w.overrides.HasOfflineRestarts, "offline-restart", false, "make every service ask for offline restarts")
-	flags.IntVar(&w.overrides.ServicesPerNetwork, "services-per-network", 0, "put the services on networks of this `size`, and make every task a container that resolves the busiest service")
+	flags.IntVar(&w.overrides.ServicesPerNetwork, "services-per-network", 0, "put the services on networks of this `size`, and make every task a consumer of the busiest service")
 	return w
 }
 
@@ -58,7 +59,7 @@ func (w *workloadFlags) buildOptions() (generator.Options, error) {
 	given := w.overrides
 	options.Seed, options.Burst, options.Shape, options.Faults = given.Seed, given.Burst, given.Shape, given.Faults
 	options.Bulk, options.ServicesPerNetwork = given.Bulk, given.ServicesPerNetwork
-	options.WriterCount, options.HasOfflineRestarts = given.WriterCount, given.HasOfflineRestarts
+	options.WriterCount, options.HasOfflineRestarts, options.HasContainers = given.WriterCount, given.HasOfflineRestarts, given.HasContainers
 	for name, override := range map[string]func(){
 		"duration":  func() { options.Duration = given.Duration },
 		"workers":   func() { options.Workers = given.Workers },

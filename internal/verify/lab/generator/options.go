@@ -34,10 +34,12 @@ type Options struct {
 	// Bulk is the load of trace.BulkOperator, on top of all other commands.
 	Bulk Bulk
 	// ServicesPerNetwork, unless 0, puts the services on networks of that size. All of them then also share one network, on
-	// which every task resolves the service that changes most often. All tasks are then containers.
+	// which every task resolves the service that changes most often.
 	ServicesPerNetwork int
 	// WriterCount is the number of further services with a volume. Unless it is 0, all tasks are containers.
 	WriterCount int
+	// HasContainers makes all tasks containers, so that their workers have tunnels and follow routes.
+	HasContainers bool
 	// HasOfflineRestarts makes every service ask for offline restarts.
 	HasOfflineRestarts bool
 	// Faults are in the syntax of trace.ParseFault.

@@ -29,7 +29,7 @@ func (g *generator) addWriters() {
 
 // applyServiceOptions sets the fields that all deploys share. Only containers have volumes and routes, and a worker has one runtime.
 func (g *generator) applyServiceOptions(fleet *trace.Fleet) {
-	hasContainers := g.options.WriterCount > 0 || g.options.ServicesPerNetwork > 0
+	hasContainers := g.options.WriterCount > 0 || g.options.HasContainers
 	for index := range fleet.Workers {
 		fleet.Workers[index].RunsContainers = hasContainers
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 )
 
 var _ discovery.DataPath = (*Router)(nil)
@@ -17,7 +18,8 @@ var _ discovery.DataPath = (*Router)(nil)
 func TestNewTaskWaitsForACurrentCopyOfItsNetwork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &Router{
-			changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(),
+			routeTable: peering.NewTable(),
+			changed:    wait.NewSignal(), selectionsChanged: wait.NewSignal(),
 			tasks: map[uint64]*localTask{}, pending: inputs{tasks: map[uint64]*localTask{}},
 		}
 		require.Empty(t, r.TakeRefreshes())

@@ -95,6 +95,9 @@ func BenchmarkRoutes(b *testing.B) {
 	for _, workerCount := range []int{2000, 20_000, 100_000} {
 		for _, layout := range []string{"mesh", "demand"} {
 			b.Run(fmt.Sprint(workerCount, "/", layout), func(b *testing.B) {
+				if layout == "mesh" && workerCount > 1<<16 {
+					b.Skip("wireguard-go has at most 65,536 peers")
+				}
 				router := lo.Must(Open(Config{Owner: "0123456789ab", Directory: b.TempDir(), Logger: slog.Default()}))
 				defer func() { require.NoError(b, router.RemoveAll(context.Background())) }()
 				f := newSyntheticFleet(workerCount, router.GetTunnel(), layout == "demand")
