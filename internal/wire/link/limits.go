@@ -13,6 +13,8 @@ const (
 	// minBackoff and maxBackoff bound the delay before a reconnection. A stream that lasts maxBackoff resets it.
 	minBackoff = 25 * time.Millisecond
 	maxBackoff = time.Second
+	// maxOverloadBackoff replaces maxBackoff after a dropped handshake. It leaves time for a dial within the heartbeat timeout.
+	maxOverloadBackoff = 6 * time.Second
 	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's streampb.EpochEnd
 	// before it redials.
 	epochEndTimeout = 250 * time.Millisecond

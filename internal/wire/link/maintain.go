@@ -127,8 +127,9 @@ func (d *dialer) closeConnection() {
 
 // maintainStream redials until ctx ends. It passes a *ReconfigurationError to endEpoch.
 func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) {
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+	for backoff := minBackoff; ; backoff *= 2 {
 		err := d.openStream(ctx, trust)
+		backoff = min(backoff, d.getMaxBackoff(err))
 		isRestarting := false
 		if err == nil {
 			openedAt := time.Now()
@@ -156,6 +157,15 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 			return
 		}
 	}
+}
+
+// getMaxBackoff is higher for a worker whose server is overloaded, because the rest of the fleet is dialing it too. A server
+// that is down or unreachable has no work from the dials, and must get its workers back soon after its return.
+func (d *dialer) getMaxBackoff(dialError error) time.Duration {
+	if d.config.Channel == transport.ChannelWorker && errors.Is(dialError, transport.ErrHandshakeDropped) {
+		return maxOverloadBackoff
+	}
+	return maxBackoff
 }
 
 func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.CancelCauseFunc) {

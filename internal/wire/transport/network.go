@@ -5,9 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,6 +20,10 @@ import (
 )
 
 var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelForward, ChannelExec, ChannelTrunk}
+
+// ErrHandshakeDropped is the failure of a dial whose server has accepted the connection, and closed it without a TLS alert.
+// A server does that when too many handshakes wait.
+var ErrHandshakeDropped = errors.New("the server closed the connection")
 
 // channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
@@ -104,6 +110,9 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 	connection := tls.Client(dialed, config)
 	if peerKey, err = runHandshake(ctx, connection); err != nil {
 		_ = raw.Close()
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+			err = fmt.Errorf("%w: %w", ErrHandshakeDropped, err)
+		}
 		return nil, peerKey, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
 	}
 	return newWire(connection, nil), peerKey, nil
